@@ -233,7 +233,7 @@ final class Leader {
 
     private void followPlan() {
         cells.followPlan();
-        participant.followPlan();
+        participant.sweeps().followPlan();
         clock.followPlan();
         healthBag.followPlan();
         firings.followPlan();

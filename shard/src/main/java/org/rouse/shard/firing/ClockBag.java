@@ -49,7 +49,7 @@ public final class ClockBag {
                 Tuple.point("minute", Value.of(time.getMinute())),
                 Tuple.point("weekday", Value.of(time.getDayOfWeek().getValue())))) {
             if (!shown.contains(tuple)) {
-                participant.builtInShows(Names.CLOCK, tuple);
+                participant.sweeps().builtInShows(Names.CLOCK, tuple);
                 ticked.addTuples(Protos.data(new Entry(tenure.uniqueId(), tuple)));
             }
         }

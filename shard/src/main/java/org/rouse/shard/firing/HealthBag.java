@@ -122,7 +122,7 @@ public final class HealthBag implements Cells.Listener {
         if (fitness != null && fitness != shown && tenure.plan().devices().containsKey(device.getName())) {
             showing.put(device.getName(), fitness);
             Tuple tuple = fitness.tuple(device.getName());
-            participant.builtInShows(tenure.plan().health(), tuple);
+            participant.sweeps().builtInShows(tenure.plan().health(), tuple);
             tenure.log()
                     .record(Fact.newBuilder()
                             .setDiagnosed(Diagnosed.newBuilder()

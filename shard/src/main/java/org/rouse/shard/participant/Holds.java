@@ -8,12 +8,16 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.Ops;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
@@ -49,7 +53,7 @@ final class Holds implements Bags {
     }
 
     /** The number is used only if the branch has no hold in that bag yet. */
-    void add(Branch branch, Effect effect, long number) {
+    private void add(Branch branch, Effect effect, long number) {
         String bag = effect.bag();
         Hold hold = branch.holds.get(bag);
         if (hold == null) {
@@ -62,6 +66,30 @@ final class Holds implements Bags {
             }
         }
         hold.add(effect);
+    }
+
+    /** The branch that an earlier leader prepared, with all that it holds. */
+    Branch inherit(Prepared prepared) {
+        Branch branch = new Branch(
+                prepared.getTxn(),
+                prepared.getRound(),
+                prepared.getToken(),
+                prepared.getRankUs(),
+                prepared.getUrgency());
+        for (Op op : prepared.getOpsList()) {
+            Effect effect = Ops.effect(op, tenure.plan());
+            DeviceSpec device = tenure.plan().devices().get(op.getBag());
+            if (device == null || DeviceLines.point(device, effect) >= 0) {
+                add(branch, effect, op.getNumber());
+            }
+        }
+        for (Hold hold : branch.holds.values()) {
+            hold.sealed = true;
+            hold.asked = 0;
+            hold.answered = 0;
+        }
+        branch.prepared = true;
+        return branch;
     }
 
     void remove(Hold hold) {

@@ -5,7 +5,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
@@ -29,8 +28,6 @@ import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.proto.Resolved;
 import org.rouse.shard.proto.Settled;
-import org.rouse.shard.state.Ops;
-import org.rouse.tuples.Tuple;
 
 /**
  * This shard's branches of transactions, its own and other shards' alike.
@@ -45,13 +42,8 @@ import org.rouse.tuples.Tuple;
  * branch ends only on its home's word. Dropping a branch drops those that were bound on top of it.
  */
 public final class Participant {
-    private static final long INQUIRE_AFTER_US = 200_000;
-    private static final long CROWDED_OUT_AFTER_US = 800_000;
-    private static final long ABANDON_AFTER_US = 1_500_000;
-
     private final Tenure tenure;
     private final Peers peers;
-    private final Cells cells;
     private final Holds holds;
     private final Orders orders;
     private final Reach reach;
@@ -59,12 +51,12 @@ public final class Participant {
     private final Admission admission;
     private final Offers offers;
     private final Devices devices;
+    private final Sweeps sweeps;
     private final Map<TxnId, Branch> branches = new LinkedHashMap<>();
 
     public Participant(Tenure tenure, Peers peers, Cells cells) {
         this.tenure = tenure;
         this.peers = peers;
-        this.cells = cells;
         holds = new Holds(tenure);
         promises = new Promises(tenure);
         orders = new Orders(tenure, cells, holds);
@@ -74,6 +66,11 @@ public final class Participant {
         Ballots ballots = new Ballots(tenure, holds, orders, reach, this::voted, this::stop);
         offers = new Offers(tenure, holds, ballots);
         devices = new Devices(tenure, holds, orders, reach, ballots, offers, this::reportSettled);
+        sweeps = new Sweeps(tenure, peers, cells, holds, branches.values(), this::stop);
+    }
+
+    public Sweeps sweeps() {
+        return sweeps;
     }
 
     public Devices devices() {
@@ -83,26 +80,8 @@ public final class Participant {
     /** Takes up the promises of earlier leaders. Their votes can no longer be renewed, so only a commit already made stands. */
     public void inherit() {
         for (Prepared prepared : tenure.state().prepared()) {
-            Branch branch = new Branch(
-                    prepared.getTxn(),
-                    prepared.getRound(),
-                    prepared.getToken(),
-                    prepared.getRankUs(),
-                    prepared.getUrgency());
-            for (Op op : prepared.getOpsList()) {
-                Effect effect = Ops.effect(op, tenure.plan());
-                DeviceSpec device = tenure.plan().devices().get(op.getBag());
-                if (device == null || DeviceLines.point(device, effect) >= 0) {
-                    holds.add(branch, effect, op.getNumber());
-                }
-            }
-            for (Hold hold : branch.holds.values()) {
-                hold.sealed = true;
-                hold.asked = 0;
-                hold.answered = 0;
-            }
-            branch.prepared = true;
-            branch.heardUs = tenure.steadyUs() - INQUIRE_AFTER_US;
+            Branch branch = holds.inherit(prepared);
+            branch.heardUs = tenure.steadyUs() - Sweeps.INQUIRE_AFTER_US;
             branches.put(branch.txn, branch);
             stop(branch, branch.lost("", "the leader of " + tenure.building() + " changed"));
         }
@@ -219,70 +198,8 @@ public final class Participant {
     }
 
     public void tick() {
-        long nowUs = tenure.steadyUs();
-        for (Branch branch : List.copyOf(branches.values())) {
-            for (Hold hold : branch.holds.values()) {
-                if (hold.device != null && hold.awaitsVote() && !cells.isServed(hold.device.getCell())) {
-                    stop(
-                            branch,
-                            branch.stop(
-                                    Progress.Status.LOST, Reason.UNREACHABLE, hold.bag, "no gateway serves its cell"));
-                } else if (branch.end == null && hold.awaitsVote() && nowUs - hold.askedUs >= CROWDED_OUT_AFTER_US) {
-                    hold.askedUs = nowUs;
-                    makeRoomFor(hold);
-                }
-            }
-            if (isForeign(branch.txn) && nowUs - branch.heardUs >= INQUIRE_AFTER_US) {
-                peers.sendAgain(
-                        branch.txn.getHome(),
-                        PeerMessage.newBuilder()
-                                .setInquiry(Conclusion.newBuilder()
-                                        .setTxn(branch.txn)
-                                        .setRound(branch.round)
-                                        .setToken(branch.token)));
-                if (nowUs - branch.heardUs >= ABANDON_AFTER_US) {
-                    stop(branch, branch.lost("", "its home went quiet"));
-                }
-            }
-        }
+        sweeps.tick();
         devices.tick();
-    }
-
-    /** Stops the branches that hold a bag which the new version of the site has changed or dropped. */
-    public void followPlan() {
-        for (Branch branch : List.copyOf(branches.values())) {
-            for (Hold hold : branch.holds.values()) {
-                if (!tenure.plan().owns(hold.bag)
-                        || !Objects.equals(hold.device, tenure.plan().devices().get(hold.bag))) {
-                    stop(branch, branch.lost(hold.bag, "the site changed"));
-                }
-            }
-        }
-    }
-
-    /** The clock or the bag {@code health} is about to show this, in place of the tuple with the same first field. */
-    public void builtInShows(String bag, Tuple tuple) {
-        for (Hold hold : List.copyOf(holds.on(bag))) {
-            for (Effect effect : hold.effects) {
-                if (effect instanceof Effect.Absent absent
-                        ? absent.pattern().fits(tuple)
-                        : DeviceLines.entry(effect).tuple().get(0).equals(tuple.get(0))) {
-                    stop(hold.branch, hold.branch.lost(bag, "what it shows has changed"));
-                }
-            }
-        }
-    }
-
-    /** Later parts of a chain that overtook this one may have left the device no room for it, and they wait for it. */
-    private void makeRoomFor(Hold hold) {
-        List<Hold> later = holds.on(hold.bag).stream()
-                .filter(other -> other.number > hold.number && other.branch.predecessors.contains(hold.branch))
-                .toList();
-        if (!hold.hasVoted() && later.stream().anyMatch(Hold::hasVoted)) {
-            hold.crowdedOut = true;
-            later.forEach(
-                    other -> stop(other.branch, other.branch.lost(hold.bag, "it gave way to an older transaction")));
-        }
     }
 
     private void voted(Hold hold) {

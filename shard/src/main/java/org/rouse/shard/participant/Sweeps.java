@@ -1,0 +1,110 @@
+package org.rouse.shard.participant;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.rouse.messages.proto.Reason;
+import org.rouse.rules.matching.Effect;
+import org.rouse.shard.cells.Cells;
+import org.rouse.shard.leading.Peers;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Conclusion;
+import org.rouse.shard.proto.PeerMessage;
+import org.rouse.shard.proto.Progress;
+import org.rouse.tuples.Tuple;
+
+/** Stops the branches that time, a new version of the site or a built-in bag has overtaken. */
+public final class Sweeps {
+    static final long INQUIRE_AFTER_US = 200_000;
+    private static final long CROWDED_OUT_AFTER_US = 800_000;
+    private static final long ABANDON_AFTER_US = 1_500_000;
+
+    private final Tenure tenure;
+    private final Peers peers;
+    private final Cells cells;
+    private final Holds holds;
+    private final Collection<Branch> branches;
+    private final BiConsumer<Branch, Progress> stop;
+
+    Sweeps(
+            Tenure tenure,
+            Peers peers,
+            Cells cells,
+            Holds holds,
+            Collection<Branch> branches,
+            BiConsumer<Branch, Progress> stop) {
+        this.tenure = tenure;
+        this.peers = peers;
+        this.cells = cells;
+        this.holds = holds;
+        this.branches = branches;
+        this.stop = stop;
+    }
+
+    void tick() {
+        long nowUs = tenure.steadyUs();
+        for (Branch branch : List.copyOf(branches)) {
+            for (Hold hold : branch.holds.values()) {
+                if (hold.device != null && hold.awaitsVote() && !cells.isServed(hold.device.getCell())) {
+                    stop.accept(
+                            branch,
+                            branch.stop(
+                                    Progress.Status.LOST, Reason.UNREACHABLE, hold.bag, "no gateway serves its cell"));
+                } else if (branch.end == null && hold.awaitsVote() && nowUs - hold.askedUs >= CROWDED_OUT_AFTER_US) {
+                    hold.askedUs = nowUs;
+                    makeRoomFor(hold);
+                }
+            }
+            if (!branch.txn.getHome().equals(tenure.building()) && nowUs - branch.heardUs >= INQUIRE_AFTER_US) {
+                peers.sendAgain(
+                        branch.txn.getHome(),
+                        PeerMessage.newBuilder()
+                                .setInquiry(Conclusion.newBuilder()
+                                        .setTxn(branch.txn)
+                                        .setRound(branch.round)
+                                        .setToken(branch.token)));
+                if (nowUs - branch.heardUs >= ABANDON_AFTER_US) {
+                    stop.accept(branch, branch.lost("", "its home went quiet"));
+                }
+            }
+        }
+    }
+
+    /** Stops the branches that hold a bag which the new version of the site has changed or dropped. */
+    public void followPlan() {
+        for (Branch branch : List.copyOf(branches)) {
+            for (Hold hold : branch.holds.values()) {
+                if (!tenure.plan().owns(hold.bag)
+                        || !Objects.equals(hold.device, tenure.plan().devices().get(hold.bag))) {
+                    stop.accept(branch, branch.lost(hold.bag, "the site changed"));
+                }
+            }
+        }
+    }
+
+    /** The clock or the bag {@code health} is about to show this, in place of the tuple with the same first field. */
+    public void builtInShows(String bag, Tuple tuple) {
+        for (Hold hold : List.copyOf(holds.on(bag))) {
+            for (Effect effect : hold.effects) {
+                if (effect instanceof Effect.Absent absent
+                        ? absent.pattern().fits(tuple)
+                        : DeviceLines.entry(effect).tuple().get(0).equals(tuple.get(0))) {
+                    stop.accept(hold.branch, hold.branch.lost(bag, "what it shows has changed"));
+                }
+            }
+        }
+    }
+
+    /** Later parts of a chain that overtook this one may have left the device no room for it, and they wait for it. */
+    private void makeRoomFor(Hold hold) {
+        List<Hold> later = holds.on(hold.bag).stream()
+                .filter(other -> other.number > hold.number && other.branch.predecessors.contains(hold.branch))
+                .toList();
+        if (!hold.hasVoted() && later.stream().anyMatch(Hold::hasVoted)) {
+            hold.crowdedOut = true;
+            later.forEach(other ->
+                    stop.accept(other.branch, other.branch.lost(hold.bag, "it gave way to an older transaction")));
+        }
+    }
+}
