@@ -16,8 +16,6 @@ import picocli.CommandLine.Option;
 /** How a command finds the cluster: by its flags, then the environment, then the credentials folder. */
 @SuppressWarnings("NullAway.Init")
 final class ClusterOptions {
-    static final String SERVERS = "servers";
-
     @Option(
             names = "--server",
             paramLabel = "URL",
@@ -58,7 +56,7 @@ final class ClusterOptions {
     }
 
     private List<URI> servers(Path folder) throws IOException {
-        Path listed = folder.resolve(SERVERS);
+        Path listed = Credentials.servers(folder);
         String text = servers;
         if (text == null) {
             text = Files.exists(listed) ? Files.readString(listed) : "http://127.0.0.1:" + ApiServer.DEFAULT_PORT;

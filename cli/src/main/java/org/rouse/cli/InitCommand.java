@@ -82,7 +82,7 @@ final class InitCommand implements Callable<Integer> {
         }
         if (!servers.isEmpty()) {
             Files.write(
-                    Credentials.clientFolder(folder).resolve(ClusterOptions.SERVERS),
+                    Credentials.servers(Credentials.clientFolder(folder)),
                     servers.stream().map(URI::toString).toList());
         }
         Issued issued = new Issued(folder.toString(), created, wanted.size(), credentials.issueGateways(cells));

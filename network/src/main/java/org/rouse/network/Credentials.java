@@ -109,6 +109,11 @@ public final class Credentials {
         return folder.resolve(NodeCredentials.AUTHORITY);
     }
 
+    /** The file in a client's folder that lists the coordinators' URLs, one a line. */
+    public static Path servers(Path clientFolder) {
+        return clientFolder.resolve("servers");
+    }
+
     /** The token in a client's folder. */
     public static String readToken(Path clientFolder) throws IOException {
         return SecretFiles.read(clientFolder.resolve(TOKEN));

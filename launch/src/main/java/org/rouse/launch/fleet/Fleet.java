@@ -90,6 +90,9 @@ public final class Fleet implements AutoCloseable {
                     .build();
             add(new Slot(briefing, java.of(job), logs.resolve(job.getName() + ".log"), listener));
         }
+        Files.write(
+                Credentials.servers(Credentials.clientFolder(credentials())),
+                apis().stream().map(URI::toString).toList());
         progress.accept("starting %d coordinator, %d gateway and %d device processes"
                 .formatted(
                         coordinators().size(),
