@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Outcome.ABORTED;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -313,5 +314,26 @@ class FiringTest {
 
         campus.pass(70_000);
         assertThat(campus.outcomes("r")).containsExactly(COMMITTED);
+    }
+
+    @Test
+    void aRestRunsFromTheCommitHoweverLateThatCame() {
+        for (boolean failover : List.of(false, true)) {
+            TestCampus campus =
+                    new TestCampus("rule r\nat most every 1s\nwhen\nget a/store (_)\ndo\nput a/tokens (1)\nend");
+            campus.log("a").stalled = true;
+            campus.submit("put a/store (1)\nput a/store (2)");
+            campus.pass(1_500);
+            campus.log("a").stalled = false;
+            campus.pass(10);
+            if (failover) {
+                campus.log("a").electAnother();
+            }
+
+            campus.pass(980);
+            assertThat(campus.outcomes("r")).containsExactly(COMMITTED);
+            campus.pass(100);
+            assertThat(campus.outcomes("r")).containsExactly(COMMITTED, COMMITTED);
+        }
     }
 }

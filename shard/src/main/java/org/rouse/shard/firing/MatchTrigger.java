@@ -19,6 +19,8 @@ import org.rouse.shard.home.Transaction;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Mark;
+import org.rouse.shard.proto.Rest;
+import org.rouse.shard.state.ShardState;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
@@ -40,6 +42,7 @@ final class MatchTrigger extends Trigger {
     private @Nullable Transaction firing;
     private @Nullable Long sinceWallUs;
     private Loop.@Nullable Timer dwell;
+    private boolean dating;
 
     MatchTrigger(Firings firings, long id, Rule rule) {
         super(firings, rule);
@@ -56,6 +59,11 @@ final class MatchTrigger extends Trigger {
 
     @Override
     void follow() {
+        Long restingUs = tenure.state().restingSinceUs(id);
+        boolean undated = restingUs != null && restingUs == ShardState.UNDATED;
+        if (undated) {
+            dateRest();
+        }
         Map<String, Value> match = match(List.of());
         Mark mark = tenure.state().mark(id);
         if (match == null) {
@@ -88,7 +96,9 @@ final class MatchTrigger extends Trigger {
             mark(matching);
         }
         long leftUs = sinceUs + rule.dwell().toNanos() / 1000 - tenure.steadyUs();
-        Long restingUs = tenure.state().restingSinceUs(id);
+        if (undated) {
+            return;
+        }
         if (restingUs != null) {
             leftUs = Math.max(leftUs, restingUs + rule.rest().toNanos() / 1000 - tenure.steadyUs());
         }
@@ -121,6 +131,21 @@ final class MatchTrigger extends Trigger {
             sinceWallUs = null;
         }
         super.ended(transaction, decision);
+    }
+
+    /** The rest begins once the firing is known to be committed, to whichever leader. */
+    private void dateRest() {
+        if (!dating) {
+            dating = true;
+            tenure.log().afterCommit(() -> {
+                dating = false;
+                if (!isRetired()) {
+                    Rest.Builder rest = Rest.newBuilder().setRule(id).setSinceSteadyUs(tenure.steadyUs());
+                    tenure.log().recordLazily(Fact.newBuilder().setRested(rest));
+                    firings.review(this);
+                }
+            });
+        }
     }
 
     private Map<String, Value> firedWith(@Nullable Mark mark) {

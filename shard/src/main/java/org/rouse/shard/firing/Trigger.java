@@ -75,6 +75,10 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         cancel("the rule was changed or removed");
     }
 
+    final boolean isRetired() {
+        return retired;
+    }
+
     /** A disabled rule still follows its match, so that it fires for one that began meanwhile and not again for an old one. */
     final boolean mayFire() {
         Disabled disabled = tenure.state().notes().disabled(rule.name(), tenure.steadyUs());

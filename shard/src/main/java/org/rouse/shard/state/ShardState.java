@@ -28,6 +28,9 @@ import org.rouse.shard.proto.Served;
  * it has proposed, and schedules against that.
  */
 public final class ShardState {
+    /** A rest whose start the log has yet to be told: a decision may commit long after it was proposed. */
+    public static final long UNDATED = Long.MAX_VALUE;
+
     Plan plan = new Plan(BuildingPlan.getDefaultInstance());
     final Shelves shelves = new Shelves();
     final Map<String, DeviceState> devices = new LinkedHashMap<>();
@@ -75,6 +78,8 @@ public final class ShardState {
             case TICKED ->
                 fact.getTicked().getTuplesList().forEach(tuple -> shelves.replace(Names.CLOCK, Protos.entry(tuple)));
             case MARKED -> mark(fact.getMarked());
+            case RESTED ->
+                rests.replace(fact.getRested().getRule(), fact.getRested().getSinceSteadyUs());
             case BEGUN -> undecided.put(fact.getBegun().getAttempt().getTxn(), fact.getBegun());
             case NUMBERED -> DeviceFacts.number(this, fact.getNumbered());
             case PREPARED -> prepared.put(fact.getPrepared().getTxn(), fact.getPrepared());

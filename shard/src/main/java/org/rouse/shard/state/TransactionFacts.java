@@ -68,7 +68,7 @@ final class TransactionFacts {
             }
             state.alarms.raise(decided.getDecision());
             if (decided.hasRests()) {
-                state.rests.put(decided.getRests(), decided.getSteadyUs());
+                state.rests.put(decided.getRests(), ShardState.UNDATED);
             }
             if (decided.hasMark()) {
                 state.mark(decided.getMark());

@@ -21,8 +21,6 @@ import org.rouse.verification.history.Times;
 
 /** A rule takes events in the order they came, and {@code when for} and {@code at most every} wait their time. */
 final class MatchTiming {
-    private static final long LOG_WRITE_US = 100_000;
-
     private MatchTiming() {}
 
     static void check(History history, Findings findings) {
@@ -64,14 +62,13 @@ final class MatchTiming {
         }
     }
 
-    /** The rest runs from the proposal, which the record places only between a firing's start and its commit. */
     private static void rested(History history, Rule rule, Findings findings) {
         List<Commit> firings = history.firings(rule);
         long restUs = Times.micros(rule.rest());
         for (int next = 1; next < firings.size(); next++) {
             Commit first = firings.get(next - 1);
             Commit second = firings.get(next);
-            if (second.decidedUs() - first.begunUs() < restUs - restUs / 100 - LOG_WRITE_US - history.slackUs()) {
+            if (second.decidedUs() - first.decidedUs() < restUs - restUs / 100 - history.slackUs()) {
                 findings.add(
                         rule.name() + " committed again after only "
                                 + Times.text(second.decidedUs() - first.decidedUs()),
