@@ -135,7 +135,11 @@ final class Binder {
                     kept,
                     "an earlier commit has a part here that waits for its then");
         }
-        return devices.isEmpty() ? null : reach.seek(branch, List.copyOf(devices.values()));
+        Progress absence = devices.isEmpty() ? null : reach.seek(branch, List.copyOf(devices.values()));
+        if (absence != null && absence.getPatienceMs() > 0) {
+            promises.keepPlace(branch.txn);
+        }
+        return absence;
     }
 
     private @Nullable Progress objection(Branch branch, @Nullable DeviceSpec device, Effect.Put put) {

@@ -56,6 +56,12 @@ final class Promises {
         return null;
     }
 
+    /** Its turn has come, but it has first to meet a device that listens only in its windows. */
+    void keepPlace(TxnId txn) {
+        line.computeIfPresent(
+                txn, (any, waiter) -> new Waiter(waiter.bag, waiter.point, waiter.urgency, tenure.steadyUs()));
+    }
+
     /** Only once it has ended: a transaction binds in steps, and getting through one must not cost it its place. */
     void leave(TxnId txn) {
         Waiter waiter = line.remove(txn);

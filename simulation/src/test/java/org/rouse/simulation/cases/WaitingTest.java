@@ -74,4 +74,44 @@ class WaitingTest {
                 .as("the fan's part number, which grows with each round that binds it")
                 .isLessThan(10);
     }
+
+    @Test
+    void aRuleKeepsItsTurnAtAPromisedPointWhileItMeetsASleeper() {
+        String fill = "put a/shelf (\"v\", 0)\n";
+        Played played = stage.actuators("a/fan")
+                .device("a/shelf", "slot", "0")
+                .withoutWakeReceiver()
+                .wakePeriodS(3)
+                .device("a/co2", "sensor", "0")
+                .rules("""
+                        bag a/pile
+                        rule hog
+                        when
+                          get a/pile ("v", _)
+                        do
+                          put a/pile ("v", 1)
+                          get a/shelf ("v", _)
+                          put a/shelf ("v", 1)
+                        then
+                          put a/shelf ("v", 2)
+                        then
+                          put a/fan ("v", 1)
+                        end
+                        rule other
+                        when
+                          rd a/co2 ("v", 1)
+                        do
+                          put a/fan ("v", 9)
+                        end""")
+                .request(100, "fill-0", 5_000, fill.repeat(16))
+                .request(500, "fill-1", 5_000, fill.repeat(16))
+                .request(900, "fill-2", 5_000, fill.repeat(16))
+                .request(1300, "fill-3", 5_000, fill.repeat(15))
+                .request(2_000, "start", 5_000, "put a/pile (\"v\", 1)")
+                .sample(3_000, "a/co2", 1, "")
+                .play(40);
+
+        assertThat(played.commits("other").get(0).decidedUs())
+                .isLessThan(played.commits("hog").get(1).decidedUs());
+    }
 }
