@@ -30,7 +30,7 @@ import org.rouse.replication.ReplicaNode;
  * member --no longer a holder--> absent, with its files deleted
  * </pre>
  *
- * A holder is dropped only after the group's leader has reported voters without it, so a replica that still counts is
+ * A holder is dropped only after the group's leader has reported committed voters without it, so a replica that still counts is
  * never deleted.
  */
 final class Group {
@@ -161,17 +161,17 @@ final class Group {
             return;
         }
         List<String> wanted = placement.getWantedList();
-        boolean settled =
-                held.members().size() == wanted.size() && held.members().containsAll(wanted);
+        // Even when the voters are as wanted: the member may still be carrying out an earlier wish.
+        held.changeMembers(wanted);
+        boolean settled = !held.isChangingMembers()
+                && held.members().size() == wanted.size()
+                && held.members().containsAll(wanted);
         lead = Lead.newBuilder()
                 .setGroup(name)
                 .setTerm(term)
                 .setSettledIn(settled && held.status().ready().containsAll(others(wanted)) ? directoryVersion : 0)
                 .build();
         steering = loop.after(STEER_US, () -> steer(service, term));
-        if (!settled) {
-            held.changeMembers(wanted);
-        }
         String successor = successor(held, wanted);
         if (successor != null && service.drain()) {
             held.transferLeadership(successor);

@@ -5,6 +5,7 @@ import static org.rouse.coordinator.TestCluster.SECOND_US;
 import static org.rouse.coordinator.TestCluster.name;
 import static org.rouse.coordinator.TestCluster.number;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -190,6 +191,42 @@ class ClusterTest {
                         cluster.await(repairs.resume(building, found.getPause().getEpoch())));
         assertCommits(cluster, 1, "b1", "after");
         assertThat(notes(cluster, 1, "b1")).isEqualTo(2);
+    }
+
+    @Test
+    void aChangeOfLeaderDoesNotRestartADeadline() {
+        TestCluster cluster = started(3, 3, 1);
+        int leader = leader(cluster, "b1");
+        CompletableFuture<ShardReply> waiting = cluster.submit(leader % 3 + 1, "b1", "k", "get b1/notes (7)");
+        cluster.clock.advance(4 * SECOND_US);
+        cluster.await(cluster.node(leader).handOver());
+
+        cluster.runUntil(waiting::isDone, 7);
+
+        assertThat(waiting.join().getAnswer().getDecision().getOutcome()).isEqualTo(Outcome.ABORTED);
+    }
+
+    /** Such a node deletes its replica, so a shard that went on to make it a voter would count on one that is gone. */
+    @Test
+    void aShardStopsCourtingANewcomerWhoseMoveWasCalledOff() {
+        TestCluster cluster = started(3, 3, 1);
+        int leader = leader(cluster, "b1");
+        String follower = name(leader % 3 + 1);
+        List<String> sentToNewcomer = new ArrayList<>();
+        cluster.losesTo =
+                (node, mailbox) -> node.equals(name(4)) && mailbox.equals("raft/b1") && sentToNewcomer.add(mailbox);
+        cluster.start(4);
+        cluster.await(cluster.node(leader).addCoordinator(name(4)));
+        cluster.await(cluster.node(leader).removeCoordinator(follower));
+        cluster.runUntil(() -> !sentToNewcomer.isEmpty(), 5);
+
+        cluster.await(cluster.node(leader).addCoordinator(follower));
+        cluster.await(cluster.node(leader).removeCoordinator(name(4)));
+        cluster.runUntil(() -> !cluster.node(leader).membersOf("b1").contains(name(4)), 5);
+        sentToNewcomer.clear();
+        cluster.clock.advance(2 * SECOND_US);
+
+        assertThat(sentToNewcomer).isEmpty();
     }
 
     private static TestCluster started(int coordinators, int replicas, int buildings) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -28,6 +29,9 @@ final class TestCluster {
     final VirtualClock clock = new VirtualClock(1_800_000_000L * SECOND_US);
     /** Says by its mailbox whether a message is lost. */
     Predicate<String> loses = mailbox -> false;
+
+    /** The same, by the node that it is for too. */
+    BiPredicate<String, String> losesTo = (node, mailbox) -> false;
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final NodeSettings settings;
@@ -152,7 +156,7 @@ final class TestCluster {
         @Override
         public void send(String node, String mailbox, byte[] message) {
             Life to = lives.get(node);
-            if (!dead && to != null && !loses.test(mailbox)) {
+            if (!dead && to != null && !loses.test(mailbox) && !losesTo.test(node, mailbox)) {
                 to.after(200, () -> to.mailboxes
                         .getOrDefault(mailbox, (from, bytes) -> to.unclaimed.add(bytes))
                         .receive(name, message));

@@ -85,6 +85,11 @@ final class GroupMember implements Member {
     }
 
     @Override
+    public boolean isChangingMembers() {
+        return roles.raft().isChangingMembers();
+    }
+
+    @Override
     public long term() {
         return roles.raft().term();
     }

@@ -7,6 +7,9 @@ public interface Member extends Replica {
     /** The voting members, as far as this one knows. */
     List<String> members();
 
+    /** Whether {@link #members} is not yet committed, so that a later leader may still go back on it. */
+    boolean isChangingMembers();
+
     long term();
 
     /** At most a few tens of milliseconds old. */
@@ -18,7 +21,7 @@ public interface Member extends Replica {
     /**
      * Makes the leader move the group to exactly these voters, one step at a time: a newcomer, which must have called
      * {@link ReplicaNode#join}, learns first and votes once it has caught up; then those not listed are removed. A new
-     * leader forgets the wish, so repeat it until {@link #members} agrees. Does nothing on a member that does not lead.
+     * leader forgets the wish, and this one keeps it until it hears another, so keep repeating it. Does nothing on a member that does not lead.
      */
     void changeMembers(List<String> voters);
 

@@ -11,6 +11,7 @@ import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.Return;
 import org.rouse.platform.Loop;
+import org.rouse.rules.Limits;
 
 /**
  * Puts questions to one group's leader, wherever it is. It runs on the group's loop.
@@ -26,6 +27,7 @@ import org.rouse.platform.Loop;
  */
 public final class Caller {
     private static final int MOST_CALLS = 50_000;
+    private static final long LEAST_DEADLINE_MS = 1_000;
     private static final long TICK_US = 50_000;
     private static final long REMIND_US = 500_000;
     private static final long PATIENCE_US = 3_000_000;
@@ -90,9 +92,23 @@ public final class Caller {
         call.askedUs = loop.nowUs();
         if (to != null) {
             calls.send(
-                    to,
-                    Call.newBuilder().setId(call.id).setQuestion(call.question).build());
+                    to, Call.newBuilder().setId(call.id).setQuestion(aged(call)).build());
         }
+    }
+
+    /**
+     * A leader that has not heard of a transaction starts it afresh, so it is given only what is left of the deadline. It
+     * always gets enough for one honest try.
+     */
+    private Question aged(Waiting call) {
+        long deadlineMs = call.question.getShard().getSubmit().getDeadlineMs();
+        long leftMs = Math.max(LEAST_DEADLINE_MS, deadlineMs - (loop.nowUs() - call.receivedUs) / 1000);
+        if (leftMs >= deadlineMs || deadlineMs > Limits.DEADLINE.toMillis()) {
+            return call.question;
+        }
+        Question.Builder aged = call.question.toBuilder();
+        aged.getShardBuilder().getSubmitBuilder().setDeadlineMs((int) leftMs);
+        return aged.build();
     }
 
     private void returned(String from, Return reply) {
@@ -146,6 +162,7 @@ public final class Caller {
     private static final class Waiting {
         final long id;
         final Question question;
+        final long receivedUs;
         final long limitUs;
         final Consumer<Result> answer;
         long encouragedUs;
@@ -155,6 +172,7 @@ public final class Caller {
         Waiting(long id, Question question, long nowUs, long limitUs, Consumer<Result> answer) {
             this.id = id;
             this.question = question;
+            this.receivedUs = nowUs;
             this.encouragedUs = nowUs;
             this.limitUs = limitUs;
             this.answer = answer;
