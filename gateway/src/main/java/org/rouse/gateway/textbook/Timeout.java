@@ -6,6 +6,8 @@ final class Timeout {
     private static final long LEAST_MARGIN_US = 3_000;
 
     private static final long CONGESTED_US = 40_000;
+    /** No queue of the radio is this long. A frame that took longer met a pause of the gateway itself. */
+    private static final long LONGEST_CONGESTION_US = 1_000_000;
 
     private long firstHopUs;
     private long congestedUntilUs;
@@ -26,7 +28,7 @@ final class Timeout {
     void frameLeft(long tookUs, long nowUs) {
         firstHopUs = tookUs;
         if (tookUs > CONGESTED_US) {
-            congestedUntilUs = nowUs + tookUs;
+            congestedUntilUs = nowUs + Math.min(tookUs, LONGEST_CONGESTION_US);
         }
     }
 
