@@ -10,10 +10,12 @@ import static org.rouse.verification.Story.tuple;
 import static org.rouse.verification.Story.us;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.record.RecordLine;
+import org.rouse.site.SiteFiles;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
@@ -186,5 +188,25 @@ class IsolationTest {
                 .put(FAR, story.fresh(tuple("note", 2)))
                 .commit();
         story.breaks(Check.FINAL_BAGS, "lacks (\"note\", 2)");
+    }
+
+    @Test
+    void aDeadbandHidesASampleNearTheOneBeforeItEvenIfThatWasHeldBack() {
+        Story banded = new Story("", Map.of(SiteFiles.POINTS, """
+                device,point,role,type,initial,deadband
+                a/lab/co2,ppm,sensor,number,600,50
+                a/lab/fan,speed,actuator,number,,
+                a/lab/damper,position,actuator,number,,
+                a/door/reader,badge,event,number,,
+                a/door/slot,count,slot,number,0,
+                """));
+        int first = banded.sample(100, CO2, tuple("ppm", 300));
+        int second = banded.sample(110, CO2, tuple("ppm", 800));
+        banded.sample(120, CO2, tuple("ppm", 790));
+        banded.letOut(300, CO2, first, tuple("ppm", 300));
+        Entry shown = banded.letOut(300, CO2, second, tuple("ppm", 800));
+        banded.txn(5000).rd(CO2, shown, "(\"ppm\", 800)").commit();
+        banded.passes(Check.FRESH_VOTES).sample(1000, CO2, tuple("ppm", 700));
+        banded.breaks(Check.FRESH_VOTES, "4000 ms");
     }
 }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.rouse.record.Answer;
 import org.rouse.record.Attempt;
+import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.record.Outcome;
 import org.rouse.record.RecordLine;
@@ -63,6 +64,17 @@ class ResultsTest {
         story.passes(Check.REPLICAS_AGREE);
         txn.abort("failover");
         story.breaks(Check.REPLICAS_AGREE, "different facts");
+    }
+
+    @Test
+    void aWipedLockIsNoOlderThanTheTransactionsBeforeItsOwn() {
+        Story story = new Story("");
+        story.txn(200_000).commit();
+        story.line(new RecordLine.Numbered("a.1.9999", FAN, 1)).line(DeviceLine.lock(Story.us(1000), FAN, 1));
+        story.breaks(Check.ONE_RESULT, "never had a result");
+        story.line(DeviceLine.wipe(Story.us(2000), FAN)).passes(Check.ONE_RESULT);
+        story.without(line -> line instanceof Attempt).txn(3000).commit();
+        story.breaks(Check.ONE_RESULT, "never had a result");
     }
 
     private String commit(double ms) {

@@ -87,7 +87,12 @@ final class Story {
     private long nextId = 1000;
 
     Story(String rules) {
+        this(rules, Map.of());
+    }
+
+    Story(String rules, Map<String, String> otherTables) {
         Map<String, String> texts = new HashMap<>(TABLES);
+        texts.putAll(otherTables);
         texts.put("rules/test.rules", "bag a/tokens holds (\"token\")\nbag b/notes\n" + rules);
         files = SiteFiles.of(texts);
     }
@@ -142,6 +147,12 @@ final class Story {
     Entry publish(double ms, String device, Tuple tuple, String... expects) {
         int row = sample(ms, device, tuple, expects);
         line(DeviceLine.publish(us(ms + 1), device, row, tuple, -row));
+        return new Entry(-row, tuple);
+    }
+
+    /** Publishes a sample that was held back. */
+    Entry letOut(double ms, String device, int row, Tuple tuple) {
+        line(DeviceLine.publish(us(ms), device, row, tuple, -row));
         return new Entry(-row, tuple);
     }
 

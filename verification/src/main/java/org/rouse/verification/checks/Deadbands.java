@@ -31,11 +31,17 @@ final class Deadbands {
             return false;
         }
         List<DeviceLine> publishes = device.publishes(point.name());
-        // The reading before may still have been on its way to flash.
-        int shown = DeviceHistory.countUpTo(publishes, sample.atUs());
-        return publishes.subList(Math.max(0, shown - 1), Math.min(publishes.size(), shown + 1)).stream()
-                .anyMatch(reading ->
-                        pattern.fits(requireNonNull(reading.tuple())) && areClose(reading, sample, point.deadband()));
+        // It is compared with the reading taken before it, which may still have been held back or on its way to flash.
+        int taken = DeviceHistory.countUpTo(publishes, sample.atUs());
+        while (taken < publishes.size()
+                && publishes.get(taken).row() > 0
+                && publishes.get(taken).row() <= sample.row()) {
+            taken++;
+        }
+        DeviceLine reading = taken == 0 ? null : publishes.get(taken - 1);
+        return reading != null
+                && pattern.fits(requireNonNull(reading.tuple()))
+                && areClose(reading, sample, point.deadband());
     }
 
     private static void check(
