@@ -65,7 +65,8 @@ final class Call {
         onAnswer = action;
     }
 
-    void readBody(int mostBytes, Consumer<Buffer> then) {
+    /** Refuses a body that is declared too large, and otherwise invites it. */
+    void admitBody(long mostBytes) {
         HttpServerRequest request = request();
         String declared = request.getHeader(HttpHeaders.CONTENT_LENGTH);
         if (declared != null && Long.parseLong(declared) > mostBytes) {
@@ -74,6 +75,11 @@ final class Call {
         if (request.headers().contains(HttpHeaders.EXPECT)) {
             request.response().writeContinue();
         }
+    }
+
+    void readBody(int mostBytes, Consumer<Buffer> then) {
+        admitBody(mostBytes);
+        HttpServerRequest request = request();
         Buffer body = Buffer.buffer();
         request.handler(chunk -> attempt(() -> {
             if (body.length() + chunk.length() > mostBytes) {
@@ -164,7 +170,7 @@ final class Call {
         }
     }
 
-    private static Rejection tooLarge(int mostBytes) {
+    private static Rejection tooLarge(long mostBytes) {
         return new Rejection(Kind.TOO_LARGE, "the body may have at most " + mostBytes + " bytes");
     }
 }

@@ -1,6 +1,5 @@
 package org.rouse.api;
 
-import io.vertx.core.buffer.Buffer;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -8,43 +7,23 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.Token;
-import org.rouse.coordinator.mending.BackupFile;
-import org.rouse.coordinator.mending.Backups;
 import org.rouse.coordinator.mending.Repairs;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Mended;
 import org.rouse.messages.proto.Pause;
 import org.rouse.rules.Names;
 
-/** Backups, restores, pauses and replaced devices. Files are packed and checked off the connection's thread. */
+/** Pauses, comparisons and replaced devices. */
 final class Mending {
     private static final int WHY_CHARS = 1_000;
     private static final int MOST_UNITS = 10_000;
 
     private final Coordinator coordinator;
-    private final Backups backups;
     private final Repairs repairs;
 
     Mending(Coordinator coordinator) {
         this.coordinator = coordinator;
-        backups = new Backups(coordinator);
         repairs = new Repairs(coordinator);
-    }
-
-    void backUp(Call call) {
-        call.await(
-                backups.take(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()))
-                        .thenApplyAsync(BackupFile::write),
-                file -> call.reply(200, "application/gzip", Buffer.buffer(file)));
-    }
-
-    void restore(Call call, Token token) {
-        call.readBody(
-                BackupFile.MOST_BYTES,
-                body -> answer(
-                        call,
-                        CompletableFuture.supplyAsync(() -> BackupFile.read(body.getBytes()))
-                                .thenCompose(backup -> backups.restore(backup, token.name()))));
     }
 
     void pause(Call call, Token token) {
@@ -106,7 +85,7 @@ final class Mending {
     }
 
     /** Lists the buildings that are paused. */
-    private static void answer(Call call, CompletableFuture<Map<String, Mended>> asked) {
+    static void answer(Call call, CompletableFuture<Map<String, Mended>> asked) {
         call.await(asked, answers -> {
             List<Map.Entry<String, Mended>> paused = answers.entrySet().stream()
                     .filter(answer -> answer.getValue().hasPause())

@@ -48,6 +48,7 @@ final class Routes {
         Explanations explanations = new Explanations(coordinator);
         Inspections inspections = new Inspections(coordinator);
         Mending mending = new Mending(coordinator);
+        BackupFiles backups = new BackupFiles(coordinator);
         Router router = Router.router(vertx);
 
         router.post("/v1/transactions").handler(forRole(OPERATOR, transactions::submit));
@@ -71,8 +72,8 @@ final class Routes {
         router.put("/v1/site").handler(forRole(ADMIN, admin::apply));
         router.get("/v1/site/versions").handler(forRole(VIEWER, (call, token) -> admin.versions(call)));
         router.get("/v1/site/versions/:version").handler(forRole(ADMIN, (call, token) -> admin.source(call)));
-        router.get("/v1/backup").handler(forRole(ADMIN, (call, token) -> mending.backUp(call)));
-        router.put("/v1/backup").handler(forRole(ADMIN, mending::restore));
+        router.get("/v1/backup").handler(forRole(ADMIN, (call, token) -> backups.backUp(call)));
+        router.put("/v1/backup").handler(forRole(ADMIN, backups::restore));
         router.post("/v1/pause").handler(forRole(ADMIN, mending::pause));
         router.post("/v1/compare").handler(forRole(ADMIN, (call, token) -> mending.compare(call)));
         router.post("/v1/resume").handler(forRole(ADMIN, (call, token) -> mending.resume(call)));

@@ -1,6 +1,7 @@
 package org.rouse.cli;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -29,18 +30,19 @@ final class BackupCommand implements Callable<Integer> {
         if (folder == null || !Files.isDirectory(folder) || (Files.exists(file) && !Files.isRegularFile(file))) {
             throw Exit.badInput(file + " is not a file in a folder that exists");
         }
-        byte[] backup = cluster.client().maintenance().backUp();
         // A temporary file is readable by its owner alone.
         Path part = Files.createTempFile(folder, ".backup", ".part");
-        try {
-            Files.write(part, backup, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        long bytes;
+        try (FileChannel written = FileChannel.open(part, StandardOpenOption.WRITE)) {
+            bytes = cluster.client().maintenance().backUp(part);
+            written.force(true);
             Files.move(part, file, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(part);
         }
         output.result(
-                Map.of("file", file.toString(), "bytes", backup.length),
-                () -> "Saved " + Output.count(backup.length, "byte") + " to " + file + ".");
+                Map.of("file", file.toString(), "bytes", bytes),
+                () -> "Saved " + Output.count(bytes, "byte") + " to " + file + ".");
         return Exit.FINE;
     }
 }

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.rouse.client.Maintenance;
 import org.rouse.client.Paused;
-import org.rouse.coordinator.mending.BackupFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,15 +31,15 @@ final class RestoreCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (!Files.isRegularFile(file) || Files.size(file) > BackupFile.MOST_BYTES) {
-            throw Exit.badInput(file + " is not a file of at most " + (BackupFile.MOST_BYTES >> 20) + " MiB");
+        if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
+            throw Exit.badInput(file + " is not a file that this user can read");
         }
-        if (!yes && !cluster.client().versions().isEmpty()) {
+        if (!cluster.client().versions().isEmpty() && !yes) {
             throw Exit.badInput("the cluster has a site. A restore replaces it and every bag, and stops all rules,"
                     + " safety rules too, until 'rouse resume'; add --yes to go ahead");
         }
         Maintenance maintenance = cluster.client().maintenance();
-        List<Paused> paused = maintenance.restore(Files.readAllBytes(file));
+        List<Paused> paused = maintenance.restore(file);
         output.progress("Restored and paused " + Output.count(paused.size(), "building") + ".");
         CompareCommand.show(CompareCommand.await(maintenance, null, true, output), output);
         return Exit.FINE;

@@ -1,8 +1,11 @@
 package org.rouse.client;
 
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,23 +24,31 @@ public final class Maintenance {
         this.failover = failover;
     }
 
-    /** The bytes of a backup file. A backup that is disturbed is tried again for half a minute. */
-    public byte[] backUp() {
+    /** Writes a backup over this file, and gives its size. One that is disturbed is tried again for half a minute. */
+    public long backUp(Path file) {
         return failover.run(WORK, server -> {
-            try (InputStream file = Server.body(server.open("GET", "/v1/backup", TRY))) {
-                return file.readAllBytes();
+            HttpURLConnection http = server.open("GET", "/v1/backup", TRY);
+            try (InputStream in = Server.body(http);
+                    OutputStream out = Files.newOutputStream(file)) {
+                long bytes = in.transferTo(out);
+                // The JDK takes a broken connection for the body's end.
+                if (bytes != http.getContentLengthLong()) {
+                    throw new IOException("the backup was cut short");
+                }
+                return bytes;
             }
         });
     }
 
     /** Gives the buildings, which are now paused. */
-    public List<Paused> restore(byte[] file) {
+    public List<Paused> restore(Path file) {
         return failover.run(WORK, server -> {
             HttpURLConnection http = server.open("PUT", "/v1/backup", TRY);
             http.setDoOutput(true);
+            http.setFixedLengthStreamingMode(Files.size(file));
             http.setRequestProperty("Content-Type", "application/gzip");
             try (OutputStream out = http.getOutputStream()) {
-                out.write(file);
+                Files.copy(file, out);
             }
             try (InputStream answer = Server.body(http)) {
                 return Json.read(answer.readAllBytes(), Pauses.class).paused();

@@ -1,23 +1,31 @@
 package org.rouse.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rouse.coordinator.mending.BackupFile;
+import org.rouse.coordinator.mending.BackupReader;
+import org.rouse.coordinator.mending.BackupWriter;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Backup;
+import org.rouse.messages.proto.BackupPiece;
+import org.rouse.messages.proto.EntryData;
 import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.StorePage;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
-import org.rouse.shard.state.BuildingImages;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
@@ -32,7 +40,7 @@ class MendingTest {
         Workshop shop = new Workshop(folder);
         shop.sample("b1/co2", "ppm", 1200);
         shop.commit("put b1/lamp (\"on\", 1); put b1/notes (1)");
-        Backup backup = shop.backUp();
+        byte[] backup = shop.backUp();
         shop.commit("put b1/lamp (\"on\", 2); put b2/valve (\"open\", 7); put b1/notes (2)");
         shop.pass(10);
         List<String> before = shop.moves();
@@ -59,7 +67,7 @@ class MendingTest {
         Workshop shop = new Workshop(folder);
         shop.replace("b1/lamp");
         shop.commit("put b1/lamp (\"on\", 1); put b2/notes (1)");
-        Backup backup = shop.backUp();
+        byte[] backup = shop.backUp();
         for (int loss = 0; loss < 2; loss++) {
             shop.wipe("b1/fan");
             shop.wipe("b1/fan");
@@ -126,11 +134,10 @@ class MendingTest {
         List<Integer> sizes = new ArrayList<>();
         for (int taken = 0; taken < 20; taken++) {
             shop.passMs(70);
-            List<Integer> notes = shop.backUp().getBuildingsList().stream()
-                    .flatMap(image -> image.getStoresList().stream())
-                    .filter(bag -> bag.getName().endsWith("/notes"))
-                    .map(bag -> bag.getEntriesCount())
-                    .toList();
+            byte[] backup = shop.backUp();
+            List<Integer> notes = List.of(
+                    entries(backup, "b1/notes").size(),
+                    entries(backup, "b2/notes").size());
             assertThat(notes.get(0)).isEqualTo(notes.get(1));
             sizes.add(notes.get(0));
         }
@@ -149,7 +156,7 @@ class MendingTest {
         shop.submit("put b1/fan (\"speed\", 3); then; put b1/lamp (\"on\", 4); put b2/notes (1)");
         shop.campus.fault(Target.DEVICE, "b1/fan", Action.JAM, true);
         shop.pass(2);
-        Backup backup = shop.backUp();
+        byte[] backup = shop.backUp();
         assertThat(shop.tuples("b2/notes")).isEmpty();
 
         shop.restore(backup);
@@ -162,40 +169,65 @@ class MendingTest {
     }
 
     @Test
-    void aBuildingThatIsTooLargeForABackupSaysSoAndServesOn() throws IOException {
+    void aStoreOfManyPagesIsRestoredThroughAFailoverAndSavedAgainInItsOrder() throws IOException {
         Workshop shop = new Workshop(folder);
-        Backup.Builder full = shop.backUp().toBuilder();
-        for (long id = 1; id <= BuildingImages.MOST_STORE_TUPLES; id++) {
-            full.getBuildingsBuilder(1)
-                    .getStoresBuilder(0)
-                    .addEntries(Protos.data(new Entry(id, Tuple.of(Value.of(id)))));
-        }
-        shop.restore(full.build());
+        byte[] large = withManyNotes(shop.backUp());
+        shop.restore(large, piece -> {
+            if (piece.getPage().getNumber() == 3) {
+                shop.pauseLeaderOf("b2");
+            }
+        });
         shop.resume();
-        assertThat(shop.backUp().getBuildings(1).getStores(0))
-                .isEqualTo(full.getBuildings(1).getStores(0));
-        shop.commit("put b2/notes (0)");
 
-        assertThatThrownBy(shop::backUp).hasMessageContaining("b2 hold more than 100000 tuples");
+        byte[] again = shop.backUp();
+        assertThat(pages(again)).hasSizeGreaterThan(10);
+        assertThat(entries(again, "b2/notes")).hasSize(150_000).isEqualTo(entries(large, "b2/notes"));
         shop.commit("put b1/notes (0); put b2/notes (0)");
     }
 
     @Test
+    void aRestoreThatStopsHalfwayCannotBeResumedOrSavedUntilItHasBeenRunAgain() throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.commit("put b2/notes (7)");
+        byte[] small = shop.backUp();
+        assertThatThrownBy(() -> shop.restore(withManyNotes(small), piece -> {
+                    if (piece.getPage().getNumber() == 3) {
+                        throw new IllegalStateException("the node died");
+                    }
+                }))
+                .hasMessageContaining("the node died");
+
+        int epoch = requireNonNull(shop.await(shop.repairs().pause(List.of("b2"), "ann", "again"))
+                        .get("b2"))
+                .getPause()
+                .getEpoch();
+        assertThatThrownBy(() -> shop.await(shop.repairs().resume("b2", epoch))).hasMessageContaining("only a part");
+        assertThatThrownBy(shop::backUp).hasMessageContaining("only a part");
+
+        shop.restore(small);
+        shop.resume();
+        assertThat(shop.tuples("b2/notes")).containsExactly("(7)");
+    }
+
+    @Test
     void aDamagedOrForeignFileIsRefused() throws IOException {
-        Backup backup = new Workshop(folder).backUp();
-        byte[] file = BackupFile.write(backup);
+        byte[] file = new Workshop(folder).backUp();
         byte[] flipped = file.clone();
         flipped[file.length - 6] ^= 1;
-
         for (byte[] bad : List.of(new byte[0], Arrays.copyOf(file, file.length - 1), flipped)) {
-            assertThatThrownBy(() -> BackupFile.read(bad)).hasMessageContaining("damaged");
+            assertThatThrownBy(reader(bad)::checkWhole).hasMessageContaining("damaged");
         }
-        assertThatThrownBy(
-                        () -> BackupFile.write(backup.toBuilder().setFormat(2).build()))
-                .hasMessageContaining("format 2");
+
+        ByteArrayOutputStream later = new ByteArrayOutputStream();
+        try (GZIPOutputStream out = new GZIPOutputStream(later)) {
+            out.write(new byte[] {0, 0, 0, 2});
+        }
+        assertThatThrownBy(reader(later.toByteArray())::checkWhole).hasMessageContaining("format 2");
+        Backup rest = reader(file).checkWhole();
         assertThatThrownBy(() ->
-                        BackupFile.write(backup.toBuilder().removeBuildings(1).build()))
+                        write(pages(file), rest.toBuilder().removeBuildings(1).build()))
                 .hasMessageContaining("buildings");
+        assertThatThrownBy(() -> write(pages(file).subList(0, 1), rest)).hasMessageContaining("lacks pages");
     }
 
     @Test
@@ -241,5 +273,52 @@ class MendingTest {
 
         assertThat(shop.moves().subList(movesBefore, shop.moves().size())).containsExactly("b1/door 0");
         assertThat(shop.tuples("b1/door")).containsExactlyInAnyOrder("(\"release\", 0)", "(\"mode\", 4)");
+    }
+
+    private static BackupReader reader(byte[] file) {
+        return new BackupReader(new ByteArrayInputStream(file));
+    }
+
+    private static List<StorePage> pages(byte[] file) {
+        return Stream.generate(reader(file)::next)
+                .takeWhile(BackupPiece::hasPage)
+                .map(BackupPiece::getPage)
+                .toList();
+    }
+
+    private static List<EntryData> entries(byte[] file, String name) {
+        return pages(file).stream()
+                .flatMap(page -> page.getBagsList().stream())
+                .filter(bag -> bag.getName().equals(name))
+                .flatMap(bag -> bag.getEntriesList().stream())
+                .toList();
+    }
+
+    private static byte[] write(List<StorePage> pages, Backup rest) {
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        try (BackupWriter writer = new BackupWriter(file)) {
+            pages.forEach(writer::add);
+            writer.finish(rest);
+        }
+        return file.toByteArray();
+    }
+
+    /** The same backup with fifteen more pages for b2, of 10,000 notes each, whose ids fall. */
+    private static byte[] withManyNotes(byte[] file) {
+        List<StorePage> pages = new ArrayList<>(pages(file));
+        for (int number = 1; number <= 15; number++) {
+            StorePage.Bag.Builder notes = StorePage.Bag.newBuilder().setName("b2/notes");
+            for (long id = -10_000L * number; notes.getEntriesCount() < 10_000; id--) {
+                notes.addEntries(Protos.data(new Entry(id, Tuple.of(Value.of(id)))));
+            }
+            pages.add(StorePage.newBuilder()
+                    .setBuilding("b2")
+                    .setNumber(number)
+                    .addBags(notes)
+                    .build());
+        }
+        Backup.Builder rest = reader(file).checkWhole().toBuilder();
+        rest.getBuildingsBuilder(1).setPages(16);
+        return write(pages, rest.build());
     }
 }

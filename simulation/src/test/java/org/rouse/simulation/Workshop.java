@@ -3,6 +3,8 @@ package org.rouse.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,15 +12,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.rouse.coordinator.Coordinator;
-import org.rouse.coordinator.mending.BackupFile;
+import org.rouse.coordinator.mending.BackupReader;
+import org.rouse.coordinator.mending.BackupWriter;
 import org.rouse.coordinator.mending.Backups;
 import org.rouse.coordinator.mending.Repairs;
 import org.rouse.gateway.Protocol;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
-import org.rouse.messages.proto.Backup;
+import org.rouse.messages.proto.BackupPiece;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Finding;
 import org.rouse.messages.proto.Mended;
@@ -190,12 +194,30 @@ final class Workshop {
                 .toList();
     }
 
-    Backup backUp() {
-        return BackupFile.read(BackupFile.write(await(new Backups(node()).take(clock.wallUs()))));
+    byte[] backUp() {
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        try (BackupWriter writer = new BackupWriter(file)) {
+            writer.finish(await(new Backups(node()).take(clock.wallUs(), page -> {
+                writer.add(page);
+                return CompletableFuture.completedFuture(null);
+            })));
+        }
+        return file.toByteArray();
     }
 
-    void restore(Backup backup) {
-        await(new Backups(node()).restore(backup, "ann"));
+    void restore(byte[] file) {
+        restore(file, piece -> {});
+    }
+
+    void restore(byte[] file, Consumer<BackupPiece> beforeEach) {
+        BackupReader reader = new BackupReader(new ByteArrayInputStream(file));
+        Supplier<CompletableFuture<BackupPiece>> pieces = () -> {
+            BackupPiece piece = reader.next();
+            beforeEach.accept(piece);
+            return CompletableFuture.completedFuture(piece);
+        };
+        await(new Backups(node())
+                .restore(new BackupReader(new ByteArrayInputStream(file)).checkWhole(), pieces, "ann"));
         pass(3);
     }
 
@@ -229,6 +251,13 @@ final class Workshop {
         campus.fault(Target.DEVICE, device, Action.WIPE, true);
         campus.fault(Target.DEVICE, device, Action.WIPE, false);
         pass(30);
+    }
+
+    /** For long enough to be deposed. No time passes in this call. */
+    void pauseLeaderOf(String building) {
+        String leader = requireNonNull(campus.leaderOf(building));
+        campus.fault(Target.COORDINATOR, leader, Action.PAUSE, true);
+        clock.after(1_500_000, () -> campus.fault(Target.COORDINATOR, leader, Action.PAUSE, false));
     }
 
     void restartLeaderOf(String building) {

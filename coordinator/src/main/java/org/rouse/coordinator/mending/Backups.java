@@ -7,13 +7,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.UnavailableException;
 import org.rouse.messages.proto.Backup;
+import org.rouse.messages.proto.BackupPiece;
 import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.Mend;
 import org.rouse.messages.proto.Mended;
+import org.rouse.messages.proto.StorePage;
 import org.rouse.messages.proto.Unit;
 import org.rouse.site.SiteFiles;
 
@@ -22,6 +26,7 @@ import org.rouse.site.SiteFiles;
  *
  * <pre>
  * close every gate, and wait until no shard holds a branch of another -> take every image -> open every gate
+ *   -> fetch the store bags that each shard froze with its image
  * </pre>
  *
  * <p>A commit across buildings needs a branch in a shard other than its home, from before its decision until that shard
@@ -29,38 +34,39 @@ import org.rouse.site.SiteFiles;
  * after them. If one cannot say that, the images are thrown away.
  */
 public final class Backups {
+    /** A large store can cost its shard a leader, and a page is safe to send again. */
+    private static final int MOST_TRIES = 10;
+
     private final Coordinator coordinator;
 
     public Backups(Coordinator coordinator) {
         this.coordinator = coordinator;
     }
 
-    /** Fails with an {@link UnavailableException} if it was disturbed, and is then worth asking for again. */
-    public CompletableFuture<Backup> take(long wallUs) {
+    /**
+     * Hands over each page, and then gives the rest. Fails with an {@link UnavailableException} if it was disturbed, and is
+     * then worth asking for again.
+     */
+    public CompletableFuture<Backup> take(long wallUs, Function<StorePage, CompletableFuture<Void>> pages) {
         return version().thenCompose(version -> {
             if (version == 0) {
                 throw new MistakeException("the cluster has no site, so there is nothing to back up");
             }
-            Backup.Builder backup = Backup.newBuilder()
-                    .setFormat(BackupFile.FORMAT)
-                    .setTakenWallUs(wallUs)
-                    .setSiteVersion(version);
+            Backup.Builder backup = Backup.newBuilder().setTakenWallUs(wallUs).setSiteVersion(version);
             return coordinator
                     .source(version)
                     .thenCompose(files -> {
                         backup.putAllFiles(files.files());
                         return images(new Shards(coordinator, coordinator.buildings()));
                     })
-                    .thenCompose(images -> {
-                        images.values().forEach(answer -> backup.addBuildings(answer.getImage()));
-                        return version();
-                    })
-                    .thenApply(after -> {
+                    .thenCompose(images -> version().thenCompose(after -> {
                         if (!after.equals(version)) {
                             throw new UnavailableException("the site changed during the backup; ask again");
                         }
-                        return backup.build();
-                    });
+                        return Shards.all(
+                                images.keySet(), building -> fetch(requireNonNull(images.get(building)), 0, pages));
+                    }))
+                    .thenApply(images -> backup.addAllBuildings(images.values()).build());
         });
     }
 
@@ -69,7 +75,8 @@ public final class Backups {
      * changes, so that no rule fires on it and no gateway is given an epoch that the lost cluster gave out. If it fails
      * halfway they stay paused, and it can be asked for again.
      */
-    public CompletableFuture<Map<String, Mended>> restore(Backup backup, String who) {
+    public CompletableFuture<Map<String, Mended>> restore(
+            Backup backup, Supplier<CompletableFuture<BackupPiece>> pieces, String who) {
         Map<String, BuildingImage> images = new HashMap<>();
         backup.getBuildingsList().forEach(image -> images.put(image.getBuilding(), image));
         List<String> buildings = backup.getBuildingsList().stream()
@@ -84,11 +91,52 @@ public final class Backups {
                 .thenCompose(made -> new Repairs(coordinator).pause(buildings, who, why))
                 .thenCompose(paused -> coordinator
                         .apply(SiteFiles.of(backup.getFilesMap()), who, why, 0, units)
-                        .thenCompose(applied -> new Shards(coordinator, buildings).order(building -> Mend.newBuilder()
-                                .setLoad(requireNonNull(images.get(building)))
-                                .setEpoch(requireNonNull(paused.get(building))
-                                        .getPause()
-                                        .getEpoch()))));
+                        .thenCompose(applied -> loadPages(pieces, paused))
+                        .thenCompose(loaded -> Shards.all(
+                                buildings,
+                                building -> insist(
+                                        building,
+                                        Mend.newBuilder().setLoad(requireNonNull(images.get(building))),
+                                        paused,
+                                        MOST_TRIES))));
+    }
+
+    private CompletableFuture<BuildingImage> fetch(
+            Mended frozen, int number, Function<StorePage, CompletableFuture<Void>> pages) {
+        Mend.Fetch.Builder wanted =
+                Mend.Fetch.newBuilder().setTicket(frozen.getTicket()).setNumber(number);
+        return Shards.order(
+                        coordinator,
+                        frozen.getImage().getBuilding(),
+                        Mend.newBuilder().setFetch(wanted))
+                .thenCompose(answer -> pages.apply(answer.getPage())
+                        .thenCompose(taken -> answer.getPage().getLast()
+                                ? CompletableFuture.completedFuture(frozen.getImage().toBuilder()
+                                        .setPages(number + 1)
+                                        .build())
+                                : fetch(frozen, number + 1, pages)));
+    }
+
+    private CompletableFuture<Void> loadPages(
+            Supplier<CompletableFuture<BackupPiece>> pieces, Map<String, Mended> paused) {
+        return pieces.get()
+                .thenCompose(piece -> piece.hasPage()
+                        ? insist(
+                                        piece.getPage().getBuilding(),
+                                        Mend.newBuilder().setLoadPage(piece.getPage()),
+                                        paused,
+                                        MOST_TRIES)
+                                .thenCompose(loaded -> loadPages(pieces, paused))
+                        : CompletableFuture.completedFuture(null));
+    }
+
+    private CompletableFuture<Mended> insist(
+            String building, Mend.Builder order, Map<String, Mended> paused, int tries) {
+        order.setEpoch(requireNonNull(paused.get(building)).getPause().getEpoch());
+        return Shards.order(coordinator, building, order)
+                .exceptionallyCompose(failure -> tries > 1 && failure.getCause() instanceof UnavailableException
+                        ? insist(building, order, paused, tries - 1)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private CompletableFuture<Map<String, Mended>> images(Shards shards) {

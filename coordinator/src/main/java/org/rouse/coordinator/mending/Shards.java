@@ -1,5 +1,6 @@
 package org.rouse.coordinator.mending;
 
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,18 +18,23 @@ import org.rouse.messages.proto.ShardRequest;
 record Shards(Coordinator coordinator, List<String> buildings) {
     /** Ends when every building has answered, and fails if any has not obeyed. */
     CompletableFuture<Map<String, Mended>> order(Function<String, Mend.Builder> orders) {
-        Map<String, CompletableFuture<Mended>> asked = new LinkedHashMap<>();
-        for (String building : buildings) {
-            CompletableFuture<ShardReply> reply = new CompletableFuture<>();
-            coordinator.request(
-                    building,
-                    ShardRequest.newBuilder().setMend(orders.apply(building)).build(),
-                    reply::complete);
-            asked.put(building, reply.thenApply(Shards::mended));
-        }
+        return all(buildings, building -> order(coordinator, building, orders.apply(building)));
+    }
+
+    static CompletableFuture<Mended> order(Coordinator coordinator, String building, Mend.Builder order) {
+        CompletableFuture<ShardReply> reply = new CompletableFuture<>();
+        coordinator.request(building, ShardRequest.newBuilder().setMend(order).build(), reply::complete);
+        return reply.thenApply(Shards::mended);
+    }
+
+    /** Starts the work for every building at once, and gives the results in the buildings' order. */
+    static <T> CompletableFuture<Map<String, T>> all(
+            Collection<String> buildings, Function<String, CompletableFuture<T>> work) {
+        Map<String, CompletableFuture<T>> asked = new LinkedHashMap<>();
+        buildings.forEach(building -> asked.put(building, work.apply(building)));
         return CompletableFuture.allOf(asked.values().toArray(CompletableFuture<?>[]::new))
                 .thenApply(done -> {
-                    Map<String, Mended> answers = new LinkedHashMap<>();
+                    Map<String, T> answers = new LinkedHashMap<>();
                     asked.forEach((building, answer) -> answers.put(building, answer.join()));
                     return answers;
                 });

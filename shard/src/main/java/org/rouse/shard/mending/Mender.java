@@ -19,7 +19,6 @@ import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Fenced;
-import org.rouse.shard.state.BuildingImages;
 import org.rouse.shard.state.DeviceState;
 
 /**
@@ -43,6 +42,7 @@ public final class Mender implements Cells.Listener {
     private final Cells.Listener serving;
     private final BooleanSupplier hasForeignBranches;
     private final @Nullable Pause pause;
+    private final StorePages pages;
     private List<DeviceSpec> toJoin = new ArrayList<>();
     private @Nullable Comparison comparison;
     private long soughtUs = Long.MIN_VALUE / 2;
@@ -53,6 +53,7 @@ public final class Mender implements Cells.Listener {
         this.serving = serving;
         this.hasForeignBranches = hasForeignBranches;
         pause = tenure.state().epoch().pause();
+        pages = new StorePages(tenure);
     }
 
     public void followPlan() {
@@ -61,6 +62,7 @@ public final class Mender implements Cells.Listener {
     }
 
     public void tick() {
+        pages.tick();
         if (comparison != null) {
             comparison.tick();
         } else if (pause == null && tenure.steadyUs() - soughtUs >= SEEK_EVERY_US) {
@@ -70,7 +72,7 @@ public final class Mender implements Cells.Listener {
         }
     }
 
-    /** Answers the orders that change no state. */
+    /** Answers the orders that are no {@link Overhaul}. */
     public void request(Mend order, Consumer<ShardReply> reply) {
         Mended.Builder answer = Mended.newBuilder();
         switch (order.getKindCase()) {
@@ -80,14 +82,18 @@ public final class Mender implements Cells.Listener {
                 return;
             }
             case IMAGE -> {
-                if (!BuildingImages.fits(tenure.state())) {
-                    reply.accept(ShardReply.newBuilder()
-                            .setMistake("the store bags of " + tenure.building() + " hold more than "
-                                    + BuildingImages.MOST_STORE_TUPLES + " tuples, which a backup cannot take")
-                            .build());
+                if (tenure.state().epoch().pagesLoaded() > 0) {
+                    reply.accept(Overhaul.halfRestored(tenure.building()));
                     return;
                 }
-                answer.setImage(BuildingImages.of(tenure.state(), tenure::uniqueId));
+                pages.freeze(answer);
+            }
+            case FETCH, LOAD_PAGE -> {
+                ShardReply refusal = order.hasFetch() ? pages.fetch(order.getFetch(), answer) : pages.load(order);
+                if (refusal != null) {
+                    reply.accept(refusal);
+                    return;
+                }
             }
             case OPEN_GATE -> answer.setTicket(tenure.gate().open(order.getOpenGate()) ? order.getOpenGate() : 0);
             case REPLACEMENTS_OF -> {

@@ -34,6 +34,10 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply) {
 
     /** The answer, if there is nothing to log. */
     public @Nullable ShardReply refusal(String building, ShardState state, long wallUs) {
+        return refusal(order, building, state, wallUs);
+    }
+
+    static @Nullable ShardReply refusal(Mend order, String building, ShardState state, long wallUs) {
         Epoch epoch = state.epoch();
         if (order.hasPause()) {
             return Epoch.at(wallUs) == 0 ? mistake("the clock of " + building + "'s leader is wrong; set it") : null;
@@ -43,6 +47,9 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply) {
         }
         if (epoch.pause() == null) {
             return order.hasResume() ? done(state) : mistake(building + " has been resumed meanwhile");
+        }
+        if (isOutOfTurn(order, epoch.pagesLoaded())) {
+            return halfRestored(building);
         }
         for (BuildingImage.Device device : order.getLoad().getDevicesList()) {
             Unit unit = device.getUnit();
@@ -54,9 +61,16 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply) {
                         + " restore into a cluster that has never had a site");
             }
         }
-        return order.hasLoad() && !state.prepared().isEmpty()
+        return !order.hasResume() && !state.prepared().isEmpty()
                 ? Replies.unavailable(building + " still waits for another building's outcome; try again")
                 : null;
+    }
+
+    /** A page or a load may come twice, and then finds that its turn has passed. That does no harm. */
+    private static boolean isOutOfTurn(Mend order, int pagesLoaded) {
+        return order.hasLoadPage()
+                ? order.getLoadPage().getNumber() > pagesLoaded
+                : pagesLoaded != 0 && pagesLoaded != order.getLoad().getPages();
     }
 
     public byte[] entry(long logTerm, long steadyUs, long wallUs) {
@@ -83,6 +97,10 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply) {
         return ShardReply.newBuilder()
                 .setMended(pause == null ? answer : answer.setPause(pause))
                 .build();
+    }
+
+    static ShardReply halfRestored(String building) {
+        return mistake(building + " holds only a part of a backup; run 'rouse restore' again");
     }
 
     private static ShardReply mistake(String why) {

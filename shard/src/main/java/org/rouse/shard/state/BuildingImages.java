@@ -1,9 +1,11 @@
 package org.rouse.shard.state;
 
-import static java.util.Objects.requireNonNull;
-
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.DeviceSpec;
@@ -19,28 +21,24 @@ import org.rouse.tuples.Entry;
 
 /** What a backup keeps of a shard. */
 public final class BuildingImages {
-    /** An image is made and loaded in one turn of the shard's loop, which must not miss its heartbeats. */
-    public static final int MOST_STORE_TUPLES = 100_000;
-
     private BuildingImages() {}
 
-    public static boolean fits(ShardState state) {
-        return state.plan.source().getBagsList().stream()
-                        .mapToLong(bag ->
-                                requireNonNull(state.shelves.bag(bag.getName())).size())
-                        .sum()
-                <= MOST_STORE_TUPLES;
-    }
+    /** {@code stores} shares its tuples with the bags, since they never change. */
+    public record Moment(BuildingImage image, Map<String, List<Entry>> stores) {}
 
     /** What a commit still owes after {@code then} is in it as if carried out, so that the commit is whole. */
-    public static BuildingImage of(ShardState state, LongSupplier storeIds) {
+    public static Moment of(ShardState state, LongSupplier storeIds) {
         List<StagedPart> owed = state.staged.all().stream()
                 .filter(part -> part.getOpsCount() > 0)
                 .toList();
         if (owed.isEmpty()) {
             return of(state);
         }
-        ShardState later = StateImages.copy(state);
+        Set<String> changing = owed.stream()
+                .flatMap(part -> part.getOpsList().stream())
+                .map(Op::getBag)
+                .collect(Collectors.toSet());
+        ShardState later = StateImages.copy(state, changing::contains);
         later.staged.forgetAll();
         for (StagedPart part : owed) {
             DeviceState device = later.plan.devices().containsKey(part.getBag()) ? later.device(part.getBag()) : null;
@@ -57,13 +55,12 @@ public final class BuildingImages {
         return of(later);
     }
 
-    private static BuildingImage of(ShardState state) {
+    private static Moment of(ShardState state) {
         BuildingImage.Builder image =
                 BuildingImage.newBuilder().setBuilding(state.plan.source().getBuilding());
+        Map<String, List<Entry>> stores = new LinkedHashMap<>();
         for (StoreBagSpec spec : state.plan.source().getBagsList()) {
-            BuildingImage.Bag.Builder bag = BuildingImage.Bag.newBuilder().setName(spec.getName());
-            state.shelves.entries(spec.getName()).forEach(entry -> bag.addEntries(Protos.data(entry)));
-            image.addStores(bag);
+            stores.put(spec.getName(), state.shelves.entries(spec.getName()));
         }
         state.plan.devices().values().forEach(device -> image.addDevices(of(state, device)));
         for (Mark mark : state.marks.values()) {
@@ -71,7 +68,7 @@ public final class BuildingImages {
                 image.addFiredBuilder().setRule(mark.getRule()).setSignature(mark.getSignature());
             }
         }
-        return image.build();
+        return new Moment(image.build(), stores);
     }
 
     private static BuildingImage.Device.Builder of(ShardState state, DeviceSpec spec) {

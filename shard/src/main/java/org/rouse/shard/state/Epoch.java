@@ -1,5 +1,7 @@
 package org.rouse.shard.state;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Pause;
 
@@ -24,6 +26,18 @@ public record Epoch(int number, long termOffset, @Nullable Pause pause) {
     public static int at(long wallUs) {
         long seconds = wallUs / 1_000_000 - ORIGIN_WALL_S;
         return seconds > 0 && seconds < LATEST ? (int) seconds : 0;
+    }
+
+    /** Of a restore that has begun and not ended. */
+    public int pagesLoaded() {
+        return pause == null ? 0 : pause.getPagesLoaded();
+    }
+
+    Epoch withPagesLoaded(int pages) {
+        return new Epoch(
+                number,
+                termOffset,
+                requireNonNull(pause).toBuilder().setPagesLoaded(pages).build());
     }
 
     /** How many low bits of an id are the leader's to count in. Terms are larger after the first epoch. */

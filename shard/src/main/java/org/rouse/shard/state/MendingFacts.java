@@ -5,6 +5,7 @@ import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.EntryData;
 import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.StorePage;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.Mending;
 
@@ -13,6 +14,10 @@ final class MendingFacts {
     private MendingFacts() {}
 
     static void mend(ShardState state, Mending mending) {
+        if (mending.getOrder().hasLoadPage()) {
+            load(state, mending.getOrder().getLoadPage());
+            return;
+        }
         Epoch epoch = state.epoch;
         if (mending.getOrder().hasPause()) {
             Pause pause = mending.getOrder().getPause();
@@ -20,10 +25,14 @@ final class MendingFacts {
             epoch = new Epoch(
                     number,
                     epoch.termOffset(),
-                    pause.toBuilder().setEpoch(number).build());
+                    pause.toBuilder()
+                            .setEpoch(number)
+                            .setPagesLoaded(epoch.pagesLoaded())
+                            .build());
             begin(state, epoch);
         } else if (mending.getOrder().hasLoad()) {
             load(state, mending.getOrder().getLoad(), mending.getSteadyUs());
+            epoch = epoch.withPagesLoaded(0);
         } else {
             epoch = new Epoch(epoch.number(), epoch.termOffset(), null);
             for (String device : state.plan.devices().keySet()) {
@@ -51,14 +60,26 @@ final class MendingFacts {
         state.shelves.feedCursor = Math.max(state.shelves.feedCursor + 1, epoch.leastFeedCursor());
     }
 
-    /** Whatever the site in force has no place for is passed over. */
-    private static void load(ShardState state, BuildingImage image, long steadyUs) {
-        for (BuildingImage.Bag bag : image.getStoresList()) {
+    /** The first page empties the store bags. Whatever the site in force has no place for is passed over. */
+    private static void load(ShardState state, StorePage page) {
+        if (page.getNumber() == 0) {
+            state.plan.source().getBagsList().forEach(bag -> state.shelves.reset(bag.getName()));
+        } else if (page.getNumber() != state.epoch.pagesLoaded()) {
+            return;
+        }
+        for (StorePage.Bag bag : page.getBagsList()) {
             if (state.plan.stores().contains(bag.getName())) {
-                state.shelves.reset(bag.getName());
-                bag.getEntriesList().forEach(entry -> state.shelves.add(bag.getName(), Protos.entry(entry)));
+                for (EntryData entry : bag.getEntriesList()) {
+                    // An apply between two pages may have made the bag afresh, with tuples of its own.
+                    state.shelves.remove(bag.getName(), entry.getId());
+                    state.shelves.add(bag.getName(), Protos.entry(entry));
+                }
             }
         }
+        state.epoch = state.epoch.withPagesLoaded(page.getNumber() + 1);
+    }
+
+    private static void load(ShardState state, BuildingImage image, long steadyUs) {
         for (BuildingImage.Device device : image.getDevicesList()) {
             if (state.plan.devices().containsKey(device.getUnit().getDevice())) {
                 load(state, device.getUnit().getDevice(), device);

@@ -95,8 +95,10 @@ public final class Shelves implements Bags {
 
     /** Makes the bag, or empties it. */
     void reset(String name) {
-        entries(name).forEach(entry -> remove(name, entry.id()));
-        bags.putIfAbsent(name, new Bag());
+        if (exported.contains(name)) {
+            entries(name).forEach(entry -> remove(name, entry.id()));
+        }
+        bags.put(name, new Bag());
         changed.add(name);
     }
 

@@ -1,6 +1,7 @@
 package org.rouse.shard.state;
 
 import java.util.ArrayList;
+import java.util.function.Predicate;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.shard.proto.Delivery;
@@ -35,10 +36,18 @@ public final class StateImages {
 
     /** Shares the plan and the tuples, which never change. */
     public static ShardState copy(ShardState original) {
+        return copy(original, bag -> true);
+    }
+
+    /** Also shares every bag that is not {@code changing}, so it is good only until the original changes. */
+    static ShardState copy(ShardState original, Predicate<String> changing) {
         ShardState state = withoutBags(original.plan, withoutBags(original).build());
         original.shelves.bags.forEach((name, entries) -> {
-            Bag bag = new Bag();
-            entries.entries().forEach(bag::add);
+            Bag bag = entries;
+            if (changing.test(name)) {
+                bag = new Bag();
+                entries.entries().forEach(bag::add);
+            }
             state.shelves.bags.put(name, bag);
         });
         return state;

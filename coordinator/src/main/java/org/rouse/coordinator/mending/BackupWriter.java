@@ -1,0 +1,58 @@
+package org.rouse.coordinator.mending;
+
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.zip.GZIPOutputStream;
+import org.rouse.messages.proto.Backup;
+import org.rouse.messages.proto.BackupPiece;
+import org.rouse.messages.proto.StorePage;
+
+/** Writes a backup's file, and makes the checks that reading will. Any thread may call it. */
+public final class BackupWriter implements AutoCloseable {
+    static final int FORMAT = 1;
+    static final int BUFFER_BYTES = 64 << 10;
+
+    private final BackupCheck check = new BackupCheck();
+    private final OutputStream file;
+    private final DataOutputStream out;
+
+    public BackupWriter(OutputStream file) {
+        this.file = file;
+        try {
+            out = new DataOutputStream(new GZIPOutputStream(file, BUFFER_BYTES));
+            out.writeInt(FORMAT);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    public synchronized void add(StorePage page) {
+        check.add(page);
+        write(BackupPiece.newBuilder().setPage(page));
+    }
+
+    /** Without this, the file is no backup. */
+    public synchronized void finish(Backup backup) {
+        check.finish(backup);
+        write(BackupPiece.newBuilder().setRest(backup));
+    }
+
+    @Override
+    public synchronized void close() {
+        try (file) {
+            out.close();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    private void write(BackupPiece.Builder piece) {
+        try {
+            piece.build().writeDelimitedTo(out);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package org.rouse.shard.mending;
+
+import java.util.List;
+import java.util.Map;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.EntryData;
+import org.rouse.messages.proto.StorePage;
+import org.rouse.tuples.Entry;
+
+/** The store bags as they were at one moment, which a backup fetches a page at a time while the shard goes on. */
+final class FrozenStores {
+    /** A page is one message, and in a restore one entry of the log. Neither may hold up a firing. */
+    private static final int PAGE_BYTES = 128 << 10;
+
+    private final String building;
+    private final List<Map.Entry<String, List<Entry>>> bags;
+    private int bag;
+    private int position;
+    private StorePage latest;
+
+    FrozenStores(String building, Map<String, List<Entry>> bags) {
+        this.building = building;
+        this.bags = List.copyOf(bags.entrySet());
+        latest = next(0);
+    }
+
+    /** The page after the latest if that is asked for, and otherwise the latest again. */
+    StorePage page(int number) {
+        if (number == latest.getNumber() + 1) {
+            latest = next(number);
+        }
+        return latest;
+    }
+
+    private StorePage next(int number) {
+        StorePage.Builder page = StorePage.newBuilder().setBuilding(building).setNumber(number);
+        for (int bytes = 0; bag < bags.size() && bytes < PAGE_BYTES; ) {
+            String name = bags.get(bag).getKey();
+            List<Entry> entries = bags.get(bag).getValue();
+            StorePage.Bag.Builder share = StorePage.Bag.newBuilder().setName(name);
+            bytes += name.length();
+            while (position < entries.size() && bytes < PAGE_BYTES) {
+                EntryData entry = Protos.data(entries.get(position++));
+                bytes += entry.getSerializedSize();
+                share.addEntries(entry);
+            }
+            page.addBags(share);
+            if (position == entries.size()) {
+                bag++;
+                position = 0;
+            }
+        }
+        return page.setLast(bag == bags.size()).build();
+    }
+}
