@@ -104,7 +104,10 @@ final class Inspections {
                 call,
                 call.query(List.of("building")),
                 Inspect.newBuilder().setView(View.WAITS),
-                gathered -> reply(call, gathered, json -> WaitChart.write(json, gathered.all.getWaitsList(), nowUs())));
+                gathered -> reply(
+                        call,
+                        gathered,
+                        json -> WaitChart.write(json, gathered.all.getWaitsList(), gathered.all.getNowUs())));
     }
 
     private <T extends Message> void list(
@@ -150,25 +153,25 @@ final class Inspections {
             replies.forEach((building, reply) -> {
                 Inspection share = reply.join().getInspection();
                 long total = all.getTotal() + share.getTotal();
-                all.mergeFrom(share).setTotal(total);
+                long nowUs = Math.max(all.getNowUs(), share.getNowUs());
+                all.mergeFrom(share).setTotal(total).setNowUs(nowUs);
                 if (!reply.join().hasInspection()) {
                     missing.add(building);
                 }
             });
+            if (all.getNowUs() == 0) {
+                all.setNowUs(System.currentTimeMillis() * 1000);
+            }
             then.accept(new Gathered(all.build(), missing));
         });
     }
 
     private static void reply(Call call, Gathered gathered, Json.Content content) {
         call.reply(200, json -> {
-            json.writeNumberField("now_us", nowUs());
+            json.writeNumberField("now_us", gathered.all.getNowUs());
             Json.strings(json, "missing", gathered.missing);
             content.write(json);
         });
-    }
-
-    private static long nowUs() {
-        return System.currentTimeMillis() * 1000;
     }
 
     private static String bounded(String what, @Nullable String text) {

@@ -27,7 +27,7 @@ async function recentTimeline() {
 function tiles(status, waits) {
   const led = status.buildings.filter(building => building.leader !== null);
   const sum = field => led.reduce((total, building) => total + building[field], 0);
-  const part = (label, some, all) => tile(label, outOf(some, all), some < all);
+  const part = (label, some, all) => tile(label, some === all && all > 999 ? `all ${count(all)}` : outOf(some, all), some < all);
   const alarms = openAlarms(status).length;
   return tag('div', {class: 'tiles'},
     part('coordinators up', status.coordinators.filter(node => node.up).length, status.coordinators.length),

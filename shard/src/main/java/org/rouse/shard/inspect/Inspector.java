@@ -69,7 +69,8 @@ public final class Inspector {
             case UNRECOGNIZED -> {}
         }
         ShardReply answer = ShardReply.newBuilder()
-                .setInspection(found.setTotal(search.found()))
+                .setInspection(
+                        found.setTotal(search.found()).setNowUs(tenure.loop().wallUs()))
                 .build();
         tenure.log().afterCommit(() -> reply.accept(answer));
     }
