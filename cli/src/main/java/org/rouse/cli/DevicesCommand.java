@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -69,6 +70,13 @@ final class DevicesCommand implements Callable<Integer> {
     @Option(names = "--device", description = "Run only this device, attached to the cell at --radio.")
     private @Nullable String device;
 
+    @Option(
+            names = "--unit",
+            paramLabel = "DEVICE=N",
+            description =
+                    "Fit the unit that 'rouse replace' named, in place of the device's first. It may be repeated.")
+    private Map<String, Integer> units = new HashMap<>();
+
     @Option(names = "--play", description = "Play the scenario's stimuli, counting from now.")
     private boolean play;
 
@@ -82,6 +90,9 @@ final class DevicesCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         if (device != null && !(cells.isEmpty() && elsewhere.isEmpty())) {
             throw Exit.badInput("--device runs one device alone, so it goes with neither --cell nor --elsewhere");
+        }
+        if (units.values().stream().anyMatch(unit -> unit < 1)) {
+            throw Exit.badInput("units are numbered from 1");
         }
         Scenario scenario = TypedScenario.load(folder);
         DevicesShell shell = start(scenario);
@@ -109,11 +120,12 @@ final class DevicesCommand implements Callable<Integer> {
     private DevicesShell start(Scenario scenario) throws IOException {
         InetSocketAddress address = Addresses.parse(radio);
         DevicesShell.Settings settings = new DevicesShell.Settings(
-                scenario,
-                Credentials.open(credentials)::cellSecret,
-                data,
-                new DeviceWatcher(this::show),
-                LockObserver.NONE);
+                        scenario,
+                        Credentials.open(credentials)::cellSecret,
+                        data,
+                        new DeviceWatcher(this::show),
+                        LockObserver.NONE)
+                .withUnits(units);
         Threads threads = new Threads(UnaryOperator.identity());
         if (device != null) {
             return DevicesShell.attachDevice(settings, device, address, threads);

@@ -91,7 +91,7 @@ final class CellsShare {
             }
             if (!beat.getStopped() && cue.getStage() == Cue.Stage.STOPPING) {
                 devices.finish().join();
-                beat.setStopped(true);
+                beat.setStopped(true, Map.of());
             }
             beat.setLockedDevices(devices.countLocked().join());
         } while (link.next(beat));

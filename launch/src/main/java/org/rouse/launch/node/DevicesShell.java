@@ -46,14 +46,22 @@ public final class DevicesShell {
     private final Map<DeviceRack, List<Stimulus>> stimuliByRack = new HashMap<>();
     private final List<DeviceRack> racks = new ArrayList<>();
 
-    /** {@code secrets} gives a cell's secret, from which its devices are given their keys. */
+    /**
+     * @param secrets gives a cell's secret, from which its devices are given their keys
+     * @param units the unit's number, of each device that has been replaced
+     */
     public record Settings(
             Scenario scenario,
             Function<String, CellSecret> secrets,
             Path data,
             Recorder recorder,
             LockObserver locks,
-            boolean syncsFlash) {
+            boolean syncsFlash,
+            Map<String, Integer> units) {
+        public Settings {
+            units.keySet().forEach(name -> device(scenario, name));
+        }
+
         /** With flash that outlasts the process, but not a power cut of the machine. */
         public Settings(
                 Scenario scenario,
@@ -61,7 +69,11 @@ public final class DevicesShell {
                 Path data,
                 Recorder recorder,
                 LockObserver locks) {
-            this(scenario, secrets, data, recorder, locks, false);
+            this(scenario, secrets, data, recorder, locks, false, Map.of());
+        }
+
+        public Settings withUnits(Map<String, Integer> replaced) {
+            return new Settings(scenario, secrets, data, recorder, locks, syncsFlash, replaced);
         }
     }
 
@@ -226,7 +238,11 @@ public final class DevicesShell {
     private static List<DeviceSetup> setups(Settings settings, String cell, List<Device> devices) {
         CellSecret secret = settings.secrets().apply(cell);
         return devices.stream()
-                .map(device -> DeviceSetup.of(device, settings.scenario().link(device.name()), secret))
+                .map(device -> DeviceSetup.of(
+                        device,
+                        settings.units().getOrDefault(device.name(), 1),
+                        settings.scenario().link(device.name()),
+                        secret))
                 .toList();
     }
 
