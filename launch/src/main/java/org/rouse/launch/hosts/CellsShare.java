@@ -56,7 +56,8 @@ final class CellsShare {
                             share.data(),
                             recorder,
                             (device, number, held) -> {},
-                            share.syncsFlash()),
+                            share.syncsFlash(),
+                            Map.of()),
                     cells,
                     Set.of(),
                     share.machine().address(),
@@ -91,7 +92,7 @@ final class CellsShare {
             }
             if (!beat.getStopped() && cue.getStage() == Cue.Stage.STOPPING) {
                 devices.finish().join();
-                beat.setStopped(true, Map.of());
+                beat.setStopped(true);
             }
             beat.setLockedDevices(devices.countLocked().join());
         } while (link.next(beat));
