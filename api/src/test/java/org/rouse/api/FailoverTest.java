@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,6 +125,28 @@ class FailoverTest extends ApiFixture {
                 .containsExactly("b1", "b2");
         client("admin").revokeToken("wall");
         assertThatThrownBy(watching::get).hasCauseInstanceOf(RejectedException.class);
+    }
+
+    @Test
+    void aLaterTryCarriesWhatIsLeftOfTheDeadline() throws Exception {
+        var answer = client.submitAsync(new Transaction("k1", "put b1/x (1)", Duration.ofSeconds(20), "normal"));
+        Asked again = second.asked.take();
+        again.decide(Outcome.COMMITTED);
+
+        assertThat(again.request().getSubmit().getDeadlineMs()).isBetween(1_000, 17_000);
+        assertThat(answer.get().committed()).isTrue();
+    }
+
+    @Test
+    void aNodeThatTakesNoBytesDoesNotHoldALargeRequestForEver() throws Exception {
+        try (ServerSocket frozen = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            RouseClient stuck = new RouseClient(List.of(URI.create("http://127.0.0.1:" + frozen.getLocalPort())), "t")
+                    .withPatience(Duration.ZERO);
+
+            assertThatThrownBy(() -> stuck.submit(new Transaction("k", "x".repeat(32 << 20), Duration.ZERO, "normal")))
+                    .isInstanceOf(NoAnswerException.class)
+                    .hasMessageContaining("does not take the request");
+        }
     }
 
     private void stopFirst() {

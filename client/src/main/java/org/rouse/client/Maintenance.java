@@ -44,12 +44,7 @@ public final class Maintenance {
     public List<Paused> restore(Path file) {
         return failover.run(WORK, server -> {
             HttpURLConnection http = server.open("PUT", "/v1/backup", TRY);
-            http.setDoOutput(true);
-            http.setFixedLengthStreamingMode(Files.size(file));
-            http.setRequestProperty("Content-Type", "application/gzip");
-            try (OutputStream out = http.getOutputStream()) {
-                Files.copy(file, out);
-            }
+            Upload.gzip(http, file);
             try (InputStream answer = Server.body(http)) {
                 return Json.read(answer.readAllBytes(), Pauses.class).paused();
             }

@@ -2,6 +2,7 @@ package org.rouse.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -33,6 +34,7 @@ public final class RouseClient {
 
     private static final Duration CATALOG_TRY = Duration.ofSeconds(15);
     private static final Duration APPLY_TRY = Duration.ofSeconds(110);
+    private static final long LEAST_DEADLINE_MS = 1_000;
     private static final int MOST_ASYNC = 4_096;
     private static final Executor ASYNC =
             new ThreadPoolExecutor(0, MOST_ASYNC, 10, TimeUnit.SECONDS, new SynchronousQueue<>(), task -> {
@@ -67,9 +69,15 @@ public final class RouseClient {
 
     /** Waits for the outcome. A commit's parts may still be pending. */
     public Answer submit(Transaction transaction) {
-        Submission body = new Submission(
-                transaction.key(), transaction.lines(), transaction.deadline().toMillis(), transaction.priority());
-        return call("POST", "/v1/transactions", body, TRY, transaction.deadline(), Answer.class);
+        long deadlineMs = transaction.deadline().toMillis();
+        long startedNs = System.nanoTime();
+        return failover.run(transaction.deadline(), server -> {
+            // A leader that has not heard of the key starts afresh, and must not get the whole deadline again.
+            long spentMs = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startedNs) * 1000;
+            long leftMs = Math.max(Math.min(deadlineMs, LEAST_DEADLINE_MS), deadlineMs - spentMs);
+            Submission body = new Submission(transaction.key(), transaction.lines(), leftMs, transaction.priority());
+            return exchange(server.open("POST", "/v1/transactions", TRY), Json.write(body), Answer.class);
+        });
     }
 
     public CompletableFuture<Answer> submitAsync(Transaction transaction) {
@@ -212,18 +220,19 @@ public final class RouseClient {
 
     <T> T call(String method, String path, @Nullable Object body, Duration eachTry, Duration work, Class<T> type) {
         byte[] json = body == null ? null : Json.write(body);
-        return failover.run(work, server -> {
-            HttpURLConnection http = server.open(method, path, eachTry);
-            if (json != null) {
-                Server.send(http, json);
+        return failover.run(work, server -> exchange(server.open(method, path, eachTry), json, type));
+    }
+
+    private static <T> T exchange(HttpURLConnection http, byte @Nullable [] json, Class<T> type) throws IOException {
+        if (json != null) {
+            Upload.json(http, json);
+        }
+        try (InputStream answer = Server.body(http)) {
+            if (json != null && http.getResponseCode() == HttpURLConnection.HTTP_ACCEPTED) {
+                throw new RejectedException(HttpURLConnection.HTTP_UNAVAILABLE, "it is still running", List.of());
             }
-            try (InputStream answer = Server.body(http)) {
-                if (json != null && http.getResponseCode() == HttpURLConnection.HTTP_ACCEPTED) {
-                    throw new RejectedException(HttpURLConnection.HTTP_UNAVAILABLE, "it is still running", List.of());
-                }
-                return Json.read(answer.readAllBytes(), type);
-            }
-        });
+            return Json.read(answer.readAllBytes(), type);
+        }
     }
 
     private static String parameter(String prefix, @Nullable String value) {

@@ -2,7 +2,6 @@ package org.rouse.client;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
@@ -64,14 +63,6 @@ final class Server {
         return http;
     }
 
-    static void send(HttpURLConnection http, byte[] json) throws IOException {
-        http.setDoOutput(true);
-        http.setRequestProperty("Content-Type", "application/json");
-        try (OutputStream out = http.getOutputStream()) {
-            out.write(json);
-        }
-    }
-
     /** The body of a response that succeeded. */
     static InputStream body(HttpURLConnection http) throws IOException {
         int status = status(http);
@@ -93,7 +84,7 @@ final class Server {
     }
 
     /** If the connection breaks, the JDK quietly sends the request again, and reports only how that second try failed. */
-    private static int status(HttpURLConnection http) throws IOException {
+    static int status(HttpURLConnection http) throws IOException {
         http.connect();
         try {
             return http.getResponseCode();
