@@ -18,6 +18,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -40,15 +41,21 @@ final class Broker {
     private static final int MOST_UNACKNOWLEDGED = 256;
     private static final int LARGEST_PACKET_BYTES = 1 << 20;
     private static final int KEEP_ALIVE_S = 10;
-    private static final int PATIENCE_S = 15;
+    private static final Duration PATIENCE = Duration.ofSeconds(15);
 
     private final String prefix;
+    private final Duration patience;
     private final Mqtt5AsyncClient client;
     private final Consumer<String> log;
     private final Semaphore room = new Semaphore(MOST_UNACKNOWLEDGED);
     private final AtomicLong lost = new AtomicLong();
 
     Broker(BrokerSettings settings, Consumer<String> log) throws IOException {
+        this(settings, log, PATIENCE);
+    }
+
+    Broker(BrokerSettings settings, Consumer<String> log, Duration patience) throws IOException {
+        this.patience = patience;
         this.log = log;
         prefix = settings.prefix() + "/";
         Mqtt5ClientBuilder builder = Mqtt5Client.builder()
@@ -80,13 +87,20 @@ final class Broker {
     }
 
     void connect() throws IOException, InterruptedException {
-        await(client.connectWith()
+        CompletableFuture<?> connecting = client.connectWith()
                 .cleanStart(true)
                 .keepAlive(KEEP_ALIVE_S)
                 .restrictions()
                 .maximumPacketSize(LARGEST_PACKET_BYTES)
                 .applyRestrictions()
-                .send());
+                .send();
+        try {
+            await(connecting);
+        } catch (IOException failed) {
+            // The library waits longer than this. A session that opened now would have no subscription, for good.
+            var unused = connecting.thenCompose(late -> client.disconnect());
+            throw failed;
+        }
     }
 
     /** Hands over the last level of the topic, and the payload, for as long as this connection lasts. */
@@ -129,9 +143,9 @@ final class Broker {
                 .build();
     }
 
-    private static void await(CompletableFuture<?> work) throws IOException, InterruptedException {
+    private void await(CompletableFuture<?> work) throws IOException, InterruptedException {
         try {
-            work.get(PATIENCE_S, TimeUnit.SECONDS);
+            work.get(patience.toMillis(), TimeUnit.MILLISECONDS);
         } catch (ExecutionException failure) {
             Throwable cause = failure;
             while (cause.getCause() != null) {
