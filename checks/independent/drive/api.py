@@ -9,10 +9,10 @@ LOST = 0  # The status of a call that got no answer.
 
 
 class Api:
-    def __init__(self, ports, token):
+    def __init__(self, ports, token, silence_s=SILENCE_S):
         self.size = len(ports)
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-        self._connections = [http.client.HTTPConnection("127.0.0.1", port, timeout=SILENCE_S) for port in ports]
+        self._connections = [http.client.HTTPConnection("127.0.0.1", port, timeout=silence_s) for port in ports]
 
     def __enter__(self):
         return self
@@ -26,7 +26,8 @@ class Api:
         try:
             connection.request(method, path, body and json.dumps(body).encode(), self._headers)
             response = connection.getresponse()
-            return response.status, json.loads(response.read())
+            data = response.read()
+            return response.status, data if response.getheader("Content-Type") == "application/gzip" else json.loads(data)
         except (OSError, http.client.HTTPException) as error:
             connection.close()
             return LOST, {"error": repr(error)}

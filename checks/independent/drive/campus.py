@@ -4,6 +4,10 @@ from dataclasses import dataclass
 
 TOKEN_UNIT = 10_000_000  # A token's value is its identity times this, plus the stamp of its last move.
 VALVE_MAX = 5_000_000
+SPANNING_CELLS = 30  # About so many have a room in another building.
+EDITIONS = 50
+PACE_S = 2
+LINGER_S = 1
 
 # device: (wake period in seconds, has a wake-up receiver, [(point, role, max, initial)])
 DEVICES = {
@@ -14,6 +18,12 @@ DEVICES = {
     "vent": (5, True, [("position", "actuator", "", 0)]),
     "valve": (1, False, [("position", "actuator", VALVE_MAX, 0)]),
     "locker": (2, True, [("count", "slot", "", 0), ("token", "slot", "", "")]),
+}
+# Each building has one plant, for the rarer kinds of rule and request. The role `held` is an actuator that takes holds.
+PUMP = (2, True, [("mark", "actuator", "", 0), ("speed", "held", "", 0)])
+PLANT = {
+    "bell": DEVICES["button"], "reader": DEVICES["button"], "damp": DEVICES["co2"], "heat": DEVICES["co2"],
+    "latch": DEVICES["fan"], "spare": DEVICES["fan"], "pump-1": PUMP, "pump-2": PUMP,
 }
 
 
@@ -27,16 +37,18 @@ class Room:
 class Campus:
     def __init__(self, buildings, cells, rooms_a_cell):
         self.buildings = [f"b{n + 1:02}" for n in range(buildings)]
-        self.gateways = [f"{self.buildings[c % buildings]}/c{c:03}/gw" for c in range(cells)]
+        homes = [cell * buildings // cells for cell in range(cells)]
+        self.gateways = [f"{self.buildings[home]}/c{cell:03}/gw" for cell, home in enumerate(homes)]
+        spanning = range(0, cells, max(1, cells // SPANNING_CELLS))
         self.rooms = []
-        for cell in range(cells):
+        for cell, home in enumerate(homes):
             for n in range(rooms_a_cell):
-                building = self.buildings[(cell + (n == 1)) % buildings]  # So that cells span buildings.
+                building = self.buildings[(home + (n == 1 and cell in spanning)) % buildings]
                 self.rooms.append(Room(f"{building}/c{cell:03}/room-{n}", building, cell))
         # Clients keep to a few rooms, where they meet one another and the rules.
-        self.busy_rooms = [room for n, room in enumerate(self.rooms) if n % rooms_a_cell < 2][:48]
+        self.busy_rooms = [self.rooms[cell * rooms_a_cell + n] for cell in spanning for n in (0, 1)]
+        self.plants = [Room(f"{building}/plant", building, homes.index(n)) for n, building in enumerate(self.buildings)]
         self.store_bags = self._store_bags()
-        self.rules = self._rules()
 
     def _store_bags(self):
         bags = {}
@@ -45,21 +57,28 @@ class Campus:
             bags[f"{building}/flag"] = []
             for k, pool in enumerate(("pool-a", "pool-b")):
                 bags[f"{building}/{pool}"] = [("token", (n * 20 + k * 10 + i + 1) * TOKEN_UNIT) for i in range(10)]
-        for room in self.rooms:
+        for room in self.rooms + self.plants:
             bags[f"{room.name}/receipts"] = []
+        for plant in self.plants:
+            bags[f"{plant.name}/turns"] = [("count", 0)]
+            bags[f"{plant.name}/last"] = [("refused", 0)]
+            bags[f"{plant.name}/editions"] = [("edition", n) for n in range(EDITIONS)]
         return bags
 
-    def _rules(self):
+    def _rules(self, edition):
         """Each rule's name, with its `when` line and its `do` lines."""
         rules = {}
         for n, room in enumerate(self.rooms):
             other = self.rooms[(n + 1) % len(self.rooms)]
+            then = ["then"] if room.name.endswith("room-0") else []
             rules[f"press:{room.name}"] = [
                 f'get {room.name}/button ("press", ?id)',
                 f'get {room.building}/census ("count", ?n)',
                 f'put {room.building}/census ("count", ?n + 1)',
                 f'put {room.name}/damper ("position", ?id)',
+                *then,
                 f'put {other.name}/fan ("position", ?id)',
+                *then,
                 f'put {room.name}/receipts ("receipt", ?id)',
             ]
             rules[f"air:{room.name}"] = [
@@ -67,32 +86,48 @@ class Campus:
                 f'put {room.name}/vent ("position", ?p)',
                 f'put {room.name}/receipts ("receipt", ?p)',
             ]
+        for plant in self.plants:
+            rules.update(_plant_rules(plant.name, edition))
         return rules
 
     def _devices(self):
-        for room in self.rooms:
-            for kind, (wake_s, on_demand, points) in DEVICES.items():
-                yield f"{room.name}/{kind}", room.cell, wake_s, on_demand, points
+        for zones, kinds in ((self.rooms, DEVICES), (self.plants, PLANT)):
+            for zone in zones:
+                for kind, (wake_s, on_demand, points) in kinds.items():
+                    yield f"{zone.name}/{kind}", zone.cell, wake_s, on_demand, points
 
-    def write(self, folder):
+    def zones_by_cell(self):
+        """For each cell, the devices of each room or plant that can be asked to vote."""
+        cells = [{} for _ in self.gateways]
+        for name, cell, *_ in self._devices():
+            zone, _, kind = name.rpartition("/")
+            if kind != "spare":
+                cells[cell].setdefault(zone, []).append(name)
+        return [list(zones.values()) for zones in cells]
+
+    def files(self, edition):
+        """The site folder. Editions differ in one rule of each building."""
         # Neighbouring gateways run in different processes, so a backup outlives its primary.
         gateways = [(name, self.gateways[c ^ 1]) for c, name in enumerate(self.gateways)]
         devices, points = [], []
         for name, cell, wake_s, on_demand, own_points in self._devices():
             devices.append((name, self.gateways[cell], wake_s, "yes" if on_demand else "no"))
             for point, role, most, initial in own_points:
+                role = role.replace("held", "actuator")
                 points.append((name, point, role, "number", "", most, initial, "never" if role == "event" else ""))
-        (folder / "rules").mkdir(parents=True)
-        _table(folder / "gateways.csv", "gateway,backup", gateways)
-        _table(folder / "devices.csv", "device,gateway,wake_period_s,on_demand", devices)
-        _table(folder / "points.csv", "device,point,role,type,min,max,initial,expires_s", points)
         text = []
         for bag, tuples in self.store_bags.items():
             holds = ", ".join(f'("{name}", {value})' for name, value in tuples)
             text.append(f"bag {bag} holds {holds}" if holds else f"bag {bag}")
-        for name, (when, *do) in self.rules.items():
-            text += [f"rule {name}", "when", when, "do", *do, "end"]
-        (folder / "rules" / "campus.rules").write_text("\n".join(text) + "\n")
+        for name, (when, *do) in self._rules(edition).items():
+            opening = {"pace": f"at most every {PACE_S}s\nwhen", "linger": f"when for {LINGER_S}s"}
+            text += [f"rule {name}", opening.get(name.partition(":")[0], "when"), when, "do", *do, "end"]
+        return {
+            "gateways.csv": _table("gateway,backup", gateways),
+            "devices.csv": _table("device,gateway,wake_period_s,on_demand", devices),
+            "points.csv": _table("device,point,role,type,min,max,initial,expires_s", points),
+            "rules/campus.rules": "\n".join(text) + "\n",
+        }
 
     def describe(self):
         """What the judge needs to know of the site."""
@@ -106,8 +141,30 @@ class Campus:
                 "max": {point: most for point, _, most, _ in points if most != ""},
             }
             initial += [[name, point, first] for point, role, _, first in points if first != "" and role != "sensor"]
-        return {"initial": initial, "devices": devices, "rules": self.rules, "token_unit": TOKEN_UNIT}
+        return {
+            "initial": initial, "devices": devices, "rules": self._rules("?edition"), "token_unit": TOKEN_UNIT,
+            "every_s": {"pace": PACE_S}, "for_s": {"linger": LINGER_S},
+        }
 
 
-def _table(path, header, rows):
-    path.write_text("\n".join([header, *(",".join(map(str, row)) for row in rows)]) + "\n")
+def _plant_rules(plant, edition):
+    receipt = f'put {plant}/receipts ("receipt", ?id)'
+    return {
+        f"gate:{plant}": [
+            f'get {plant}/reader ("press", ?id)',
+            f'get {plant}/turns ("count", ?n)',
+            "if round((?id + ?n) / 2) * 2 = ?id + ?n",
+            f'put {plant}/turns ("count", ?n + 1)',
+            f'put {plant}/latch ("position", ?id)',
+            "else",
+            f'set {plant}/last ("refused", ?id)',
+            'alarm "refused", ?id',
+        ],
+        f"edited:{plant}": [f'get {plant}/bell ("press", ?id)', f'rd {plant}/editions ("edition", {edition})', receipt],
+        f"pace:{plant}": [f'rd {plant}/heat ("ppm", ?id > 1000)', receipt],
+        f"linger:{plant}": [f'rd {plant}/damp ("ppm", ?id > 1000)', receipt],
+    }
+
+
+def _table(header, rows):
+    return "\n".join([header, *(",".join(map(str, row)) for row in rows)]) + "\n"

@@ -29,12 +29,12 @@ class Client:
             else:
                 self._reuse_key(self._random.choice(self._finished), campus)
 
-    def transact(self, stamp, shape, lines, deadline_ms):
+    def transact(self, stamp, shape, lines, deadline_ms, priority):
         request = {
             "key": f"k{stamp}",
             "lines": "\n".join(lines),
             "deadline_ms": deadline_ms,
-            "priority": self._random.choice(["normal", "normal", "comfort"]),
+            "priority": priority,
         }
         self._record.note("request", shape=shape, **request)
         if self._random.random() < 0.1:  # The same key then runs at two coordinators at once.
@@ -60,7 +60,7 @@ class Client:
         return self._insist(lambda: self._call("GET", path), patience_s)
 
     def _reuse_key(self, request, campus):
-        room = self._random.choice([room for room in campus.rooms if room.building == _home(request)])
+        room = self._random.choice([plant for plant in campus.plants if plant.building == _home(request)])
         lines = f'put {room.name}/receipts ("receipt", {self._record.stamp()})'
         self._exchange("reuse", request, "POST", "/v1/transactions", {**request, "lines": lines})
 

@@ -1,17 +1,22 @@
 """A cluster on loopback, made and started only with the documented commands."""
 
+import json
 import os
-import random
-import socket
 import subprocess
 from pathlib import Path
 from urllib.parse import quote
 
-from .api import Api
+from .api import SILENCE_S, Api
+from .network import Network, free_ports
 from .node import Node, Stuck, wait_until
 
 ROUSE = str(Path(__file__).resolve().parents[3] / "rouse")
 SMALL_JVM = "-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1 -Xmx768m"
+LARGE_JVMS = {
+    "coordinator": "-XX:ActiveProcessorCount=4 -XX:+UseParallelGC -XX:+UseTransparentHugePages -Xms3g -Xmx3g -Xmn768m",
+    "gateway": "-XX:ActiveProcessorCount=2 -XX:+UseTransparentHugePages -Xms1g -Xmx1g -Xmn256m",
+    "devices": "-XX:ActiveProcessorCount=2 -XX:+UseSerialGC -XX:+UseTransparentHugePages -Xms2g -Xmx2g -Xmn512m",
+}
 CELLS_A_PROCESS = 50
 START_PATIENCE_S = 90
 
@@ -19,35 +24,42 @@ START_PATIENCE_S = 90
 class Cluster:
     def __init__(self, campus, size, folder, record):
         self._campus, self._folder, self._record = campus, folder, record
-        self._environment = dict(os.environ)
-        if len(campus.gateways) <= CELLS_A_PROCESS:
-            self._environment.setdefault("ROUSE_JAVA_OPTS", SMALL_JVM)
         self._credentials = folder / "credentials"
-        self._table = folder / "cluster.csv"
+        self._token = None
         (folder / "logs").mkdir()
         self._processes = max(2, len(campus.gateways) // CELLS_A_PROCESS)
-        ports = _free_ports(2 * size + self._processes)
-        self._peer_ports, self._api_ports, self._radio_ports = ports[:size], ports[size : 2 * size], ports[2 * size :]
+        ports = free_ports()
+        self._api_ports, self._radio_ports = ([next(ports) for _ in range(count)] for count in (size, self._processes))
+        self.network = Network(
+            [f"coordinator-{n + 1}" for n in range(size)], [f"gateways-{n + 1}" for n in range(self._processes)], ports
+        )
         self.coordinators = [self._coordinator(n, size) for n in range(size)]
         self.gateways = [self._gateway(n) for n in range(self._processes)]
         self.racks = [self._rack(n) for n in range(self._processes)]
         self.nodes = self.coordinators + self.gateways + self.racks
 
     def _node(self, name, *arguments):
-        return Node(name, [ROUSE, *map(str, arguments)], self._environment, self._folder / "logs", self._record)
+        options = LARGE_JVMS[arguments[0]] if len(self._campus.gateways) > CELLS_A_PROCESS else SMALL_JVM
+        environment = {"ROUSE_JAVA_OPTS": options, **os.environ}
+        return Node(name, [ROUSE, *map(str, arguments)], environment, self._folder / "logs", self._record)
+
+    def _table(self, name):
+        path = self._folder / f"{name}.csv"
+        path.write_text(self.network.table(name))
+        return f"--cluster={path}"
 
     def _coordinator(self, n, size):
         name = f"coordinator-{n + 1}"
         return self._node(
             name, "coordinator", f"--credentials={self._credentials / name}", f"--data={self._folder / name}",
-            f"--cluster={self._table}", f"--replicas={size}", f"--api=127.0.0.1:{self._api_ports[n]}",
+            self._table(name), f"--replicas={size}", f"--api=127.0.0.1:{self._api_ports[n]}",
         )
 
     def _gateway(self, n):
         names = self._campus.gateways
         own = range(n, len(names), self._processes)
         return self._node(
-            f"gateways-{n + 1}", "gateway", f"--cluster={self._table}",
+            f"gateways-{n + 1}", "gateway", self._table(f"gateways-{n + 1}"),
             *(f"--credentials={self._credentials / 'gateways' / quote(names[c], safe='')}" for c in own),
             *(f"--radio={names[c]}=127.0.0.1:{self._radio_ports[self.rack_of(c)]}"
               for c in sorted({*own, *(c ^ 1 for c in own)})),
@@ -71,27 +83,31 @@ class Cluster:
     def disk_of(self, coordinator):
         return self._folder / coordinator.name
 
-    def api(self):
-        return Api(self._api_ports, (self._credentials / "client" / "token").read_text().strip())
+    def api(self, silence_s=SILENCE_S):
+        return Api(self._api_ports, self._token, silence_s)
 
     def found(self):
         site = self._folder / "site"
-        self._campus.write(site)
-        rows = [f"{node.name},127.0.0.1:{port}\n" for node, port in zip(self.coordinators, self._peer_ports)]
-        self._table.write_text("coordinator,address\n" + "".join(rows))
+        (site / "rules").mkdir(parents=True)
+        for name, text in self._campus.files(edition=0).items():
+            (site / name).write_text(text)
+        self.network.start()
         self._run("init", self._credentials, f"--site={site}", f"--coordinators={len(self.coordinators)}")
         self.start(self.coordinators + self.gateways)
         servers = ",".join(f"http://127.0.0.1:{port}" for port in self._api_ports)
         self._run("apply", site, f"--credentials={self._credentials}", f"--server={servers}", "--patience=60")
+        self._token = self._run(
+            "token", "create", "check", "--role=admin", "--safety", "--json",
+            f"--credentials={self._credentials}", f"--server={servers}", "--patience=60",
+        )["secret"]
         self.start(self.racks)
         self.wait_for("every device to join", lambda building: building["joined"] == building["devices"], 300)
 
     def _run(self, *arguments):
-        done = subprocess.run(
-            [ROUSE, *map(str, arguments)], env=self._environment, capture_output=True, text=True, check=False
-        )
+        done = subprocess.run([ROUSE, *map(str, arguments)], capture_output=True, text=True, check=False)
         if done.returncode != 0:
             raise Stuck(f"rouse {arguments[0]} exited with {done.returncode}: {done.stderr}")
+        return "--json" in arguments and json.loads(done.stdout)
 
     def start(self, nodes):
         for node in nodes:
@@ -111,6 +127,12 @@ class Cluster:
                         return body
         return None
 
+    def wait_until_rejoined(self, coordinators):
+        with self.api() as api:
+            for node in coordinators:
+                n = self.coordinators.index(node)
+                wait_until(f"{node.name} to rejoin", lambda: api.call(n, "GET", "/v1/status")[1].get("rejoined"), 60)
+
     def wait_for(self, what, is_well, patience_s):
         """Waits until every building has a leader and passes the test."""
 
@@ -123,19 +145,4 @@ class Cluster:
     def close(self):
         for node in self.nodes:
             node.close()
-
-
-def _free_ports(count):
-    """Ports below the ephemeral range, which no outgoing connection takes while their node is dead."""
-    ports = []
-    for port in random.SystemRandom().sample(range(12000, 32000), 2000):
-        try:
-            with socket.socket() as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp:
-                tcp.bind(("127.0.0.1", port))
-                udp.bind(("127.0.0.1", port))
-        except OSError:
-            continue
-        ports.append(port)
-        if len(ports) == count:
-            return ports
-    raise Stuck("found too few free ports")
+        self.network.close()

@@ -9,7 +9,6 @@ import shutil
 import signal
 import time
 
-REJOIN_S = 5  # What docs/scenarios.md allows a restarted coordinator.
 LEADERS_PATIENCE_S = 30
 
 
@@ -18,19 +17,16 @@ class Faults:
         self._cluster, self._device_logs, self._record, self._say = cluster, device_logs, record, say
         self._minority = len(cluster.coordinators) // 2
 
-    def lanes(self):
-        return [
-            [self._kill_coordinators, self._pause_coordinators, self._restart, self._wipe, self._roll_back, self._cut],
-            [self._kill_gateway, self._pause_gateway, self._kill_gateway, self._kill_all_gateways],
-            [self._kill_devices, self._pause_devices],
+    def lanes(self, has_blackouts):
+        coordinators = [
+            self._kill_coordinators, self._pause_coordinators, self._restart, self._wipe, self._roll_back,
+            self._isolate_coordinators, self._cut_one_way, self._cut_some_links,
         ]
-
-    def play(self, deck, gap_s, random, stop):
-        while True:
-            for fault in random.sample(deck, len(deck)):
-                if stop.wait(random.uniform(0.5, 1.5) * gap_s):
-                    return
-                fault(random)
+        gateways = [self._kill_gateway, self._pause_gateway, self._isolate_gateway, self._restart_gateway]
+        if has_blackouts:
+            coordinators.append(self._black_out)
+            gateways.append(self._kill_all_gateways)
+        return [coordinators, gateways, [self._kill_devices, self._pause_devices]]
 
     def copy_disks(self):
         for node in self._cluster.coordinators:
@@ -42,6 +38,7 @@ class Faults:
 
     def kill_for_good(self, random):
         """Kills a minority of coordinators and a gateway process, and returns them."""
+        self._cluster.wait_until_rejoined(self._cluster.coordinators)
         nodes = [*self._victims(random, self._minority), random.choice(self._cluster.gateways)]
         self._stop("kill for good", nodes)
         return nodes
@@ -53,9 +50,9 @@ class Faults:
             self._cluster.start(self._cluster.coordinators)
             self._cluster.wait_for("leaders after a power cut", lambda _: True, LEADERS_PATIENCE_S)
 
-    def _cut(self, random):
+    def _black_out(self, random):
         self.cut_power(random.uniform(0, 1))
-        time.sleep(REJOIN_S)
+        self._cluster.wait_until_rejoined(self._cluster.coordinators)
 
     def _victims(self, random, count):
         """Coordinators, of which the first leads a building."""
@@ -72,7 +69,7 @@ class Faults:
         spoil_disk(self._cluster.disk_of(nodes[0]))
         time.sleep(random.uniform(0, 2))
         self._cluster.start(nodes)
-        time.sleep(REJOIN_S)
+        self._cluster.wait_until_rejoined(nodes)
 
     def _kill_coordinators(self, random):
         self._bounce("kill", random, self._minority)
@@ -91,9 +88,44 @@ class Faults:
         self._bounce("roll back", random, 1, spoil_disk=restore)
 
     def _pause_coordinators(self, random):
-        for _ in range(3):
+        for _ in range(2):
             self._pause(self._victims(random, self._minority), random.choice([0.45, 0.8, 2, 4]))
             time.sleep(1)
+
+    def _isolate_coordinators(self, random):
+        """Their HTTP API still answers."""
+        nodes = self._victims(random, self._minority)
+        self._cut("cut off", nodes, self._others(nodes), random.uniform(1, 6))
+
+    def _cut_one_way(self, random):
+        nodes = self._victims(random, 1)
+        way = random.choice(["in", "out"])
+        self._cut(f"cut the way {way}", nodes, self._others(nodes), random.uniform(1, 4), [way])
+
+    def _cut_some_links(self, random):
+        """A leader keeps its gateways and loses its followers, or loses only some of each."""
+        nodes = self._victims(random, 1)
+        others = self._others(nodes)
+        followers = [node for node in others if node in self._cluster.coordinators]
+        some = random.sample(followers, self._minority) + random.sample(self._cluster.gateways, 1)
+        self._cut("cut some links", nodes, random.choice([followers, some]), random.uniform(1, 4))
+
+    def _isolate_gateway(self, random):
+        self._cut("cut off", [random.choice(self._cluster.gateways)], self._cluster.coordinators, random.uniform(1, 6))
+
+    def _others(self, nodes):
+        return [node for node in self._cluster.coordinators + self._cluster.gateways if node not in nodes]
+
+    def _cut(self, what, nodes, others, seconds, ways=("in", "out")):
+        self._announce(what, nodes, f" for {seconds:.1f} s, from {', '.join(other.name for other in others)}")
+        links = [(node.name, other.name) for node in nodes for other in others]
+        with self._cluster.network.cut([link if way == "out" else link[::-1] for link in links for way in ways]):
+            time.sleep(seconds)
+
+    def _restart_gateway(self, random):
+        nodes = [random.choice(self._cluster.gateways)]
+        self._stop("restart", nodes, signal.SIGTERM)
+        self._cluster.start(nodes)
 
     def _kill_gateway(self, random):
         self._kill_and_start([random.choice(self._cluster.gateways)], random.uniform(0, 4))
@@ -133,17 +165,17 @@ class Faults:
             node.reap()
 
     def _pause(self, nodes, seconds):
-        self._announce(f"pause for {seconds:.1f} s", nodes)
+        self._announce("pause", nodes, f" for {seconds:.1f} s")
         for node in nodes:
             node.pause()
         time.sleep(seconds)
         for node in nodes:
             node.resume()
 
-    def _announce(self, what, nodes):
+    def _announce(self, what, nodes, detail=""):
         names = [node.name for node in nodes]
-        self._record.note("fault", what=what, nodes=names)
-        self._say(f"{what}: {', '.join(names)}")
+        self._record.note("fault", what=what, nodes=names, detail=detail)
+        self._say(f"{what}: {', '.join(names)}{detail}")
 
     @contextlib.contextmanager
     def _outage(self, of, cells=None):

@@ -4,7 +4,7 @@ import itertools
 import json
 import time
 
-VERSION = 1
+VERSION = 2
 
 
 class Record:

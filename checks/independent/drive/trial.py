@@ -5,21 +5,27 @@ import threading
 import time
 import traceback
 
-from judge.bounds import unended_locks
-from judge.history import History
-from judge.rules import no_match_forgotten
-
-from .campus import DEVICES, Campus
+from .backlog import Backlog
+from .backup import saved_items
+from .campus import Campus
 from .client import Client
 from .cluster import Cluster
 from .faults import Faults
 from .node import Stuck, wait_until
+from .stock import Stock
+from .upkeep import Upkeep
 from .watchers import DeviceLogs, follow_outcomes
-from .workload import stir_rooms
+from .workload import stir
 
-WARM_UP_S = 3
+DEAD_FOR_GOOD_S = 3
+PROGRESS_S = 10
 SETTLE_PATIENCE_S = 100  # A rule that keeps failing may be paced to one try a minute.
-GAPS_S = (1, 6, 18)  # By lane. Outages must be rare enough to leave the time bounds something to judge.
+GAPS_S = (1, 5, 18)  # By lane. Outages must be rare enough to leave the time bounds something to judge.
+UPKEEP_GAP_S = 3
+UPKEEP_SILENCE_S = 20
+ROOM_SENSORS = [("button", "press"), ("co2", "ppm")]
+PLANT_SENSORS = [("bell", "press"), ("reader", "press"), ("damp", "ppm"), ("heat", "ppm")]
+PLANT_FIRINGS_A_SECOND = 3
 
 
 class Trial:
@@ -29,6 +35,7 @@ class Trial:
         self._cluster = Cluster(self._campus, options.coordinators, folder, record)
         self._device_logs = DeviceLogs(self._cluster.racks, record)
         self._faults = Faults(self._cluster, self._device_logs, record, say)
+        self._backlog = Backlog(record.entries)
         self._stop_faults, self._stop_load, self._stop_watching = (threading.Event() for _ in range(3))
 
     def run(self):
@@ -48,80 +55,110 @@ class Trial:
         self._spawn(self._device_logs.follow, self._stop_watching)
         self._cluster.found()
         self._watch_outcomes()
-        self._say(f"{len(self._campus.rooms) * len(DEVICES)} devices have joined")
-        clients = [
-            Client(self._cluster.api(), self._device_logs, self._random(f"client {n}"), self._record)
-            for n in range(self._options.clients)
-        ]
-        load = [self._spawn(c.work, self._campus, self._options.think_ms / 1000, self._stop_load) for c in clients]
-        load.append(self._spawn(
-            stir_rooms, self._campus, self._cluster, self._options.firings, self._random("rooms"), self._record,
-            self._stop_load,
-        ))
-        time.sleep(WARM_UP_S)
+        self._say("every device has joined")
+        clients = [self._client(f"client {n}") for n in range(self._options.clients)]
+        upkeep = Upkeep(self._cluster.api(UPKEEP_SILENCE_S), self._client("upkeep"), self._campus, self._record, self._say)
+        load = [*self._start_load(clients), self._spawn(self._tell_progress)]
+        time.sleep(self._options.warm_up)
+        load_began = time.time()
         self._faults.copy_disks()
         lanes = [
-            self._spawn(self._faults.play, deck, gap_s, self._random(f"lane {n}"), self._stop_faults)
-            for n, (deck, gap_s) in enumerate(zip(self._faults.lanes(), GAPS_S))
+            self._spawn(self._deal, deck, gap_s, self._random(f"lane {n}"), self._options.every_fault)
+            for n, (deck, gap_s) in enumerate(zip(self._faults.lanes(self._options.blackouts), GAPS_S))
         ]
+        lanes.append(self._spawn(self._deal, upkeep.deck(), UPKEEP_GAP_S, self._random("upkeep"), True))
         self._stop_faults.wait(self._options.seconds)
         self._finish(self._stop_faults, lanes)
 
         dead = self._faults.kill_for_good(self._random("for good"))
-        time.sleep(WARM_UP_S)
+        time.sleep(DEAD_FOR_GOOD_S)
+        self._record.note("load", start=load_began, firings_a_second=self._options.firings)
         self._finish(self._stop_load, load)
+        self._say("settling")
         self._settle()
         self._cluster.start([node for node in dead if node in self._cluster.gateways])
         self._faults.cut_power(0)
-        self._say("taking stock")
-        self._finish(None, [self._spawn(self._take_stock, c, n, len(clients)) for n, c in enumerate(clients)])
-        self._settle()
-        self._record.note("stock taken")
+        self._take_stock(clients, upkeep)
+
+    def _client(self, name):
+        return Client(self._cluster.api(), self._device_logs, self._random(name), self._record)
+
+    def _start_load(self, clients):
+        campus = self._campus
+        load = [self._spawn(client.work, campus, self._options.think_ms / 1000, self._stop_load) for client in clients]
+        for zones, sensors, rate in (
+            (campus.rooms, ROOM_SENSORS, self._options.firings),
+            (campus.plants, PLANT_SENSORS, PLANT_FIRINGS_A_SECOND * len(campus.plants)),
+        ):
+            load.append(self._spawn(
+                stir, zones, sensors, rate, 0.75 * self._options.warm_up, self._cluster, self._random(zones[0].name),
+                self._record, self._stop_load,
+            ))
+        return load
+
+    def _tell_progress(self):
+        fired = 0
+        while not self._stop_load.wait(PROGRESS_S):
+            self._backlog.has_moved()
+            before, fired = fired, self._backlog.firings
+            self._say(f"{(fired - before) / PROGRESS_S:.0f} firings committed a second")
+
+    def _deal(self, deck, gap_s, chance, must_finish):
+        """Plays shuffled decks until the faults end. If it must finish its first, it then does so without gaps."""
+        while must_finish or not self._stop_faults.is_set():
+            for card in chance.sample(deck, len(deck)):
+                if self._stop_faults.wait(chance.uniform(0.5, 1.5) * gap_s) and not must_finish:
+                    return
+                card(chance)
+            must_finish = False
 
     def _watch_outcomes(self):
         begun = {building: threading.Event() for building in self._campus.buildings}
         for building, event in begun.items():
-            self._spawn(follow_outcomes, self._cluster, building, self._record, event, self._stop_watching)
+            self._spawn(follow_outcomes, self._cluster, building, self._record, self._recall, event, self._stop_watching)
         wait_until("the streams of outcomes", lambda: all(event.is_set() for event in begun.values()), 30)
+
+    def _recall(self, building, first, last):
+        self._spawn(Stock(self._record).recall, self._client("recall"), building, first, last)
 
     def _settle(self):
         """Waits until nothing is undecided or pending, and devices and streams have long been silent."""
-        entries = self._record.entries
-        seen, busy_at = len(entries), time.monotonic()
+        busy_at = time.monotonic()
 
         def is_quiet(building):
-            nonlocal seen, busy_at
-            fresh = entries[seen:]
-            seen += len(fresh)
-            if fresh or building["undecided"] or building["pending_parts"]:
+            nonlocal busy_at
+            if self._backlog.has_moved() or building["undecided"] or building["pending_parts"]:
                 busy_at = time.monotonic()
-            return time.monotonic() - busy_at > 3 and not _has_unfinished_work(entries)
+            return time.monotonic() - busy_at > 3 and not self._backlog.unfinished()
 
         try:
             self._cluster.wait_for("the cluster to settle", is_quiet, SETTLE_PATIENCE_S)
         except Stuck as error:
-            self._record.note("trouble", what=f"{error}: {self._cluster.status()}")
+            self._record.note("trouble", what=f"{error}: {self._backlog.unfinished()[:10]} {self._cluster.status()}")
 
-    def _take_stock(self, client, n, clients):
-        client.ask_everything_again()
-        for building in self._campus.buildings[n::clients]:
-            code, body = client.get(f"/v1/bags?building={building}")
-            if code != 200 or any(bag["size"] != len(bag["entries"]) for bag in body["bags"]):
-                raise Stuck(f"could not list all of {building}: status {code}")
-            for bag in body["bags"]:
-                self._record.note("final", bag=bag["bag"], tuples=[entry["tuple"] for entry in bag["entries"]])
-        for room in self._campus.rooms[n::clients]:
-            lines = []
-            for device in (f"{room.name}/{kind}" for kind in DEVICES):
-                tuples = client.read(device)
-                if tuples is None:
-                    raise Stuck(f"could not read {device}")
-                self._record.note("final", bag=device, tuples=tuples)
-                lines += [f'rd {device} ("{name}", {value})' for name, value in tuples if name != "ppm"]
-            # A read shows only the coordinators' mirror. A commit means that the devices vouched for it.
-            answers = (client.transact(self._record.stamp(), "probe", lines, 10_000) for _ in range(3))
-            if not any((last := answer).get("outcome") == "committed" for answer in answers):
-                self._record.note("trouble", what=f"{room.name} did not vouch for its bags in three tries: {last}")
+    def _take_stock(self, clients, upkeep):
+        self._say("taking stock")
+        stock, buildings = Stock(self._record), self._campus.buildings
+        self._finish(None, [self._spawn(client.ask_everything_again) for client in clients])
+        self._finish(None, [self._spawn(stock.list_building, self._client(name), name) for name in buildings])
+        self._say("asking every device")
+        probes = [
+            self._spawn(stock.probe, self._client(f"cell {n}"), zones) for n, zones in enumerate(self._campus.zones_by_cell())
+        ]
+        upkeep.command_replaced(self._random("replaced"))
+        self._finish(None, probes)
+        self._settle()
+        self._say("reading history and health")
+        self._finish(None, [self._spawn(stock.read_past, self._client(name), name) for name in buildings])
+        self._record.note("versions", versions=upkeep.versions())
+        self._cluster.wait_for("the alarms", self._note_alarms, 30)
+        for backup in upkeep.backups:
+            self._record.note("backup", sent=backup["sent"], t=backup["t"], items=saved_items(backup["file"]))
+        self._record.note("stock taken")
+
+    def _note_alarms(self, building):
+        self._record.note("alarms", building=building["name"], alarms=building["alarms"])
+        return True
 
     def _random(self, purpose):
         return random.Random(f"{self._options.seed} {purpose}")
@@ -145,8 +182,3 @@ class Trial:
             stop.set()
         for thread in threads:
             thread.join()
-
-
-def _has_unfinished_work(entries):
-    history = History(list(entries))
-    return any(unended_locks(history)) or any(no_match_forgotten(history))

@@ -2,6 +2,7 @@
 
 import json
 import re
+import sys
 import threading
 import time
 
@@ -9,32 +10,47 @@ PAIR = re.compile(r'\("(\w+)", (-?\d+)\)')
 
 
 class DeviceLogs:
-    """The lines of `rouse devices --show`. A line's time is when it was read, so never before it happened."""
+    """The lines of `rouse devices --show`. Each was printed after its `since` and before its `t`."""
 
     def __init__(self, racks, record):
         self._files = [open(rack.output, "rb", buffering=0) for rack in racks]
         self._unfinished = [b""] * len(racks)
         self._record = record
+        self._drained_from = 0
         self._lock = threading.Lock()
 
     def drain(self):
         """Records every line printed so far, so that what is recorded next is known to have come after them."""
+        asked = time.time()
         with self._lock:
+            if self._drained_from > asked:
+                return
+            since, self._drained_from = self._drained_from, time.time()
             for n, file in enumerate(self._files):
-                *lines, self._unfinished[n] = (self._unfinished[n] + file.read()).split(b"\n")
-                for line in map(json.loads, lines):
-                    if "event" in line:
-                        pair = PAIR.fullmatch(line["tuple"])
-                        pair = pair and [pair[1], int(pair[2])]
-                        self._record.note("device", device=line["device"], event=line["event"], tuple=pair)
+                text, _, self._unfinished[n] = (self._unfinished[n] + file.read()).rpartition(b"\n")
+                now = time.time()
+                self._record.entries.extend([
+                    {
+                        "kind": "device", "t": now, "since": since, "device": sys.intern(line["device"]),
+                        "event": sys.intern(line["event"]), "tuple": _pair(line["tuple"]),
+                    }
+                    for line in json.loads(b"[" + text.replace(b"\n", b",") + b"]")
+                    if line.get("event", "sample") != "sample"
+                ])
 
     def follow(self, stop):
         while not stop.wait(0.01):
             self.drain()
 
 
-def follow_outcomes(cluster, building, record, has_begun, stop):
-    last_id, node = None, 0
+def _pair(text):
+    pair = text and PAIR.fullmatch(text)
+    return [pair[1], int(pair[2])] if pair else None
+
+
+def follow_outcomes(cluster, building, record, recall, has_begun, stop):
+    """After a `missed` event it calls `recall` with the times of the decisions on either side of the gap."""
+    last_id, node, decided, has_gap = None, 0, "2020-01-01T00:00:00Z", False
     with cluster.api() as api:
         while not stop.is_set():
             for event in api.events(node, f"/v1/outcomes?building={building}", last_id):
@@ -43,9 +59,15 @@ def follow_outcomes(cluster, building, record, has_begun, stop):
                 if event is None:
                     continue
                 if event.get("event") == "outcome":
-                    record.note("outcome", body=json.loads(event["data"]))
+                    body = json.loads(event["data"])
+                    record.note("outcome", body=body)
+                    if body["decided"]:
+                        if has_gap:
+                            recall(building, decided, body["decided"])
+                        decided, has_gap = body["decided"], False
                 elif event.get("event") == "missed":
-                    record.note("trouble", what=f"the outcomes of {building} missed {event.get('data')}")
+                    record.note("missed", building=building, count=json.loads(event["data"])["missed"])
+                    has_gap = True
                 if "id" in event:
                     last_id = event["id"]
                     has_begun.set()

@@ -4,20 +4,25 @@ import time
 
 from .campus import TOKEN_UNIT, VALVE_MAX
 
+PRIORITIES = ("safety", "manual", "normal", "comfort")
+
 
 class Workload:
     def __init__(self, campus, random):
         self._campus, self._random = campus, random
 
     def next(self, stamp):
-        """Returns the kind of a transaction, its lines and its deadline."""
+        """Returns the kind of a transaction, its lines, its deadline and its priority."""
         make, _, deadline_ms = self._random.choices(self._KINDS, [weight for _, weight, _ in self._KINDS])[0]
         lines = make(self, stamp)
-        if self._random.random() < 0.5 and make is not Workload.audit:
+        priority = self._random.choice(["normal", "normal", "comfort"])
+        if make in (Workload.hold, Workload.override):  # In one building, as `safety` across two spoils a backup.
+            priority = self._random.choice(PRIORITIES) if make is Workload.hold else "safety"
+        elif self._random.random() < 0.5 and make is not Workload.audit:
             lines.append(f'put {self._rooms(1)[0]}/receipts ("receipt", {stamp})')
         if self._random.random() < 0.05:
-            return "hurried", lines, self._random.randint(5, 150)  # The deadline races the decision.
-        return make.__name__, lines, deadline_ms
+            return "hurried", lines, self._random.randint(5, 150), priority  # The deadline races the decision.
+        return make.__name__, lines, deadline_ms, priority
 
     def bag_to_read(self):
         return self._random.choice([*self._counters(1), *self._pools(1), *self._actuators(1)])
@@ -61,6 +66,25 @@ class Workload:
         (room,) = self._rooms(1)
         return [f'rd {room}/co2 ("ppm", ?p)', "if ?p > 1000", *self.command(stamp)]
 
+    def staged(self, stamp):
+        first, *others = self.command(stamp)
+        return [first, *(line for other in others for line in ("then", other))]
+
+    def override(self, stamp):
+        """It does not wait for a command that stands after `then`, but supersedes it."""
+        return self.command(stamp)[:1]
+
+    def hold(self, stamp):
+        """A release has no value of its own, so the mark tells in which order the pump took these."""
+        pump = f"{self._random.choice(self._campus.plants).name}/pump-{self._random.randint(1, 2)}"
+        speed, release = f'{pump} ("speed", {stamp})', f'release {pump} ("speed")'
+        timed = f"hold {speed} for {self._random.choice([200, 600, 2000])}ms"
+        line = self._random.choice([f"hold {speed}", timed, f"put {speed}", release, release, release])
+        return [f'put {pump} ("mark", {stamp})', line]
+
+    def sound_alarm(self, stamp):
+        return [*self.transfer(stamp), f'alarm "moved", {stamp}']
+
     def audit(self, _):
         bags = [(bag, "count") for bag in self._counters(2) + self._lockers(self._random.randint(0, 1))]
         bags += [(bag, "position") for bag in self._actuators(self._random.randint(0, 2))]
@@ -88,13 +112,15 @@ class Workload:
             f'get {last}/locker ("count", -1)',
             "if ?n0 < 0",
         ])
-        return [*_count(self._lockers(1)), *(f'put {room}/fan ("position", {stamp})' for room in devices), spoiler]
+        commands = [f'put {room}/fan ("position", {stamp})' for room in devices]
+        return [*_count(self._lockers(1)), *commands, f'alarm "doomed", {stamp}', spoiler]
 
     # (kind, weight, deadline in ms). Those that may have to wait for a tuple give up early.
     _KINDS = (
         (transfer, 20, 1000), (device_transfer, 6, 1000), (count, 16, 5000), (device_count, 8, 5000),
         (command, 8, 5000), (guarded_command, 4, 1000), (audit, 12, 5000), (compare, 4, 300),
         (raise_flag, 8, 300), (lower_flag, 10, 300), (doomed, 4, 500),
+        (staged, 5, 5000), (override, 3, 5000), (hold, 10, 5000), (sound_alarm, 2, 1000),
     )
 
 
@@ -113,16 +139,17 @@ def _count(bags):
     ]
 
 
-def stir_rooms(campus, cluster, firings_a_second, random, record, stop):
-    """Presses buttons and changes readings at a steady rate, however the cluster copes."""
-    due = time.monotonic()
+def stir(zones, sensors, firings_a_second, ramp_s, cluster, random, record, stop):
+    """Presses buttons and changes readings at a steady rate, however the cluster copes.
+
+    `sensors` has (kind, point)s. The rate rises at first, while the nodes' code is still being compiled.
+    """
+    began = due = time.monotonic()
     while not stop.wait(max(0, due - time.monotonic())):
-        room, stamp, draw = random.choice(campus.rooms), record.stamp(), random.random()
-        kind, point = ("button", "press") if draw < 0.5 else ("co2", "ppm")
-        value = stamp if draw < 0.85 else -stamp
-        rack = cluster.racks[cluster.rack_of(room.cell)]
+        zone, (kind, point), stamp = random.choice(zones), random.choice(sensors), record.stamp()
+        value = -stamp if point == "ppm" and random.random() < 0.3 else stamp
         sent = time.time()
-        if rack.type_line(f"{room.name}/{kind} {point} {value}"):
-            record.note("stimulus", sent=sent, device=f"{room.name}/{kind}", tuple=[point, value])
+        if cluster.racks[cluster.rack_of(zone.cell)].type_line(f"{zone.name}/{kind} {point} {value}"):
+            record.note("stimulus", sent=sent, device=f"{zone.name}/{kind}", tuple=[point, value])
         if value > 0:
-            due += random.expovariate(firings_a_second)
+            due += random.expovariate(firings_a_second * min(1, 0.1 + (due - began) / ramp_s))

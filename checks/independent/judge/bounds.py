@@ -2,7 +2,7 @@
 
 from collections import deque
 
-from .devices import changes, parts
+from .devices import parts
 
 ACTION_BOUND_S = 10
 LOCK_BOUND_S = 30
@@ -10,12 +10,11 @@ LOCK_BOUND_S = 30
 
 def action_bound(history):
     """Each part is applied within one wake period plus 10 s."""
-    times = changes(history)
     for commit, event, item in parts(history):
         bound_s = history.site["devices"][item[0]]["wake_s"] + ACTION_BOUND_S
-        for done in times.get((event, item), ())[:1]:
-            if done > history.due(commit.decided, bound_s, item[0]):
-                yield f"{event} {item} came {done - commit.decided:.1f} s after {commit}"
+        for line in history.changes.get((event, item), ())[:1]:
+            if line["t"] > history.due(commit.decided, bound_s, item[0]):
+                yield f"{event} {item} came {line['t'] - commit.decided:.1f} s after {commit}"
 
 
 def _locks(history):
@@ -36,15 +35,10 @@ def _locks(history):
             yield device, locked, None
 
 
-def unended_locks(history):
+def locks_end(history):
+    """Each lock ends within 30 s, also when its coordinator or gateway never returns."""
     for device, locked, unlocked in _locks(history):
         if unlocked is None:
             yield f"{device} locked at {locked:.3f} and never unlocked"
-
-
-def locks_end(history):
-    """Each lock ends within 30 s, also when its coordinator or gateway never returns."""
-    yield from unended_locks(history)
-    for device, locked, unlocked in _locks(history):
-        if unlocked is not None and unlocked > history.due(locked, LOCK_BOUND_S, device):
+        elif unlocked - locked > LOCK_BOUND_S and unlocked > history.due(locked, LOCK_BOUND_S, device):
             yield f"{device} locked at {locked:.3f} for {unlocked - locked:.1f} s"

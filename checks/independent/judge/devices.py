@@ -3,39 +3,27 @@
 import bisect
 from collections import defaultdict
 
-CLOCK_SLACK_S = 0.002
-
-
-def changes(history):
-    """The times at which devices logged each change, by (event, item)."""
-    times = defaultdict(list)
-    for device in list(history.device_lines):
-        for line, item in history.acts(device) + history.device_items(device, "add", "take"):
-            times[line["event"], item].append(line["t"])
-    return times
+from .history import CLOCK_SLACK_S
 
 
 def parts(history):
     """(commit, event, item) for each change that a commit asks of a device."""
-    for commit in history.commits:
-        for op, item in commit.ops:
-            if op in ("get", "put") and (role := history.role(item)):
-                yield commit, "take" if op == "get" else "act" if role == "actuator" else "add", item
+    return [(commit, *part) for commit in history.commits for part in history.parts(commit)]
 
 
 def act_only_after_commit(history):
     """A device changes only for a commit, and not before its decision."""
     askers = {(event, item): commit for commit, event, item in parts(history)}
-    for change, times in changes(history).items():
+    for change, (line, *_) in history.changes.items():
         if change not in askers:
-            yield f"no commit asked for {change} at {times[0]:.3f}"
-        elif times[0] < max(askers[change].start, askers[change].decided - CLOCK_SLACK_S):
-            yield f"{change} at {times[0]:.3f} came before the decision of {askers[change]}"
+            yield f"no commit asked for {change} at {line['t']:.3f}"
+        elif line["t"] < max(askers[change].start, askers[change].decided - CLOCK_SLACK_S):
+            yield f"{change} at {line['t']:.3f} came before the decision of {askers[change]}"
 
 
 def exactly_its_part(history):
     """Each device applies each of its parts once, and an actuator ends at its last command."""
-    times = changes(history)
+    times = history.changes
     unprinted = {}
     for commit, event, item in parts(history):
         count = len(times.get((event, item), ()))
@@ -62,16 +50,15 @@ def _fell_in_a_kill(history, commit, device, unprinted):
 
 def pending_until_applied(history):
     """Each device that a commit changes has a part, which shows `applied` only once it is, and in the end does."""
-    times = changes(history)
     wanted = defaultdict(list)
     for commit, event, item in parts(history):
-        wanted[commit.name].append((event, item))
+        wanted[commit.follows or commit.name].append((event, item))
     for report in history.reports:
         if report["kind"] != "answer":
             continue
         states = {part["device"]: part["state"] for part in report["body"]["parts"]}
         for event, item in wanted[report["body"]["txn"]]:
-            state, done = states.get(item[0]), times.get((event, item))
+            state, done = states.get(item[0]), [line["t"] for line in history.changes.get((event, item), ())]
             is_early = state == "applied" and done and done[0] > report["t"]
             if state is None or is_early or report["how"] == "last look" and state != "applied":
                 yield f"{report['key']} showed {item[0]} as {state} at {report['t']:.3f}; its {event} was at {done}"

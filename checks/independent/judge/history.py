@@ -1,27 +1,33 @@
 """A record, indexed. An *item* is (bag, name, value), and the workload never writes the same item twice."""
 
+import functools
 import math
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 
+CLOCK_SLACK_S = 0.002
 
-@dataclass(eq=False)
+
+@dataclass(eq=False, slots=True)
 class Commit:
     name: str
     lines: list
-    ops: list  # (op, item), in the order of the lines. The item of a `none` is (bag,).
+    ops: list  # (op, item), in the order of the lines, up to `then`. The item of a `none` is (bag,).
     start: float  # Nothing had asked for it before this.
     decided: float  # As the coordinator tells it.
     known: float  # It had been reported by this.
     key: str = None
     rule: str = None
+    follows: str = None
+    priority: str = "normal"
+    later: list = field(default_factory=list)  # (stage, op, item) for the lines after `then`.
 
     def items(self, *verbs):
         return [item for op, item in self.ops if op in verbs]
 
     def __str__(self):
-        return f"{self.name} ({self.key or self.rule}, {self.start:.3f}..{self.known:.3f}) {self.ops}"
+        return f"{self.name} ({self.key or self.rule or self.follows}, {self.start:.3f}..{self.known:.3f}) {self.ops}"
 
 
 class History:
@@ -40,7 +46,7 @@ class History:
             self.device_lines[line["device"]].append(line)
 
         answers = [entry for entry in self.all("answer") if entry["status"] == 200 and entry["how"] != "reuse"]
-        self.reports = sorted(answers + self.all("outcome"), key=lambda entry: entry["t"])
+        self.reports = sorted(answers + self.all("outcome") + self.all("recalled"), key=lambda entry: entry["t"])
         self.reports_by_key = defaultdict(list)
         commits = {}
         for report in self.reports:
@@ -49,7 +55,10 @@ class History:
                 self.reports_by_key[body["key"]].append(report)
             if body["outcome"] == "committed" and body["txn"] not in commits:
                 commits[body["txn"]] = self._commit(body, report["t"])
-        self.commits = list(commits.values())
+        self.commits, self.by_name = list(commits.values()), commits
+        for commit in self.commits:
+            if commit.follows in commits:
+                commit.start = commits[commit.follows].start
         self.writers, self.takers = defaultdict(list), defaultdict(list)
         for commit in self.commits:
             for item in commit.items("put"):
@@ -58,7 +67,11 @@ class History:
                 self.takers[item].append(commit)
 
     def _commit(self, body, known):
-        ops = [(op["op"], (op["bag"], *op.get("tuple", ()))) for op in body["ops"]]
+        staged = [
+            (op.get("stage", 0), "alarm" if op["bag"] == "alarms" else op["op"], (op["bag"], *op.get("tuple", ())))
+            for op in body["ops"]
+        ]
+        ops = [(op, item) for stage, op, item in staged if not stage]
         decided = datetime.fromisoformat(body["decided"].replace("Z", "+00:00")).timestamp()
         key, rule = body.get("key"), body.get("rule")
         if key in self.requests:
@@ -66,7 +79,9 @@ class History:
         else:
             cause = self.stimuli.get(ops[0][1]) if ops else None
             lines, start = self.site["rules"].get(rule, []), cause["sent"] if cause else -math.inf
-        return Commit(body["txn"], lines, ops, start, decided, known, key, rule)
+        priority = self.requests.get(key, {}).get("priority", "normal")
+        later = [op for op in staged if op[0]]
+        return Commit(body["txn"], lines, ops, start, decided, known, key, rule, body.get("follows"), priority, later)
 
     def all(self, kind):
         return self._kinds[kind]
@@ -80,13 +95,17 @@ class History:
         """(line, item) for the device's lines of these events, in its own order."""
         return [(line, (device, *line["tuple"])) for line in self.device_lines[device] if line["event"] in events]
 
+    @functools.cache
     def acts(self, device):
-        """Its `act` lines, less those by which a restarted process puts an output back where it was."""
+        """Its `act` lines, less those by which a restarted process puts an output back where it was.
+
+        Those of a point that takes holds are left out too.
+        """
         acts, position, has_just_booted = [], {}, set()
         for line in self.device_lines[device]:
             if line["event"] == "boot":
                 has_just_booted = set(self.site["devices"][device]["roles"])
-            elif line["event"] == "act":
+            elif line["event"] == "act" and self.role((device, line["tuple"][0])) != "held":
                 point, item = line["tuple"][0], (device, *line["tuple"])
                 is_unmoved = position[point] == item if point in position else item in self.initial
                 if not (point in has_just_booted and is_unmoved):
@@ -95,19 +114,36 @@ class History:
                 has_just_booted.discard(point)
         return acts
 
-    def outages(self, device=None):
-        """The times without the conditions of the time bounds: for a device, or for clients if none is named."""
-        cell = device and self.site["devices"][device]["cell"]
+    @functools.cached_property
+    def changes(self):
+        """The lines in which devices logged each change, by (event, item)."""
+        lines = {}
+        for device in list(self.device_lines):
+            for line, item in self.acts(device) + self.device_items(device, "add", "take"):
+                lines.setdefault((line["event"], item), []).append(line)
+        return lines
+
+    def parts(self, commit):
+        """(event, item) for each change that the commit asks of a device at once."""
+        return [
+            ("take" if op == "get" else "act" if role == "actuator" else "add", item)
+            for op, item in commit.ops
+            if op in ("get", "put") and (role := self.role(item)) not in (None, "held")
+        ]
+
+    @functools.cache
+    def _outages(self, cell):
+        """The times without the conditions of the time bounds: for a cell's devices, or for clients if it is None."""
         return sorted(
             (outage["start"], outage["t"])
             for outage in self.all("outage")
-            if outage["of"] == "coordinators" or device and (outage["cells"] is None or cell in outage["cells"])
+            if outage["of"] == "coordinators" or cell is not None and (outage["cells"] is None or cell in outage["cells"])
         )
 
     def due(self, start, bound_s, device=None):
         """When a bound runs out. It starts afresh after each outage that it meets."""
         due = start + bound_s
-        for begins, ends in self.outages(device):
+        for begins, ends in self._outages(device and self.site["devices"][device]["cell"]):
             if begins <= due and ends >= start:
                 due = max(due, ends + bound_s)
         return due

@@ -30,7 +30,9 @@ def explicit_result(history):
             yield f"{key} waited {answers[0]['t'] - request['t']:.1f} s for its outcome"
     for report in history.reports:
         body = report["body"]
-        if body["reason"] not in REASONS.get(body["outcome"], ()) or body["outcome"] != "committed" and body["ops"]:
+        is_superseded = body.get("follows") and (body["outcome"], body["reason"]) == ("aborted", "superseded")
+        is_known = is_superseded or body["reason"] in REASONS.get(body["outcome"], ())
+        if not is_known or body["outcome"] != "committed" and body["ops"]:
             yield f"not a documented outcome: {body}"
 
 
@@ -56,10 +58,16 @@ def key_reuse(history):
 
 
 def stream_complete(history):
-    """A reader that reconnects with its last id sees each commit once."""
+    """A reader that reconnects with its last id sees each commit once, or is told how many outcomes it missed."""
     streamed = Counter(
         entry["body"]["txn"] for entry in history.all("outcome") if entry["body"]["outcome"] == "committed"
     )
+    missed = Counter()
+    for entry in history.all("missed"):
+        missed[entry["building"]] += entry["count"]
     for commit in history.commits:
-        if streamed[commit.name] != 1:
+        building = commit.name.partition(".")[0]
+        if not streamed[commit.name] and missed[building]:
+            missed[building] -= 1
+        elif streamed[commit.name] != 1:
             yield f"the stream had {commit} {streamed[commit.name]} times"

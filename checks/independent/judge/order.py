@@ -26,6 +26,8 @@ def serial_order(history):
 
 def _tuples(history):
     for commit in history.commits:
+        if commit.follows in history.by_name:
+            yield history.by_name[commit.follows], commit, "the next carries out a later stage of it"
         for item in commit.items("rd", "get"):
             for writer in history.writers.get(item, ()):
                 yield writer, commit, f"it put {item}"

@@ -3,8 +3,8 @@
 from collections import Counter
 
 # Nothing in the bags can make these fail.
-UNCONDITIONAL = {"count", "device_count", "command", "audit"}
-MAY_NEVER_COMMIT = {"doomed", "hurried"}
+UNCONDITIONAL = {"count", "device_count", "command", "audit", "staged", "override", "hold"}
+MAY_NEVER_COMMIT = {"doomed", "hurried", "shut_out"}
 
 
 def enough_commits(history):
@@ -24,6 +24,11 @@ def enough_commits(history):
         yield "no request ran outside an outage"
     if not any(commit.rule for commit in history.commits):
         yield "no rule fired"
+    for load in history.all("load"):
+        sensed = sum(item[2] > 0 and entry["t"] >= load["start"] for item, entry in history.stimuli.items())
+        sensed /= load["t"] - load["start"]
+        if sensed < 0.8 * load["firings_a_second"]:
+            yield f"only {sensed:.0f} of {load['firings_a_second']} firings a second were set off; the machine is too small"
 
 
 def recovers(history):

@@ -1,6 +1,9 @@
 """Every promise, as a function that yields the evidence of each violation. Its docstring states the promise."""
 
-from . import bounds, devices, keys, order, progress, rules, tuples
+import multiprocessing
+import os
+
+from . import backups, bounds, devices, holds, keys, order, progress, reports, rules, stages, tuples, upkeep
 from .history import History
 
 PROMISES = (
@@ -8,12 +11,28 @@ PROMISES = (
     tuples.whole_transaction, tuples.committed_survives, tuples.nothing_from_aborts, tuples.no_tuple_taken_twice,
     tuples.conservation, order.serial_order,
     devices.valid_at_decision, devices.act_only_after_commit, devices.exactly_its_part, devices.pending_until_applied,
-    bounds.action_bound, bounds.locks_end, rules.once_a_match, rules.no_match_forgotten,
+    bounds.action_bound, bounds.locks_end, rules.once_a_match, rules.match_timing, rules.no_match_forgotten,
+    stages.then_order, holds.highest_hold_wins, reports.alarms_kept, reports.true_history, reports.true_health,
+    upkeep.edits_take_effect, upkeep.disabled_rules_rest, upkeep.old_unit_shut_out, backups.whole_backup,
     progress.enough_commits, progress.recovers,
 )
 
 
+LARGE = 100_000  # A record of more entries is judged on several cores.
+_history = None  # Forked workers inherit it; sending it to them would take longer than judging it.
+
+
 def judge(entries):
     """The violations of each promise, by its name."""
-    history = History(entries)
-    return {promise.__name__.replace("_", "-"): list(promise(history)) for promise in PROMISES}
+    global _history
+    _history = History(entries)
+    if len(entries) < LARGE:
+        verdicts = map(_violations, PROMISES)
+    else:
+        with multiprocessing.get_context("fork").Pool(min(8, os.cpu_count())) as pool:
+            verdicts = pool.map(_violations, PROMISES, chunksize=1)
+    return {promise.__name__.replace("_", "-"): verdict for promise, verdict in zip(PROMISES, verdicts)}
+
+
+def _violations(promise):
+    return list(promise(_history))

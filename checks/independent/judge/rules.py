@@ -1,7 +1,9 @@
 """When rules fire. Each rule here has one `when` line, and each reading or event is a value of its own."""
 
+import itertools
 from collections import defaultdict
 
+from .history import CLOCK_SLACK_S
 from .lines import LINE
 
 
@@ -26,11 +28,36 @@ def once_a_match(history):
             yield f"{device} gave up its events out of order: {taken}"
 
 
+def match_timing(history):
+    """`at most every` keeps a rule's commits apart, and `when for` waits until its match has lasted."""
+    by_rule = defaultdict(list)
+    for commit in history.commits:
+        by_rule[commit.rule or ""].append(commit)
+    for rule, commits in by_rule.items():
+        template = rule.partition(":")[0]
+        if every_s := history.site["every_s"].get(template):
+            for first, second in itertools.pairwise(sorted(commits, key=lambda commit: commit.decided)):
+                if second.decided - first.decided < every_s - CLOCK_SLACK_S:
+                    yield f"{second} came {second.decided - first.decided:.3f} s after {first}"
+        if for_s := history.site["for_s"].get(template):
+            beginnings = _beginnings(history, commits[0].ops[0][1][0])
+            for commit in commits:
+                if (lasted_s := commit.decided - beginnings.get(commit.ops[0][1], -for_s)) < for_s - CLOCK_SLACK_S:
+                    yield f"{commit} came {lasted_s:.3f} s after its match began"
+
+
+def _beginnings(history, sensor):
+    """For each reading that fits, when the first of its unbroken run was sensed."""
+    published = [item for _, item in history.device_items(sensor, "publish")]
+    runs = [list(run) for fits, run in itertools.groupby(published, key=lambda item: item[2] > 1000) if fits]
+    return {item: history.stimuli[run[0]]["sent"] for run in runs if run[0] in history.stimuli for item in run}
+
+
 def no_match_forgotten(history):
     """Each published event, and each reading that still matches at the end, has fired its rule."""
     firings = _firings(history)
     for rule, lines in history.site["rules"].items():
-        verb, device, _, _ = LINE.fullmatch(lines[0]).groups()
+        verb, device = LINE.fullmatch(lines[0]).group(1, 2)
         published = [item for _, item in history.device_items(device, "publish")]
         for item in published if verb == "get" else [item for item in published[-1:] if item[2] > 1000]:
             if item not in firings:

@@ -6,9 +6,9 @@ from .lines import objection
 
 
 def whole_transaction(history):
-    """A commit did all that its lines say, with every `if` true and every value in range."""
+    """A commit did all that its lines say, with `else` only for a false `if`, and every value in range."""
     for commit in history.commits:
-        if problem := objection(commit.lines, commit.ops):
+        if not commit.follows and (problem := objection(commit.lines, [(0, *op) for op in commit.ops] + commit.later)):
             yield f"{commit}: {problem}"
         for bag, name, value in commit.items("put"):
             if value > history.site["devices"].get(bag, {}).get("max", {}).get(name, value):

@@ -1,12 +1,21 @@
 """Builds small records by hand. `Story()` keeps every promise; a test then adds or spoils one thing."""
 
+import unittest
 from datetime import datetime, timezone
 
 from judge.promises import judge
 
-FAN, VENT, BUTTON, CO2 = "a/fan", "a/vent", "a/button", "a/co2"
+FAN, VENT, BUTTON, CO2, PUMP = "a/fan", "a/vent", "a/button", "a/co2", "a/pump"
 ROLES = {FAN: {"position": "actuator"}, VENT: {"position": "actuator"}, BUTTON: {"press": "event"}, CO2: {"ppm": "sensor"}}
 INITIAL = [["a/census", "count", 0], ["a/pool", "token", 100], [FAN, "position", 0], [VENT, "position", 0]]
+
+
+class Case(unittest.TestCase):
+    def setUp(self):
+        self.story = Story()
+
+    def breaks(self, *promises):
+        self.assertEqual(set(promises), self.story.broken())
 
 
 class Story:
@@ -15,7 +24,9 @@ class Story:
         self.final = {"a/census": [["count", 1]], "a/pool": [["token", 100]], FAN: [["position", 7]]}
         devices = {name: {"cell": 0, "wake_s": 2, "roles": roles, "max": {"position": 99}} for name, roles in ROLES.items()}
         rules = {"press": [f'get {BUTTON} ("press", ?id)'], "air": [f'rd {CO2} ("ppm", ?p > 1000)']}
-        self.note("site", 0, initial=INITIAL, devices=devices, rules=rules, token_unit=100)
+        self.site = self.note(
+            "site", 0, initial=list(INITIAL), devices=devices, rules=rules, token_unit=100, every_s={}, for_s={}
+        )
         self.commit("count", 1, 2, ("get", "a/census", "count", 0), ("put", "a/census", "count", 1), shape="count")
         self.device(3.1, FAN, "lock")
         self.commit("fan", 3, 4, ("put", FAN, "position", 7))
@@ -31,14 +42,14 @@ class Story:
         return self.entries[-1]
 
     def device(self, t, device, event, *pair):
-        return self.note("device", t, device=device, event=event, tuple=list(pair) or None)
+        return self.note("device", t, since=t - 0.01, device=device, event=event, tuple=list(pair) or None)
 
     def sense(self, t, device, *pair):
         self.note("stimulus", t, sent=t, device=device, tuple=list(pair))
         self.device(t, device, "publish", *pair)
 
-    def request(self, key, t, lines, shape="hurried"):
-        self.note("request", t, key=key, lines="\n".join(lines), deadline_ms=1000, shape=shape)
+    def request(self, key, t, lines, shape="hurried", priority="normal"):
+        self.note("request", t, key=key, lines="\n".join(lines), deadline_ms=1000, shape=shape, priority=priority)
 
     def answer(self, key, t, body, how="post", status=200):
         return self.note("answer", t, key=key, how=how, sent=t, status=status, body=body)
@@ -46,9 +57,11 @@ class Story:
     def body_of(self, key):
         return dict(next(e["body"] for e in self.entries if e["kind"] == "answer" and e["key"] == key))
 
-    def commit(self, key, sent, answered, *ops, lines=None, shape="hurried"):
-        self.request(key, sent, lines or [f'{op} {bag} ("{name}", {value})' for op, bag, name, value in ops], shape)
-        parts = [{"device": bag, "state": "pending"} for _, bag, _, _ in ops if bag in ROLES]
+    def commit(self, key, sent, answered, *ops, lines=None, shape="hurried", priority="normal"):
+        """`ops` may have "then" among them."""
+        lines = lines or [op if op == "then" else '{} {} ("{}", {})'.format(*op) for op in ops]
+        self.request(key, sent, lines, shape, priority)
+        parts = [{"device": op[1], "state": "pending"} for op in ops if op[1] in self.site["devices"]]
         body = {**_committed(key, answered, ops), "key": key, "parts": parts}
         self.answer(key, answered, body)
         self.note("outcome", answered, body=body)
@@ -61,6 +74,9 @@ class Story:
     def fire(self, rule, txn, t, *ops):
         self.note("outcome", t, body={**_committed(txn, t, ops), "rule": rule})
 
+    def follow(self, follows, txn, t, *ops, **changes):
+        return self.note("outcome", t, body={**_committed(txn, t, ops), "follows": follows, **changes})
+
     def broken(self):
         """The names of the promises that the story breaks."""
         final = [{"kind": "final", "t": 200, "bag": bag, "tuples": tuples} for bag, tuples in self.final.items()]
@@ -72,5 +88,9 @@ def _committed(txn, t, ops):
     return {
         "outcome": "committed", "txn": txn, "reason": None, "bag": None,
         "decided": datetime.fromtimestamp(t, timezone.utc).isoformat(),
-        "ops": [{"op": op, "bag": bag, **({} if op == "none" else {"tuple": pair})} for op, bag, *pair in ops],
+        "ops": [
+            {"op": op[0], "bag": op[1], "stage": ops[:n].count("then"), **({} if op[0] == "none" else {"tuple": list(op[2:])})}
+            for n, op in enumerate(ops)
+            if op != "then"
+        ],
     }

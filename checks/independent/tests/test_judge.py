@@ -1,16 +1,6 @@
 """Each promise has bad histories that the judge rejects, and their nearest good ones pass."""
 
-import unittest
-
-from .histories import BUTTON, CO2, FAN, VENT, Story
-
-
-class Case(unittest.TestCase):
-    def setUp(self):
-        self.story = Story()
-
-    def breaks(self, *promises):
-        self.assertEqual(set(promises), self.story.broken())
+from .histories import BUTTON, CO2, FAN, VENT, Case
 
 
 class Keys(Case):
@@ -32,6 +22,10 @@ class Keys(Case):
         self.story.abort("k", 10, 'get a/pool ("x", 1)', reason=None)
         self.breaks("explicit-result")
 
+    def test_a_request_cannot_be_superseded(self):
+        self.story.abort("k", 10, 'get a/pool ("x", 1)', reason="superseded")
+        self.breaks("explicit-result")
+
     def test_a_commit_later_told_as_an_abort_fails(self):
         self.story.answer("fan", 20, {**self.story.body_of("fan"), "outcome": "aborted", "reason": "failover", "ops": []})
         self.breaks("same-answer")
@@ -47,6 +41,13 @@ class Keys(Case):
         self.breaks()
         self.story.answer("fan", 20, self.story.body_of("fan"), how="reuse")
         self.breaks("key-reuse")
+
+    def test_a_gap_in_the_stream_must_be_told(self):
+        self.story.fire("empty", "a.1.1", 20)
+        self.story.entries[-1]["kind"] = "recalled"
+        self.breaks("stream-complete")
+        self.story.note("missed", 20, building="a", count=1)
+        self.breaks()
 
     def test_a_commit_streamed_twice_fails(self):
         self.story.note("outcome", 20, body=self.story.body_of("fan"))

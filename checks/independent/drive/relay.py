@@ -1,0 +1,99 @@
+"""Carries the TCP connections that other nodes make to one coordinator, and can hold back either direction of each.
+
+It is a process of its own. Its arguments are the coordinator's port and then one port to listen on for each caller.
+Each line on standard input is the JSON list of all that is now held: [port, "in" or "out"]. It answers with a line.
+Held bytes arrive when the cut ends, as they do when TCP resends them.
+"""
+
+import json
+import selectors
+import socket
+import sys
+
+
+class Flow:
+    """One direction of a connection."""
+
+    def __init__(self, source, sink, way):
+        self.source, self.sink, self.way = source, sink, way
+        self.unsent = b""
+        self.back = None
+
+
+class Relay:
+    def __init__(self, target, ports):
+        self._target = target
+        self._selector = selectors.DefaultSelector()
+        self._flows, self._held = set(), set()
+        for port in ports:
+            self._selector.register(socket.create_server(("127.0.0.1", port), backlog=512), selectors.EVENT_READ, port)
+        self._selector.register(sys.stdin, selectors.EVENT_READ)
+
+    def serve(self):
+        while True:
+            for key, events in self._selector.select():
+                if isinstance(key.data, Flow):
+                    self._carry(key.data, events)
+                elif key.data:
+                    self._accept(key.fileobj, key.data)
+                elif line := sys.stdin.readline():
+                    self._held = {tuple(way) for way in json.loads(line)}
+                    for flow in self._flows:
+                        self._watch(flow)
+                    print("done", flush=True)
+                else:
+                    return
+
+    def _accept(self, listener, port):
+        caller, _ = listener.accept()
+        try:
+            callee = socket.create_connection(("127.0.0.1", self._target), timeout=0.05)
+        except OSError:
+            caller.close()
+            return
+        inward, outward = Flow(caller, callee, (port, "in")), Flow(callee, caller, (port, "out"))
+        inward.back, outward.back = outward, inward
+        for flow in (inward, outward):
+            flow.source.setblocking(False)
+            flow.source.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self._flows.add(flow)
+            self._watch(flow)
+
+    def _carry(self, flow, events):
+        if flow not in self._flows:
+            return
+        try:
+            if events & selectors.EVENT_WRITE:
+                self._send(flow.back, flow.back.unsent)
+            if events & selectors.EVENT_READ and flow.way not in self._held:
+                if not (data := flow.source.recv(65536)):
+                    raise ConnectionError
+                self._send(flow, data)
+        except OSError:
+            for each in (flow, flow.back):
+                self._flows.remove(each)
+                self._watch(each)
+                each.source.close()
+
+    def _send(self, flow, data):
+        was_stuck = bool(flow.unsent)
+        try:
+            flow.unsent = data[flow.sink.send(data) :]
+        except BlockingIOError:
+            flow.unsent = data
+        if was_stuck != bool(flow.unsent):
+            self._watch(flow)
+            self._watch(flow.back)
+
+    def _watch(self, flow):
+        """Its source is read unless the flow is held or stuck, and written to while the flow back is stuck."""
+        if flow.source in self._selector.get_map():
+            self._selector.unregister(flow.source)
+        events = 0 if flow.unsent or flow.way in self._held else selectors.EVENT_READ
+        events |= selectors.EVENT_WRITE if flow.back.unsent else 0
+        if events and flow in self._flows:
+            self._selector.register(flow.source, events, flow)
+
+
+if __name__ == "__main__":
+    Relay(int(sys.argv[1]), map(int, sys.argv[2:])).serve()

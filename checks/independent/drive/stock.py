@@ -1,0 +1,84 @@
+"""Reads what the cluster holds and remembers."""
+
+from datetime import datetime, timedelta
+from urllib.parse import urlencode
+
+from .node import Stuck
+
+LISTED_TUPLES = 32  # The most that a row of /v1/devices shows.
+ROOMS_A_PROBE = 3
+
+
+class Stock:
+    def __init__(self, record):
+        self._record = record
+        self._device_bags = {}
+
+    def list_building(self, client, building):
+        bags = [bag for bag in _get(client, "/v1/bags", building=building)["bags"] if not bag["bag"].endswith("/:alarms")]
+        if any(bag["size"] != len(bag["entries"]) for bag in bags):
+            raise Stuck(f"could not list all of {building}")
+        for bag in bags:
+            self._record.note("final", bag=bag["bag"], tuples=[entry["tuple"] for entry in bag["entries"]])
+        for row in _devices(client, building):
+            tuples = row["tuples"] if len(row["tuples"]) < LISTED_TUPLES else client.read(row["name"])
+            self._device_bags[row["name"]] = tuples
+            self._record.note("final", bag=row["name"], tuples=tuples)
+
+    def probe(self, client, zones):
+        """A list shows only the coordinators' mirror. A commit means that the devices vouched for it."""
+        for first in range(0, len(zones), ROOMS_A_PROBE):
+            lines = [
+                f'rd {device} ("{name}", {value})'
+                for devices in zones[first : first + ROOMS_A_PROBE]
+                for device in devices
+                for name, value in self._device_bags[device]
+                if name != "ppm"
+            ]
+            answers = (client.transact(self._record.stamp(), "probe", lines, 10_000, "normal") for _ in range(3))
+            if not any((last := answer).get("outcome") == "committed" for answer in answers):
+                self._record.note("trouble", what=f"devices did not vouch for their bags in three tries: {last}")
+
+    def read_past(self, client, building):
+        """Notes the building's history, and its devices' health."""
+        pages = list(_history(client, building))
+        decisions = [(each["txn"], each["outcome"], each["ops"]) for page in pages for each in page["decisions"]]
+        self._record.note("past", building=building, decisions=decisions, missed=max(page["missed"] for page in pages))
+        self._record.note("health", states={row["name"]: row["health"] for row in _devices(client, building)})
+
+    def recall(self, client, building, first, last):
+        """Fills a gap in the stream from history."""
+        since, until = (
+            (datetime.fromisoformat(time.replace("Z", "+00:00")) + timedelta(seconds=margin_s)).isoformat()
+            for time, margin_s in ((first, -1), (last, 1))
+        )
+        for page in _history(client, building, since=since, until=until):
+            for body in page["decisions"]:
+                self._record.note("recalled", body=body)
+
+
+def _history(client, building, **query):
+    while query.get("before") != 0:
+        page = _get(client, "/v1/history", building=building, limit=1000, **query)
+        query["before"] = page["before"]
+        yield page
+
+
+def _devices(client, building):
+    after, misses = {}, 0
+    while misses < 20:
+        page = _get(client, "/v1/devices", building=building, limit=1000, **after)
+        misses += bool(page["missing"])
+        if not page["missing"]:
+            yield from page["rows"]
+            if not page["more"]:
+                return
+            after = {"after": page["rows"][-1]["name"]}
+    raise Stuck(f"the devices of {building} stayed missing from their list")
+
+
+def _get(client, path, **query):
+    code, body = client.get(f"{path}?{urlencode(query)}")
+    if code != 200:
+        raise Stuck(f"GET {path} {query} got {code} {body}")
+    return body

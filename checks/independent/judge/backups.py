@@ -1,0 +1,73 @@
+"""Works out which commits a backup must have, from what it shows, and whether it then shows all of each."""
+
+from collections import Counter
+
+
+def whole_backup(history):
+    """A backup has every commit wholly or not at all, and all that were answered before it began."""
+    puts = {
+        commit: commit.items("put") + [item for _, op, item in commit.later if op == "put"]
+        for commit in history.commits
+        if not commit.follows  # What waits after `then` is saved as done.
+    }
+    origins = {item: commit for commit, items in puts.items() for item in items}
+    for backup in history.all("backup"):
+        items = [item for item in map(tuple, backup["items"]) if not item[0].endswith("/health")]
+        saved = Counter(item for item in items if history.role(item) not in ("sensor", "event"))
+        for item, count in saved.items():
+            if count > 1 or item not in origins and item not in history.initial:
+                yield f"the backup of {backup['t']:.3f} has {item} {count} times, more than was put"
+        included = _included(history, backup, saved, puts, origins)
+        for problem in _problems(history, backup, saved, puts, included):
+            yield f"the backup of {backup['sent']:.3f}..{backup['t']:.3f} {problem}"
+
+
+def _is_counted(history, item):
+    return history.role(item) in (None, "slot")
+
+
+def _included(history, backup, saved, puts, origins):
+    """Why each commit has to be in it."""
+    why = {}
+    queue = [(commit, "it was answered before") for commit in puts if commit.known < backup["sent"]]
+    queue += [(origins[item], f"it put {item}") for item in saved if item in origins]
+
+    def follow_gone(items):
+        for item in items:
+            if item not in saved and _is_counted(history, item):
+                queue.extend((taker, f"{item} is gone") for taker in history.takers.get(item, ()))
+
+    follow_gone(history.initial)
+    for commit, reason in queue:
+        if commit not in why:
+            why[commit] = reason
+            follow_gone(puts[commit])
+            queue.extend((origins[item], f"{commit.name} took {item}") for item in commit.items("get") if item in origins)
+    return why
+
+
+def _problems(history, backup, saved, puts, included):
+    positions = {item[:2]: item for item in saved}
+    for item in history.initial:
+        if _is_counted(history, item) and item not in saved and item not in history.takers:
+            yield f"lacks {item}, which the site put"
+    for commit, why in included.items():
+        wrongs = ["was asked for afterwards"] if commit.start > backup["t"] else []
+        wrongs += [f"it still has {item}" for item in commit.items("get") if item in saved]
+        for item in puts[commit]:
+            if item in saved:
+                continue
+            if _is_counted(history, item):
+                wrongs += [f"it lacks {item}"] if item not in history.takers else []
+            elif _is_older(history, positions.get(item[:2]), item):
+                wrongs.append(f"it has {positions.get(item[:2])}, which {item} replaced")
+        for wrong in wrongs:
+            yield f"has {commit}, as {why}; but {wrong}"
+
+
+def _is_older(history, shown, item):
+    """Whether the device itself went from `shown` to `item`."""
+    if ("act", item) not in history.changes:
+        return False
+    order = [acted for _, acted in history.acts(item[0])]
+    return shown is None or shown in history.initial or shown in order[: order.index(item)]

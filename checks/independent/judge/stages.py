@@ -1,0 +1,62 @@
+"""What stands after `then`. Each later op is carried out by a follow-up, which other promises take as a commit."""
+
+import math
+from collections import Counter, defaultdict
+
+from .history import CLOCK_SLACK_S
+
+WAIT_FOR_STAGE_S = 25
+
+
+def then_order(history):
+    """A later stage acts once, after the earlier ones are applied and before any newer command; or it is superseded."""
+    follow_ups, commands = defaultdict(list), defaultdict(list)
+    for commit in history.commits:
+        if commit.follows:
+            follow_ups[commit.follows].append(commit)
+        for item in commit.items("put"):
+            if history.role(item) == "actuator":
+                commands[item[:2]].append(commit)
+    superseded = {report["body"].get("follows") for report in history.reports if report["body"]["reason"] == "superseded"}
+    for name in follow_ups.keys() - history.by_name.keys():
+        yield f"{follow_ups[name][0]} follows no commit"
+    for commit in history.commits:
+        if commit.later or commit.name in follow_ups:
+            owed = Counter((op, item) for _, op, item in commit.later)
+            done = Counter(op for follow_up in follow_ups[commit.name] for op in follow_up.ops)
+            for op in done - owed:
+                yield f"{op} was carried out once too often for {commit}"
+            for _, item in owed - done:
+                if not (commit.name in superseded and any(_may_supersede(history, c, commit) for c in commands[item[:2]])):
+                    yield f"{item} was neither carried out nor rightly superseded, after {commit}"
+            yield from _early_stages(history, commit, follow_ups[commit.name])
+    yield from _late_commands(history)
+
+
+def _may_supersede(history, newer, commit):
+    newer = history.by_name.get(newer.follows, newer)
+    waited_s = newer.decided - commit.decided + CLOCK_SLACK_S
+    return newer is not commit and waited_s >= (0 if newer.priority == "safety" else WAIT_FOR_STAGE_S)
+
+
+def _early_stages(history, commit, follow_ups):
+    stage_of = {(op, item): stage for stage, op, item in commit.later}
+    steps = [(0, commit), *((stage_of.get(follow_up.ops[0], 0), follow_up) for follow_up in follow_ups)]
+    for stage, earlier in steps:
+        lines = [line for part in history.parts(earlier) for line in history.changes.get(part, ())[:1]]
+        not_before = max([earlier.decided, *(line["since"] for line in lines)])
+        for later_stage, later in steps:
+            if later_stage > stage and later.decided < not_before - CLOCK_SLACK_S:
+                yield f"{later} was decided {not_before - later.decided:.3f} s or more before all had applied {earlier}"
+
+
+def _late_commands(history):
+    """A command that waited for its stage must not undo one that was asked for after its commit was reported."""
+    for device in list(history.device_lines):
+        newest, newest_start = None, -math.inf
+        for _, item in history.acts(device):
+            for writer in history.writers.get(item, ()):
+                if writer.follows in history.by_name and history.by_name[writer.follows].known < newest_start:
+                    yield f"{writer} undid the newer {newest}"
+                if writer.start > newest_start:
+                    newest, newest_start = writer, writer.start

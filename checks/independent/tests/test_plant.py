@@ -1,0 +1,201 @@
+"""Bad histories for `then`, holds, `else`, `set`, alarms and timers."""
+
+from .histories import BUTTON, CO2, FAN, PUMP, VENT, Case
+
+OPEN = ("put", VENT, "position", 9)
+
+
+class Stages(Case):
+    def setUp(self):
+        super().setUp()
+        self.story.commit("k", 10, 11, ("put", FAN, "position", 8), "then", OPEN)
+        self.story.device(12, FAN, "act", "position", 8)
+        self.story.final[FAN] = [["position", 8]]
+
+    def carry_out(self, t):
+        self.story.follow("k", "later", t, OPEN)
+        self.story.device(t + 0.1, VENT, "act", "position", 9)
+
+    def command(self, t, priority):
+        self.story.commit("newer", t, t + 0.1, ("put", VENT, "position", 10), priority=priority)
+        self.story.device(t + 0.2, VENT, "act", "position", 10)
+
+    def supersede(self, t):
+        self.story.follow("k", "later", t, outcome="aborted", reason="superseded")
+
+    def test_a_stage_in_its_turn_passes(self):
+        self.carry_out(13)
+        self.breaks()
+
+    def test_a_stage_before_the_last_was_applied_fails(self):
+        self.carry_out(11.5)
+        self.breaks("then-order")
+
+    def test_a_stage_that_acts_without_its_follow_up_fails(self):
+        self.story.device(11.5, VENT, "act", "position", 9)
+        self.breaks("then-order", "act-only-after-commit")
+
+    def test_a_forgotten_stage_fails(self):
+        self.breaks("then-order")
+
+    def test_a_stage_carried_out_twice_fails(self):
+        self.carry_out(13)
+        self.story.follow("k", "again", 13, OPEN)
+        self.breaks("then-order")
+
+    def test_a_follow_up_of_no_commit_fails(self):
+        self.carry_out(13)
+        self.story.follow("aborted", "stray", 13, ("put", "a/log", "x", 1))
+        self.story.final["a/log"] = [["x", 1]]
+        self.breaks("then-order")
+
+    def test_a_stage_that_undoes_a_newer_command_fails(self):
+        self.command(11.5, "safety")
+        self.carry_out(13)
+        self.breaks("then-order")
+
+    def test_a_safety_command_supersedes_at_once_if_that_is_recorded(self):
+        self.command(11.5, "safety")
+        self.breaks("then-order")
+        self.supersede(11.6)
+        self.breaks()
+
+    def test_another_command_must_not(self):
+        self.command(11.5, "normal")
+        self.supersede(11.6)
+        self.breaks("then-order")
+
+    def test_a_later_part_shown_as_applied_early_fails(self):
+        self.carry_out(13)
+        parts = [{"device": device, "state": "applied"} for device in (FAN, VENT)]
+        self.story.answer("k", 12.5, {**self.story.body_of("k"), "parts": parts}, how="look")
+        self.breaks("pending-until-applied")
+
+    def test_a_commit_that_ignores_its_then_fails(self):
+        self.carry_out(13)
+        self.story.commit("flat", 20, 21, ("put", "a/log", "x", 1), lines=["then", 'put a/log ("x", 1)'])
+        self.story.final["a/log"] = [["x", 1]]
+        self.breaks("whole-transaction")
+
+
+class Holds(Case):
+    def setUp(self):
+        super().setUp()
+        self.story.site["devices"][PUMP] = {"cell": 0, "wake_s": 2, "roles": {"mark": "actuator", "speed": "held"}, "max": {}}
+        self.story.site["initial"].append([PUMP, "speed", 0])
+        self.story.final[PUMP] = [["speed", 0]]
+        self.order(10, "manual", "hold", 50, moves_to=50)
+
+    def order(self, t, priority, verb, *value, lasts="", moves_to=None):
+        line = f'{verb} {PUMP} ("speed"{"".join(f", {v}" for v in value)}){lasts}'
+        ops = ("put", PUMP, "mark", t), (verb, PUMP, "speed", *value)
+        self.story.commit(f"k{t}", t, t + 0.1, *ops, lines=[f'put {PUMP} ("mark", {t})', line], priority=priority)
+        self.story.device(t + 0.2, PUMP, "act", "mark", t)
+        if moves_to is not None:
+            self.story.device(t + 0.2, PUMP, "act", "speed", moves_to)
+        self.story.device(t + 0.2, PUMP, "unlock")
+
+    def lapse(self, t):
+        self.order(20, "safety", "hold", 60, lasts=" for 2000ms", moves_to=60)
+        self.story.device(t, PUMP, "lapse", "speed", 60)
+        self.story.device(t, PUMP, "act", "speed", 50)
+
+    def test_a_put_under_a_hold_waits_for_the_release(self):
+        self.order(20, "safety", "put", 30)
+        self.order(21, "normal", "release")
+        self.order(22, "manual", "release", moves_to=30)
+        self.story.final[PUMP] = [["speed", 30]]
+        self.breaks()
+
+    def test_a_lower_hold_that_moves_the_output_fails(self):
+        self.order(20, "comfort", "hold", 30, moves_to=30)
+        self.breaks("highest-hold-wins")
+
+    def test_a_higher_hold_that_does_not_fails(self):
+        self.order(20, "safety", "hold", 30)
+        self.order(21, "safety", "release")
+        self.breaks("highest-hold-wins")
+
+    def test_a_hold_lost_in_a_power_cut_fails(self):
+        self.story.device(20, PUMP, "boot")
+        self.story.device(20, PUMP, "act", "speed", 0)
+        self.breaks("highest-hold-wins")
+
+    def test_a_read_that_shows_the_hold_fails(self):
+        self.story.final[PUMP] = [["speed", 50]]
+        self.breaks("highest-hold-wins", "nothing-from-aborts")
+
+    def test_a_timed_hold_that_ends_on_time_passes(self):
+        self.lapse(22.2)
+        self.breaks()
+
+    def test_one_that_ends_early_fails(self):
+        self.lapse(21)
+        self.breaks("highest-hold-wins")
+
+    def test_one_that_ends_late_fails_though_the_coordinators_were_away(self):
+        self.lapse(30)
+        self.story.note("outage", 30, of="coordinators", cells=None, start=21)
+        self.breaks("highest-hold-wins")
+
+
+class Else(Case):
+    def refuse(self, limit, *ops):
+        self.story.site["rules"]["gate"] = [
+            f'get {BUTTON} ("press", ?id)', 'get a/census ("count", ?n)', f"if ?n < {limit}",
+            'put a/census ("count", ?n + 1)', "else", 'set a/pool ("token", 100 + ?id)', 'alarm "refused", ?id',
+        ]
+        self.story.sense(10, BUTTON, "press", 2)
+        taken = ("get", BUTTON, "press", 2), ("rd", "a/census", "count", 1)
+        self.story.fire("gate", "g", 11, *taken, *ops, ("put", "a/pool", "token", 102), ("put", "alarms", "refused", 2))
+        self.story.device(12, BUTTON, "take", "press", 2)
+        self.story.final["a/pool"] = [["token", 102]]
+        self.alarms = [{"kind": "raised", "subject": "gate", "text": "refused 2"}]
+        self.story.note("alarms", 199, building="a", alarms=self.alarms)
+
+    def test_else_for_a_false_if_passes(self):
+        self.refuse(1, ("get", "a/pool", "token", 100))
+        self.breaks()
+
+    def test_else_for_a_true_if_fails(self):
+        self.refuse(2, ("get", "a/pool", "token", 100))
+        self.breaks("whole-transaction")
+
+    def test_a_set_that_leaves_the_old_tuple_fails(self):
+        self.refuse(1, ("none", "a/pool"))
+        self.story.final["a/pool"].append(["token", 100])
+        self.breaks("whole-transaction", "conservation")
+
+    def test_a_lost_alarm_fails(self):
+        self.refuse(1, ("get", "a/pool", "token", 100))
+        self.alarms.clear()
+        self.breaks("alarms-kept")
+
+    def test_the_alarm_of_an_abort_fails(self):
+        self.story.abort("k", 10, 'alarm "doomed", 5')
+        self.story.note("alarms", 199, building="a", alarms=[{"kind": "raised", "subject": "k", "text": "doomed 5"}])
+        self.breaks("alarms-kept")
+
+
+class Timers(Case):
+    def air(self, sensed, value, fired=None):
+        self.story.sense(sensed, CO2, "ppm", value)
+        if fired:
+            self.story.fire("air", f"air {value}", fired, ("rd", CO2, "ppm", value))
+
+    def test_commits_closer_than_at_most_every_fail(self):
+        self.story.site["every_s"]["air"] = 2
+        self.air(10, 1001, fired=10.1)
+        self.air(11, 1002, fired=12.1)
+        self.breaks()
+        self.air(13, 1003, fired=14)
+        self.breaks("match-timing")
+
+    def test_when_for_starts_afresh_only_after_a_reading_that_does_not_fit(self):
+        self.story.site["for_s"]["air"] = 2
+        self.air(10, 1001)
+        self.air(11, 1002, fired=12)
+        self.breaks()
+        self.air(13, 5)
+        self.air(14, 1003, fired=15)
+        self.breaks("match-timing")
