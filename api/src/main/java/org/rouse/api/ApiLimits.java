@@ -11,6 +11,10 @@ public record ApiLimits(int requestsPerSecond, int waitingRequests, int streams,
     public static final ApiLimits DEFAULT = new ApiLimits(250_000, 20_000, 256, 16_384);
 
     static final int BODY_BYTES = 1 << 20;
+    /** What the bodies of waiting requests may take together, beyond the first {@link #FREE_BODY_BYTES} of each. */
+    static final int WAITING_BODY_BYTES = 32 << 20;
+
+    static final int FREE_BODY_BYTES = 1 << 10;
     static final int SITE_BYTES = 60 << 20;
     static final int DEFAULT_TUPLES = 1_000;
     static final int TUPLES = 10_000;

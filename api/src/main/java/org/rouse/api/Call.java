@@ -12,6 +12,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.rouse.api.Rejection.Kind;
 import org.slf4j.Logger;
@@ -30,10 +31,13 @@ final class Call {
     private final RoutingContext routing;
     private final Context thread;
     private final Metrics metrics;
+    private final Semaphore bodyBytes;
     private Runnable onAnswer = () -> {};
     private boolean answered;
+    private int heldBytes;
 
-    Call(RoutingContext routing, Metrics metrics) {
+    Call(RoutingContext routing, Metrics metrics, Semaphore bodyBytes) {
+        this.bodyBytes = bodyBytes;
         this.routing = routing;
         this.metrics = metrics;
         thread = routing.vertx().getOrCreateContext();
@@ -85,6 +89,10 @@ final class Call {
             if (body.length() + chunk.length() > mostBytes) {
                 throw tooLarge(mostBytes);
             }
+            // A site alone is larger than all the room, and only an admin may send one.
+            if (mostBytes <= ApiLimits.BODY_BYTES) {
+                hold(body.length() + chunk.length() - ApiLimits.FREE_BODY_BYTES);
+            }
             body.appendBuffer(chunk);
         }));
         request.exceptionHandler(broken -> reject(Rejection.invalid("the body was cut short")));
@@ -133,6 +141,9 @@ final class Call {
     HttpServerResponse begin(int status, CharSequence type) {
         answered = true;
         onAnswer.run();
+        if (heldBytes > 0) {
+            bodyBytes.release(heldBytes);
+        }
         metrics.responded(status);
         return routing.response()
                 .setStatusCode(status)
@@ -157,6 +168,15 @@ final class Call {
         }
         reply(rejection.kind().status, rejection.content());
         hangUpOnUnreadBody();
+    }
+
+    private void hold(int bytes) {
+        if (bytes > heldBytes) {
+            if (!bodyBytes.tryAcquire(bytes - heldBytes)) {
+                throw new Rejection(Kind.UNAVAILABLE, "too many large requests wait at this node; ask again");
+            }
+            heldBytes = bytes;
+        }
     }
 
     /** Closing at once could reset the connection before the client has read why. */

@@ -28,6 +28,7 @@ final class Routes {
     private final Health health;
     private final Semaphore waiting;
     private final Semaphore streams;
+    private final Semaphore bodyBytes = new Semaphore(ApiLimits.WAITING_BODY_BYTES);
     private final Buffer description;
 
     Routes(Coordinator coordinator, ApiLimits limits) throws IOException {
@@ -114,7 +115,7 @@ final class Routes {
 
     private Handler<RoutingContext> forAnyone(Consumer<Call> endpoint) {
         return routing -> {
-            Call call = new Call(routing, metrics);
+            Call call = new Call(routing, metrics, bodyBytes);
             call.attempt(() -> endpoint.accept(call));
         };
     }

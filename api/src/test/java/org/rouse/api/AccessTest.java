@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.rouse.client.NoAnswerException;
 import org.rouse.client.RejectedException;
@@ -124,6 +125,27 @@ class AccessTest extends ApiFixture {
         waiting.decide(Outcome.COMMITTED);
         assertThat(first.get().statusCode()).isEqualTo(200);
         assertThat(get("/v1/status").get().statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void largeRequestsThatWaitAreBoundedTogetherAndLeaveRoomForSmallOnes() throws Exception {
+        String large = PUT + " ".repeat(ApiLimits.BODY_BYTES - PUT.length());
+        List<CompletableFuture<?>> waiting = new ArrayList<>();
+        List<FakeCoordinator.Asked> asked = new ArrayList<>();
+        while (waiting.size() < ApiLimits.WAITING_BODY_BYTES / ApiLimits.BODY_BYTES) {
+            waiting.add(post(large));
+            asked.add(cluster.asked.take());
+        }
+        assertThat(post(large).get().statusCode()).isEqualTo(503);
+        var small = post(PUT);
+        cluster.asked.take().decide(Outcome.COMMITTED);
+        assertThat(small.get().statusCode()).isEqualTo(200);
+
+        asked.get(0).decide(Outcome.COMMITTED);
+        waiting.get(0).get();
+        var next = post(large);
+        cluster.asked.take().decide(Outcome.COMMITTED);
+        assertThat(next.get().statusCode()).isEqualTo(200);
     }
 
     @Test
