@@ -221,7 +221,7 @@ final class Group {
         }
 
         @Override
-        public List<byte[]> snapshot() {
+        public Supplier<List<byte[]>> snapshot() {
             return service.snapshot();
         }
 

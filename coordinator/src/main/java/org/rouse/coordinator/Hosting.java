@@ -34,6 +34,7 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.platform.Loop;
+import org.rouse.replication.Aides;
 import org.rouse.replication.ReplicaNode;
 import org.rouse.replication.Sizes;
 import org.rouse.shard.Shard;
@@ -79,7 +80,15 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
         transport = new GuardedTransport(resources.transport(), this::isCoordinator);
         peers = new Peers(loop, transport, this);
         shared = new Group.Node(
-                transport, new ReplicaNode(transport, resources.disk(), random.split(), listener::fatal, sizes), peers);
+                transport,
+                new ReplicaNode(
+                        transport,
+                        resources.disk(),
+                        new Aides(resources.standIn(), resources.background()),
+                        random.split(),
+                        listener::fatal,
+                        sizes),
+                peers);
         onDisk = new HashSet<>(shared.replicas().groupsOnDisk());
         desk = new GatewayDesk(loop, transport);
         file = new DirectoryFile(resources.disk(), loop, this::adopt, listener::fatal);

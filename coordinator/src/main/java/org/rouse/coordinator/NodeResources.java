@@ -11,8 +11,15 @@ import org.rouse.replication.disk.Disk;
  * What a node runs on.
  *
  * @param loops the catalog and the shards are spread over these
- * @param background compiles sites, which takes seconds; a simulation may give {@code loop::execute}
+ * @param standIn a loop with nothing else to do, which keeps up the heartbeats of one that is held up
+ * @param background compiles sites and encodes snapshots, which takes seconds; a simulation may give {@code loop::execute}
  * @param random must give different numbers at each start
  */
 public record NodeResources(
-        List<Loop> loops, Executor background, Transport transport, Disk disk, RandomGenerator random) {}
+        List<Loop> loops, Loop standIn, Executor background, Transport transport, Disk disk, RandomGenerator random) {
+    /** For a virtual clock, on which no task holds up a loop. */
+    public NodeResources(
+            List<Loop> loops, Executor background, Transport transport, Disk disk, RandomGenerator random) {
+        this(loops, loops.get(0), background, transport, disk, random);
+    }
+}

@@ -3,6 +3,7 @@ package org.rouse.coordinator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.rouse.coordinator.history.History;
 import org.rouse.coordinator.peers.ReplicatedService;
 import org.rouse.coordinator.plans.Packing;
@@ -101,7 +102,7 @@ final class ShardService implements ReplicatedService {
     }
 
     @Override
-    public List<byte[]> snapshot() {
+    public Supplier<List<byte[]>> snapshot() {
         history.write();
         return shard.snapshot();
     }

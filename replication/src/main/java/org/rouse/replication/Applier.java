@@ -5,6 +5,8 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.rouse.replication.proto.Entry;
 import org.rouse.replication.proto.Rejoined;
 import org.rouse.replication.proto.SnapshotHeader;
@@ -16,6 +18,7 @@ final class Applier {
     private static final int HEAP_BYTES_PER_ENTRY = 120;
 
     private final Sizes sizes;
+    private final Executor background;
     private final double stagger;
     private final Replica.Machine machine;
     private final GroupStore store;
@@ -25,9 +28,12 @@ final class Applier {
     private int lastTerm;
     private long snapshotBytes;
     private long bytesSinceSnapshot;
+    private long encodedIndex;
+    private boolean closed;
 
     Applier(Seat seat, Replica.Machine machine, GroupStore store, Boot boot) {
         sizes = seat.sizes();
+        background = seat.aides().background();
         // Members would otherwise all snapshot at the same entry, leaving no quorum with a quiet disk.
         stagger = seat.random().nextDouble(1, 1.25);
         this.machine = machine;
@@ -55,19 +61,26 @@ final class Applier {
         // At the multiples MicroRaft would otherwise take a snapshot of its own, and wait for the disk.
         if (bytesSinceSnapshot >= stagger * Math.max(least, Math.min(8 * least, 2 * snapshotBytes))
                 || index % sizes.snapshotEveryEntries() == 0) {
-            Snapshot snapshot = snapshot(raft.headerAt(index));
-            raft.compact(snapshot, tailStart(raft, index));
-            store.compact(snapshot);
-            startCounting(snapshot);
+            compact(raft, index);
         }
     }
 
-    /** The first chunk is the unfinished large entry, if any. The others are the machine's. */
-    Snapshot snapshot(SnapshotHeader.Builder header) {
-        List<ByteString> chunks = new ArrayList<>();
-        chunks.add(fragments);
-        machine.snapshot().forEach(chunk -> chunks.add(UnsafeByteOperations.unsafeWrap(chunk)));
-        return Snapshot.of(header.addAllRejoined(rejoined.values()), chunks, sizes.pieceBytes());
+    /** The log is being replaced, so a snapshot that is still being encoded is of no use. */
+    void close() {
+        closed = true;
+    }
+
+    /** The first chunk is the unfinished large entry, if any. The others are the machine's. Any thread may encode it. */
+    Supplier<Snapshot> snapshot(SnapshotHeader.Builder header) {
+        ByteString unfinished = fragments;
+        Supplier<List<byte[]>> captured = machine.snapshot();
+        header.addAllRejoined(rejoined.values());
+        return () -> {
+            List<ByteString> chunks = new ArrayList<>();
+            chunks.add(unfinished);
+            captured.get().forEach(chunk -> chunks.add(UnsafeByteOperations.unsafeWrap(chunk)));
+            return Snapshot.of(header, chunks, sizes.pieceBytes());
+        };
     }
 
     void restore(Raft raft, Snapshot snapshot) {
@@ -75,18 +88,29 @@ final class Applier {
         fragments = chunks.get(0);
         lastTerm = snapshot.header().getLast().getTerm();
         snapshot.header().getRejoinedList().forEach(record -> note(record, raft));
-        startCounting(snapshot);
+        snapshotBytes = snapshot.bytes();
         machine.restore(chunks.stream().skip(1).map(ByteString::toByteArray).toList());
+    }
+
+    /** The disk keeps its entries until the snapshot is encoded and saved. */
+    private void compact(Raft raft, long index) {
+        SnapshotHeader header = raft.headerAt(index).build();
+        Supplier<Snapshot> captured = snapshot(header.toBuilder());
+        raft.compact(header, tailStart(raft, index));
+        bytesSinceSnapshot = 0;
+        store.encode(captured, background, snapshot -> {
+            if (!closed && index > encodedIndex) {
+                encodedIndex = index;
+                snapshotBytes = snapshot.bytes();
+                raft.encoded(snapshot);
+                store.compact(snapshot);
+            }
+        });
     }
 
     private void note(Rejoined record, Raft raft) {
         rejoined.put(record.getNode(), record);
         boot.committed(record, raft);
-    }
-
-    private void startCounting(Snapshot snapshot) {
-        snapshotBytes = snapshot.bytes();
-        bytesSinceSnapshot = 0;
     }
 
     /** A short tail stays in memory, so that a member a little behind does not need the snapshot. */

@@ -105,6 +105,10 @@ final class Feed {
         }
     }
 
+    void heardBusy() {
+        heardUs = seat.nowUs();
+    }
+
     void send() {
         if (snapshot == null && lastSent.getIndex() + 1 < raft.firstIndex() && inFlight.isEmpty()) {
             beginSnapshot();

@@ -64,6 +64,12 @@ final class Follower {
                         .setCommitted(Objects.requireNonNull(raft.find(raft.commitIndex())))));
     }
 
+    /** The answers wait in the leader's queue, and show it afterwards that it still has its majority. */
+    void leaderIsBusy() {
+        raft.heardLeaderAgain();
+        reportDue = true;
+    }
+
     void agreesUpTo(long index) {
         if (index >= snapshotIndex && !saving) {
             pieces.clear();

@@ -32,6 +32,7 @@ final class GroupMember implements Member {
     private final Runnable onStop;
     private final GroupStore store;
     private final Inbox inbox;
+    private final StandIn standIn;
     private Boot boot;
     private Roles roles;
     private volatile MemberStatus status;
@@ -48,10 +49,11 @@ final class GroupMember implements Member {
         this.halt = halt;
         this.onStop = onStop;
         inbox = new Inbox(seat.group());
+        standIn = new StandIn(seat);
         store = new GroupStore(seat.group(), log, this::later);
         boot = new Boot(seat);
         Stored stored = store.open();
-        roles = new Roles(seat, boot, machine, store, stored, this::installed);
+        roles = newRoles(stored);
         status = roles.status();
         later(() -> {
             roles.resume(stored.standing().getCommitIndex());
@@ -146,6 +148,7 @@ final class GroupMember implements Member {
             seat.loop().execute(() -> end(remove));
         } else if (!stopped) {
             stopped = true;
+            standIn.dismiss();
             roles.close();
             if (remove) {
                 store.remove();
@@ -237,7 +240,11 @@ final class GroupMember implements Member {
 
     private void restart(Stored stored) {
         roles.close();
-        roles = new Roles(seat, boot, machine, store, stored, this::installed);
+        roles = newRoles(stored);
         roles.resume(0);
+    }
+
+    private Roles newRoles(Stored stored) {
+        return new Roles(seat, boot, machine, store, stored, standIn, this::installed);
     }
 }

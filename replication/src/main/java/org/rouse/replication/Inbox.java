@@ -53,7 +53,7 @@ final class Inbox {
                                 && header.getLast().getIndex() > 0);
             }
             case PROGRESS -> envelope.getProgress().getPieces().getCount() >= 0;
-            case VOTE_ASK, VOTE_ANSWER, TAKE_OVER, REMINDER -> true;
+            case VOTE_ASK, VOTE_ANSWER, TAKE_OVER, REMINDER, BUSY -> true;
             case KIND_NOT_SET -> false;
         };
     }

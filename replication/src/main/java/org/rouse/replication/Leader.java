@@ -39,12 +39,15 @@ final class Leader {
     private final GroupStore store;
     private final Outbox outbox;
     private final int term;
-    private final long electedUs;
     private final long openingIndex;
     private final TreeMap<String, Feed> feeds = new TreeMap<>();
     private final TreeMap<String, Long> announcedBoots = new TreeMap<>();
     private final ArrayDeque<Entry.Builder> queue = new ArrayDeque<>();
     private long queuedBytes;
+    private long tickedUs;
+    /** Since when it has run without a stall, during which the members' answers wait unread. */
+    private long listeningSinceUs;
+
     private boolean recovering;
     private long syncingIndex;
     private long durableIndex;
@@ -61,7 +64,8 @@ final class Leader {
         boot = outbox.boot();
         raft = outbox.raft();
         term = raft.term();
-        electedUs = seat.nowUs();
+        tickedUs = seat.nowUs();
+        listeningSinceUs = tickedUs;
         updateFeeds();
         if (raft.lastIndex() == 0) {
             raft.append(Entry.newBuilder().setMembers(raft.members()));
@@ -129,12 +133,24 @@ final class Leader {
         }
     }
 
-    /** After a stall of this process, the members' answers may be waiting unread. */
-    void tick(boolean stalled) {
+    void heardBusy(String node) {
+        Feed feed = feeds.get(node);
+        if (feed != null) {
+            feed.heardBusy();
+        }
+    }
+
+    List<String> followers() {
+        return List.copyOf(feeds.keySet());
+    }
+
+    void tick() {
         long nowUs = seat.nowUs();
+        listeningSinceUs = nowUs - tickedUs > ALONE_US / 2 ? nowUs : listeningSinceUs;
+        tickedUs = nowUs;
         Quorum heard = count(nowUs, Feed::heardUs);
         recovering &= heard.ordinary() == Quorum.NONE;
-        if (!stalled && Math.max(electedUs, reached(heard)) < nowUs - ALONE_US) {
+        if (Math.max(listeningSinceUs, reached(heard)) < nowUs - ALONE_US) {
             resign("no majority of rejoined members answers");
         } else if (queuedBytes > MAX_QUEUED_BYTES) {
             resign("the group cannot keep up with what is proposed");

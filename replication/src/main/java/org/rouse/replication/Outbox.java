@@ -7,12 +7,15 @@ record Outbox(Seat seat, Boot boot, Raft raft) {
     static final int VERSION = 1;
 
     void send(String node, Envelope.Builder message) {
-        Envelope envelope = message.setVersion(VERSION)
+        seat.transport().send(node, seat.mailbox(), seal(message).toByteArray());
+    }
+
+    Envelope seal(Envelope.Builder message) {
+        return message.setVersion(VERSION)
                 .setEpoch(raft.epoch())
                 .setTerm(raft.term())
                 .setBoot(boot.nonce())
                 .setRejoined(boot.hasRejoined())
                 .build();
-        seat.transport().send(node, seat.mailbox(), envelope.toByteArray());
     }
 }

@@ -184,6 +184,10 @@ final class Raft {
 
     void heardLeader(String leader) {
         node.leader(new Models.Node(leader));
+        heardLeaderAgain();
+    }
+
+    void heardLeaderAgain() {
         node.leaderHeartbeatReceived();
     }
 
@@ -281,10 +285,17 @@ final class Raft {
                 .setMembersIndex(state.committedGroupMembers().getLogIndex());
     }
 
-    void compact(Snapshot taken, long keptFromIndex) {
-        snapshot = taken;
+    /** There is no snapshot to send from now until the one with this header is {@link #encoded}. */
+    void compact(SnapshotHeader header, long keptFromIndex) {
+        snapshot = null;
         firstIndex = keptFromIndex;
-        log.setSnapshot(Models.snapshotEntry(taken.header()), keptFromIndex - 1);
+        log.setSnapshot(Models.snapshotEntry(header), keptFromIndex - 1);
+    }
+
+    void encoded(Snapshot taken) {
+        if (taken.index() == log.snapshotIndex()) {
+            snapshot = taken;
+        }
     }
 
     private void takeUpMembers(long index, Entry entry) {

@@ -1,6 +1,7 @@
 package org.rouse.replication;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** This node's member of one replicated group. All calls, both ways, are made on the group's loop. */
@@ -21,8 +22,11 @@ public interface Replica {
         /** Applies an entry that is on a majority of disks. Entries up to the last snapshot are not repeated. */
         void apply(long index, long term, byte[] entry);
 
-        /** The state after the last applied entry. The chunks never change, so they may be written out later. */
-        List<byte[]> snapshot();
+        /**
+         * Captures the state after the last applied entry. The result is asked for once, later and on another thread,
+         * so the dear part, which is encoding, does not hold up the loop. The chunks never change.
+         */
+        Supplier<List<byte[]>> snapshot();
 
         void restore(List<byte[]> snapshot);
 

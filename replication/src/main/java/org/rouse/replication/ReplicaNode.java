@@ -20,6 +20,7 @@ public final class ReplicaNode {
     private final Transport transport;
     private final SplittableRandom random;
     private final Sizes sizes;
+    private final Aides aides;
     private final Halt halt;
     private final NodeLog log;
     private final Set<String> running = new HashSet<>();
@@ -30,11 +31,9 @@ public final class ReplicaNode {
      * @param random should differ at each start
      * @param fatal told once, on any thread and perhaps before this returns, why all of the members have stopped
      */
-    public ReplicaNode(Transport transport, Disk disk, RandomGenerator random, Consumer<String> fatal) {
-        this(transport, disk, random, fatal, Sizes.DEFAULT);
-    }
-
-    public ReplicaNode(Transport transport, Disk disk, RandomGenerator random, Consumer<String> fatal, Sizes sizes) {
+    public ReplicaNode(
+            Transport transport, Disk disk, Aides aides, RandomGenerator random, Consumer<String> fatal, Sizes sizes) {
+        this.aides = aides;
         this.transport = transport;
         this.random = new SplittableRandom(random.nextLong());
         this.sizes = sizes;
@@ -69,7 +68,7 @@ public final class ReplicaNode {
             throw new IllegalStateException(group + " already runs on " + transport.self() + ". Stop it first.");
         }
         Members initial = Members.newBuilder().addAllVoters(voters).build();
-        Seat seat = new Seat(group, initial, loop, transport, random.split(), sizes);
+        Seat seat = new Seat(group, initial, loop, transport, random.split(), sizes, aides);
         return new GroupMember(seat, machine, log, halt, () -> stopped(group));
     }
 

@@ -31,13 +31,22 @@ final class Roles {
     private final Raft raft;
     private final Outbox outbox;
     private final Election election;
+    private final StandIn standIn;
     private final Consumer<Stored> replace;
     private @Nullable Leader leader;
     private @Nullable Follower follower;
     private boolean serving;
     private boolean closed;
 
-    Roles(Seat seat, Boot boot, Replica.Machine machine, GroupStore store, Stored stored, Consumer<Stored> replace) {
+    Roles(
+            Seat seat,
+            Boot boot,
+            Replica.Machine machine,
+            GroupStore store,
+            Stored stored,
+            StandIn standIn,
+            Consumer<Stored> replace) {
+        this.standIn = standIn;
         this.seat = seat;
         this.boot = boot;
         this.machine = machine;
@@ -88,6 +97,13 @@ final class Roles {
             case VOTE_ASK -> election.asked(from, message);
             case VOTE_ANSWER -> election.answered(from, message);
             case REMINDER -> election.heardOfLog(from, message.getReminder());
+            case BUSY -> {
+                if (current && leader != null) {
+                    leader.heardBusy(from);
+                } else if (current && from.equals(raft.leader())) {
+                    follower(from, term).leaderIsBusy();
+                }
+            }
             case APPEND -> {
                 if (current) {
                     follower(from, term).append(message.getAppend());
@@ -117,13 +133,14 @@ final class Roles {
     void tick(boolean stalled) {
         if (leader != null) {
             election.leaderIsAlive();
-            leader.tick(stalled);
+            leader.tick();
         } else if (!stalled && !closed) {
             if (follower != null) {
                 follower.tick();
             }
             election.tick();
         }
+        briefStandIn();
     }
 
     long electionDueUs() {
@@ -150,9 +167,10 @@ final class Roles {
         close();
         long index = raft.lastIndex() + 1;
         return applier.snapshot(SnapshotHeader.newBuilder()
-                .setLast(Models.position(index, term))
-                .setMembers(Members.newBuilder().addVoters(seat.self()))
-                .setMembersIndex(index));
+                        .setLast(Models.position(index, term))
+                        .setMembers(Members.newBuilder().addVoters(seat.self()))
+                        .setMembersIndex(index))
+                .get();
     }
 
     boolean isClosed() {
@@ -162,6 +180,7 @@ final class Roles {
     /** Whatever still waits for the disk finds that it is no longer wanted. */
     void close() {
         closed = true;
+        applier.close();
         follower = null;
         election.leaderIsAlive();
         raft.follow(raft.term());
@@ -217,6 +236,13 @@ final class Roles {
                 recovering ? ", having compared logs with members that had just started" : "");
         follower = null;
         leader = new Leader(outbox, store, recovering);
+        briefStandIn();
+    }
+
+    private void briefStandIn() {
+        String followed = raft.leader();
+        List<String> nodes = leader != null ? leader.followers() : followed == null ? List.of() : List.of(followed);
+        standIn.brief(nodes, outbox.seal(Envelope.newBuilder().setBusy(true)));
     }
 
     private void apply(long index) {

@@ -10,7 +10,14 @@ import org.rouse.replication.proto.Members;
  *
  * @param initial the members to assume until the log names some
  */
-record Seat(String group, Members initial, Loop loop, Transport transport, RandomGenerator random, Sizes sizes) {
+record Seat(
+        String group,
+        Members initial,
+        Loop loop,
+        Transport transport,
+        RandomGenerator random,
+        Sizes sizes,
+        Aides aides) {
     String self() {
         return transport.self();
     }

@@ -3,6 +3,7 @@ package org.rouse.replication;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Numbers its proposals within each term, and checks every promise of {@link Replica} against the history. */
 final class CheckingMachine implements Replica.Machine {
@@ -51,9 +52,11 @@ final class CheckingMachine implements Replica.Machine {
     }
 
     @Override
-    public List<byte[]> snapshot() {
+    public Supplier<List<byte[]>> snapshot() {
         ByteBuffer head = ByteBuffer.allocate(28).putInt(count).putLong(digest);
-        return List.of(head.putLong(lastTerm).putLong(lastNumber).array(), new byte[0], filler(snapshotBytes, count));
+        List<byte[]> chunks =
+                List.of(head.putLong(lastTerm).putLong(lastNumber).array(), new byte[0], filler(snapshotBytes, count));
+        return () -> chunks;
     }
 
     @Override

@@ -10,12 +10,14 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
@@ -50,7 +52,13 @@ class CommitBenchmark {
         for (String name : names) {
             FileDisk disk = new FileDisk(folder.resolve(name));
             disks.add(disk);
-            ReplicaNode node = new ReplicaNode(new Direct(name), disk, new SplittableRandom(), fatals::add);
+            ReplicaNode node = new ReplicaNode(
+                    new Direct(name),
+                    disk,
+                    new Aides(new ThreadLoop(), ForkJoinPool.commonPool()),
+                    new SplittableRandom(),
+                    fatals::add,
+                    Sizes.DEFAULT);
             List<ThreadLoop> own = List.of(new ThreadLoop(), new ThreadLoop());
             loops.addAll(own);
             for (int group = 0; group < GROUPS; group++) {
@@ -118,8 +126,9 @@ class CommitBenchmark {
         }
 
         @Override
-        public List<byte[]> snapshot() {
-            return List.of(state);
+        public Supplier<List<byte[]>> snapshot() {
+            List<byte[]> chunks = List.of(state);
+            return () -> chunks;
         }
 
         @Override

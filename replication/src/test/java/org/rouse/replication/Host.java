@@ -21,6 +21,7 @@ final class Host {
     long wallSkewUs;
     private final Cluster cluster;
     private @Nullable Life life;
+    private boolean busy;
 
     Host(String name, Cluster cluster) {
         this.name = name;
@@ -91,7 +92,14 @@ final class Host {
         }
     }
 
+    /** Like a pause, but of the members' loop alone. */
+    void holdUp() {
+        pause();
+        busy = true;
+    }
+
     void resume() {
+        busy = false;
         if (life != null) {
             life.paused = false;
             life.held.forEach(life::execute);
@@ -110,8 +118,42 @@ final class Host {
     private final class Life implements Loop, Transport {
         final Map<String, Receiver> receivers = new HashMap<>();
         final List<Runnable> held = new ArrayList<>();
-        final ReplicaNode node = new ReplicaNode(this, disk, cluster.random, fatals::add, cluster.sizes);
+        final ReplicaNode node = new ReplicaNode(
+                this, disk, new Aides(new Aside(), this::encodeSlowly), cluster.random, fatals::add, cluster.sizes);
         boolean paused;
+
+        private void encodeSlowly(Runnable task) {
+            after(cluster.random.nextLong(20_000), task);
+        }
+
+        /** Another thread of the same process. */
+        private final class Aside implements Loop {
+            @Override
+            public long nowUs() {
+                return cluster.clock.nowUs();
+            }
+
+            @Override
+            public long wallUs() {
+                return cluster.clock.wallUs();
+            }
+
+            @Override
+            public void execute(Runnable task) {
+                after(0, task);
+            }
+
+            @Override
+            public Timer after(long delayUs, Runnable task) {
+                return cluster.clock.after(delayUs, () -> {
+                    if (busy && life == Life.this) {
+                        task.run();
+                    } else {
+                        Life.this.execute(task);
+                    }
+                });
+            }
+        }
 
         @Override
         public long nowUs() {

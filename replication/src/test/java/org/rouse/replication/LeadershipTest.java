@@ -53,6 +53,27 @@ class LeadershipTest {
     }
 
     @Test
+    void longTasksOnAnyMembersCauseNoElection() {
+        Cluster cluster = Cluster.running(3, 1, Cluster.SMALL);
+        Host leader = cluster.leader();
+        long term = leader.member().term();
+        for (List<Host> busy : List.of(List.of(leader), cluster.followers(), cluster.hosts)) {
+            busy.forEach(Host::holdUp);
+            cluster.run(3_000 * MS);
+            busy.forEach(Host::resume);
+            cluster.settle();
+        }
+        assertThat(leader.machine().leadingTerm).isEqualTo(term);
+    }
+
+    @Test
+    void aLeaderWhoseLoopHangsIsReplaced() {
+        Cluster cluster = Cluster.running(3, 1, Cluster.SMALL);
+        cluster.leader().holdUp();
+        cluster.await("another leader", 6_000 * MS, () -> cluster.findLeader().isPresent());
+    }
+
+    @Test
     void shortPausesClockJumpsSnapshotsAndACutOffFollowerCauseNoElection() {
         Cluster cluster = Cluster.running(5, 2, Cluster.SMALL);
         long term = cluster.leader().member().term();

@@ -250,6 +250,7 @@ final class Leader {
         feeds.tick();
         mender.tick();
         tenure.indexer().poll();
+        tenure.lateness().ticked(TICK_US);
         tenure.agenda().after(TICK_US, this::tick);
     }
 }

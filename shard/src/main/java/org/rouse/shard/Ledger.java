@@ -4,7 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.platform.Loop;
 import org.rouse.shard.clients.RecentDecisions;
@@ -14,8 +14,10 @@ import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.SnapshotHeader;
 import org.rouse.shard.proto.StateImage;
+import org.rouse.shard.state.Capture;
 import org.rouse.shard.state.Indexer;
 import org.rouse.shard.state.KeyBook;
+import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.ShardState;
 import org.rouse.shard.state.StateImages;
 
@@ -33,7 +35,6 @@ final class Ledger implements ShardState.Listener {
     private final Indexer indexer;
     private ShardState state = new ShardState();
     private KeyBook keys = new KeyBook();
-    private byte @Nullable [] planBytes;
     private long steadyUs;
     private long wallUs;
     private long appliedUs;
@@ -88,8 +89,6 @@ final class Ledger implements ShardState.Listener {
             state.apply(fact, this);
             if (fact.getNumbered().hasTxn()) {
                 host.numbered(fact.getNumbered().getTxn(), fact.getNumbered().getPartsList());
-            } else if (fact.hasInstalled()) {
-                planBytes = null;
             }
         }
         keys.forgetOld(steadyUs);
@@ -105,8 +104,9 @@ final class Ledger implements ShardState.Listener {
         host.decided(decided.getDecision());
     }
 
-    List<byte[]> snapshot() {
-        planBytes = planBytes != null ? planBytes : state.plan().source().toByteArray();
+    Supplier<List<byte[]>> snapshot() {
+        Plan plan = state.plan();
+        Capture capture = new Capture(state);
         List<byte[]> chunks = new ArrayList<>();
         chunks.add(SnapshotHeader.newBuilder()
                 .setFormat(Proposals.FORMAT)
@@ -114,17 +114,19 @@ final class Ledger implements ShardState.Listener {
                 .setWallUs(wallUs)
                 .build()
                 .toByteArray());
-        chunks.add(planBytes);
-        chunks.add(StateImages.image(state).toByteArray());
         chunks.addAll(keys.pages());
-        return chunks;
+        return () -> {
+            chunks.addAll(1, List.of(plan.bytes(), capture.encode()));
+            return chunks;
+        };
     }
 
     void restore(List<byte[]> chunks) {
         SnapshotHeader header = parse(SnapshotHeader.parser(), chunks.get(0));
         reach(header.getFormat(), header.getSteadyUs(), header.getWallUs());
-        planBytes = chunks.get(1);
-        state = StateImages.restore(parse(BuildingPlan.parser(), planBytes), parse(StateImage.parser(), chunks.get(2)));
+
+        state = StateImages.restore(
+                parse(BuildingPlan.parser(), chunks.get(1)), parse(StateImage.parser(), chunks.get(2)));
         keys = KeyBook.restore(chunks.subList(3, chunks.size()));
         recent.restartAt(state.committed() + state.aborted());
     }

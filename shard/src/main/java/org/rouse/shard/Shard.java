@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.BuildingPlan;
@@ -135,7 +136,7 @@ public final class Shard implements Replica.Machine {
     }
 
     @Override
-    public List<byte[]> snapshot() {
+    public Supplier<List<byte[]>> snapshot() {
         return ledger.snapshot();
     }
 

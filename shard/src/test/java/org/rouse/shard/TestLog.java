@@ -53,7 +53,7 @@ final class TestLog {
             }
         });
         if (former != null) {
-            next.restore(former.snapshot());
+            next.restore(former.snapshot().get());
         }
         shard = next;
         next.startedLeading(term);

@@ -1,6 +1,8 @@
 package org.rouse.tuples;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +97,16 @@ public final class Bag {
     /** Every tuple, oldest first. */
     public Iterable<Entry> entries() {
         return () -> many != null ? many.iterator() : List.of(few).iterator();
+    }
+
+    /** Every tuple, oldest first, in a list that later changes leave alone. A small bag never changes an array, so it shares it. */
+    public List<Entry> copyOfEntries() {
+        if (many == null) {
+            return Collections.unmodifiableList(Arrays.asList(few));
+        }
+        List<Entry> copy = new ArrayList<>(many.size());
+        many.iterator().forEachRemaining(copy::add);
+        return copy;
     }
 
     public int size() {

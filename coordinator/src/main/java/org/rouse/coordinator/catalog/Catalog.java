@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.peers.ReplicatedService;
 import org.rouse.coordinator.proto.CatalogFact;
@@ -51,8 +52,9 @@ public final class Catalog implements ReplicatedService {
     }
 
     @Override
-    public List<byte[]> snapshot() {
-        return List.of(state.snapshot().toByteArray());
+    public Supplier<List<byte[]>> snapshot() {
+        var captured = state.snapshot();
+        return () -> List.of(captured.toByteArray());
     }
 
     @Override

@@ -53,7 +53,7 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
                 .toList();
         CoordinatorNode node = CoordinatorNode.start(
                 own,
-                new NodeResources(loops, threads.pool("sites", 2), transport, disk, Threads.freshRandom()),
+                new NodeResources(loops, threads.loop("stand-in"), threads.pool("background", 2), transport, disk, Threads.freshRandom()),
                 listener);
         return new CoordinatorShell(
                 node,

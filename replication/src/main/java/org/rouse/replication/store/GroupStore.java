@@ -3,8 +3,11 @@ package org.rouse.replication.store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.replication.proto.Change;
 import org.rouse.replication.proto.Entry;
@@ -86,6 +89,12 @@ public final class GroupStore {
         } else {
             waiters.add(new Waiter(changed ? writes + 1 : writes, task));
         }
+    }
+
+    /** Goes on in a step of the member, where a failure of the encoding halts the node like any other. */
+    public void encode(Supplier<Snapshot> captured, Executor background, Consumer<Snapshot> encoded) {
+        CompletableFuture<Snapshot> work = CompletableFuture.supplyAsync(captured, background);
+        var unused = work.whenComplete((snapshot, failure) -> loop.execute(() -> encoded.accept(work.join())));
     }
 
     /** Saves this member's own snapshot in the background, then drops the entries that it covers. */

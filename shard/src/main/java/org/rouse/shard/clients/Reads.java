@@ -87,6 +87,7 @@ public final class Reads {
 
     private void answer(ShardReply.Builder answer, Consumer<ShardReply> reply) {
         tenure.log().afterBarrier(() -> reply.accept(answer.build()));
+        tenure.log().hurry();
     }
 
     /** The tuples of one reply. Past its size it gathers no more, and the reply is a mistake and not a part of them. */

@@ -191,6 +191,7 @@ public final class Submissions {
             ShardReply answer = answer(decision);
             requireNonNull(running.remove(decision.getKey())).waiting.forEach(reply -> reply.accept(answer));
         });
+        tenure.log().hurry();
     }
 
     private ShardReply answer(Decision decision) {

@@ -3,6 +3,7 @@ package org.rouse.shard.firing;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ public final class HealthBag implements Cells.Listener {
 
     private static final long UNREACHABLE_AFTER_US = 10_000_000;
     private static final long SWEEP_EVERY_US = 10_000_000;
+    private static final int SWEPT_A_TICK = 1_000;
 
     private final Tenure tenure;
     private final Cells cells;
@@ -56,6 +58,7 @@ public final class HealthBag implements Cells.Listener {
     private final Map<String, Fitness> showing = new HashMap<>();
 
     private long sweptUs;
+    private Iterator<DeviceSpec> unswept = Collections.emptyIterator();
 
     /** Whether a cell has a gateway, and since when this leader has seen it so. */
     private record Service(boolean served, long sinceUs) {}
@@ -94,7 +97,8 @@ public final class HealthBag implements Cells.Listener {
 
     public void followPlan() {
         showing.clear();
-        sweep();
+        beginSweep();
+        sweepSome();
     }
 
     public void tick() {
@@ -106,14 +110,21 @@ public final class HealthBag implements Cells.Listener {
                 services.put(cell.getGateway(), new Service(served, tenure.steadyUs()));
             }
         }
-        if (due) {
-            sweep();
+        if (due && !unswept.hasNext()) {
+            beginSweep();
         }
+        sweepSome();
     }
 
-    private void sweep() {
+    private void beginSweep() {
         sweptUs = tenure.steadyUs();
-        tenure.plan().devices().values().forEach(this::review);
+        unswept = tenure.plan().devices().values().iterator();
+    }
+
+    private void sweepSome() {
+        for (int swept = 0; swept < SWEPT_A_TICK && unswept.hasNext(); swept++) {
+            review(unswept.next());
+        }
     }
 
     private void review(DeviceSpec device) {

@@ -99,5 +99,6 @@ public final class Deliveries {
                         .setStage(openStage(delivery.getTxn()))
                         .setCommit(true));
         tenure.log().afterCommit(() -> send.accept(delivery.getBuilding(), commit));
+        tenure.log().hurry();
     }
 }

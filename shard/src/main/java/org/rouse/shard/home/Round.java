@@ -36,6 +36,7 @@ final class Round {
     private static final long OLDEST_VOTE_US = 1_800_000;
 
     private static final long OLDEST_VOTE_BEFORE_LATE_STEPS_US = 1_600_000;
+    private static final long MOST_FOR_A_SLOW_LOG_US = 1_000_000;
     private static final long REPEAT_AFTER_US = 100_000;
     private static final long SILENT_AFTER_US = 450_000;
 
@@ -266,9 +267,15 @@ final class Round {
 
     private boolean votesAreOlderThan(long ageUs) {
         long sinceAskingUs = tenure.steadyUs() - askedUs;
-        return shares.values().stream()
-                .anyMatch(share ->
-                        share.progress.getSenses() && sinceAskingUs + share.progress.getOfferedEarlierUs() > ageUs);
+        // A vote that came with a report may have waited for this leader unseen, and a slow log will age them all.
+        long unseenUs = (ask == 0 ? tenure.lateness().worstUs() : 0)
+                + Math.min(tenure.log().lagUs(), MOST_FOR_A_SLOW_LOG_US);
+        for (Share share : shares.values()) {
+            if (share.progress.getSenses() && sinceAskingUs + unseenUs + share.progress.getOfferedEarlierUs() > ageUs) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void decide() {

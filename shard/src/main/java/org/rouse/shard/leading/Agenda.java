@@ -12,14 +12,20 @@ import org.rouse.platform.Loop;
  *
  * <p>Matches are brought up to date before any other task, so no decision is taken on a match that has ended and no
  * brief match goes unseen. Transactions start last, by rank, once all that the event set off is known.
+ *
+ * <p>Only so many start before the loop has been through all that waits for it. So an overloaded leader has a backlog of
+ * transactions that hold nothing and wait by rank, and not one of votes, commits and heartbeats.
  */
 public final class Agenda {
+    private static final int MOST_STARTS_A_TURN = 64;
+
     private final Loop loop;
     private final BooleanSupplier mayStart;
     private final ArrayDeque<Runnable> matches = new ArrayDeque<>();
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final PriorityQueue<Start> starts = new PriorityQueue<>(Comparator.comparing(Start::rank));
     private final ArrayDeque<Runnable> endings = new ArrayDeque<>();
+    private int started;
     private boolean running;
     private boolean stopped;
 
@@ -86,6 +92,12 @@ public final class Agenda {
         if (!tasks.isEmpty()) {
             return tasks.remove();
         }
-        return !starts.isEmpty() && mayStart.getAsBoolean() ? starts.remove().task() : endings.poll();
+        if (starts.isEmpty() || started == MOST_STARTS_A_TURN || !mayStart.getAsBoolean()) {
+            return endings.poll();
+        }
+        if (started++ == 0) {
+            loop.execute(() -> run(() -> started = 0));
+        }
+        return starts.remove().task();
     }
 }

@@ -3,6 +3,7 @@ package org.rouse.shard.leading;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.rouse.platform.Loop;
 import org.rouse.replication.Replica;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
@@ -12,11 +13,15 @@ import org.rouse.shard.state.ShardState;
  * The leader's end of the log. A fact takes effect on the leader's own state when it is recorded, so scheduling never
  * waits for a disk. What would tell anyone of it waits for the commit instead. That is safe because a term's entries
  * commit in order or not at all, and the leader's state is thrown away with the term.
+ *
+ * <p>Entries are proposed on a beat that all shards share, so that one message to each node and one sync serve them all.
  */
 public final class Proposals {
     public static final int FORMAT = 1;
 
-    private static final long LAZY_US = 40_000;
+    private static final long BEAT_US = 4_000;
+    private static final long LAZY_US = 10 * BEAT_US;
+    private static final long NEVER = Long.MAX_VALUE;
     private static final int MOST_UNCOMMITTED_FACTS = 20_000;
 
     private final Tenure tenure;
@@ -29,7 +34,8 @@ public final class Proposals {
     private static final class Batch {
         final LogEntry.Builder entry = LogEntry.newBuilder();
         final List<Runnable> waiting = new ArrayList<>();
-        boolean due;
+        long periodUs = NEVER;
+        Loop.Timer timer = () -> {};
     }
 
     Proposals(Tenure tenure, Replica replica, ShardState.Listener listener) {
@@ -39,22 +45,33 @@ public final class Proposals {
     }
 
     public void record(Fact.Builder fact) {
-        hurry();
+        proposeWithin(BEAT_US);
         add(fact.build());
     }
 
     /** For a fact that nobody is waiting for: it shares an entry with the next that somebody is. */
     public void recordLazily(Fact.Builder fact) {
-        if (!open.due && open.entry.getFactsCount() == 0) {
-            Batch batch = open;
-            tenure.agenda().after(LAZY_US, () -> propose(batch));
-        }
+        proposeWithin(LAZY_US);
         add(fact.build());
+    }
+
+    /** For a client or another shard, which unlike the radio would notice the wait for the beat. */
+    public void hurry() {
+        if (open.periodUs != NEVER) {
+            proposeWithin(0);
+        }
+    }
+
+    /** How long the oldest entry that is not committed has been in the log. */
+    public long lagUs() {
+        return proposed.isEmpty()
+                ? 0
+                : tenure.steadyUs() - proposed.getFirst().entry.getSteadyUs();
     }
 
     /** Runs the task, in the order given, once every fact recorded so far is committed. */
     public void afterCommit(Runnable task) {
-        if (open.due || open.entry.getFactsCount() > 0) {
+        if (open.periodUs != NEVER) {
             afterBarrier(task);
         } else if (proposed.isEmpty()) {
             task.run();
@@ -69,11 +86,12 @@ public final class Proposals {
      */
     public void afterBarrier(Runnable task) {
         open.waiting.add(task);
-        hurry();
+        proposeWithin(BEAT_US);
     }
 
     /** The oldest entry that this leader has proposed is committed. */
     public void committed() {
+        tenure.lateness().note(lagUs());
         Batch batch = proposed.getFirst();
         for (int index = 0; index < batch.waiting.size(); index++) {
             batch.waiting.get(index).run();
@@ -92,12 +110,18 @@ public final class Proposals {
         tenure.state().apply(fact, listener);
     }
 
-    /** Events that are already queued on the loop get into the same entry. */
-    private void hurry() {
-        if (!open.due) {
-            open.due = true;
-            Batch batch = open;
-            tenure.loop().execute(() -> tenure.agenda().run(() -> propose(batch)));
+    /** Events that are already queued on the loop get into the same entry. The wall clock only lines the beats up. */
+    private void proposeWithin(long periodUs) {
+        Batch batch = open;
+        if (periodUs < batch.periodUs) {
+            batch.periodUs = periodUs;
+            batch.timer.cancel();
+            if (periodUs == 0) {
+                tenure.loop().execute(() -> tenure.agenda().run(() -> propose(batch)));
+            } else {
+                batch.timer = tenure.agenda()
+                        .after(periodUs - Math.floorMod(tenure.loop().wallUs(), periodUs), () -> propose(batch));
+            }
         }
     }
 

@@ -24,6 +24,7 @@ public final class Tenure {
     private final Wakeups wakeups = new Wakeups();
     private final Indexer indexer;
     private final Trace trace;
+    private final Lateness lateness;
     private final Gate gate = new Gate(this);
     private long serial;
     private @Nullable String halted;
@@ -47,6 +48,7 @@ public final class Tenure {
         this.loop = loop;
         this.steadyOffsetUs = steadyUs - loop.nowUs();
         this.state = state;
+        this.lateness = new Lateness(loop);
         this.trace = new Trace(building, loop);
         this.agenda = new Agenda(loop, this::mayStart);
         this.indexer = new Indexer(state::shelves, agenda::after, wakeups::signal);
@@ -113,6 +115,10 @@ public final class Tenure {
 
     public Indexer indexer() {
         return indexer;
+    }
+
+    public Lateness lateness() {
+        return lateness;
     }
 
     public Trace trace() {

@@ -276,6 +276,7 @@ public final class Participant {
         if (branch.prepared) {
             done.addAllOps(branch.ops());
             tenure.log().afterCommit(() -> tell(done.build()));
+            tenure.log().hurry();
         } else {
             tell(done.build());
         }

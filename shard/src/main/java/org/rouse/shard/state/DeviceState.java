@@ -33,6 +33,24 @@ public final class DeviceState {
 
     DeviceState() {}
 
+    DeviceState(DeviceState other) {
+        incarnation = other.incarnation;
+        nonce = other.nonce;
+        mustJoin = other.mustJoin;
+        loggedSample = other.loggedSample;
+        sampledUs = other.sampledUs;
+        condition = other.condition;
+        diagnosedUs = other.diagnosedUs;
+        overflows = other.overflows;
+        outageUs = other.outageUs;
+        nextNumber = other.nextNumber;
+        pending.putAll(other.pending);
+        expiries.putAll(other.expiries);
+        if (!other.holds.isEmpty()) {
+            holds.addAll(other.holds);
+        }
+    }
+
     DeviceState(DeviceImage image) {
         incarnation = image.getIncarnation();
         nonce = image.getNonce();

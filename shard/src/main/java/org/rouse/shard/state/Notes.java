@@ -15,10 +15,16 @@ import org.rouse.shard.proto.StateImage;
 /** What a shard keeps for its operators: which rules they have disabled, and what last changed each bag. */
 public final class Notes {
     private final Map<String, Disabled> disabled = new LinkedHashMap<>();
-    private final Map<String, Change> changes = new LinkedHashMap<>();
+    final Map<String, Change> changes = new LinkedHashMap<>();
 
     /** {@code txn} is null for a device's own sample. {@code cause} is empty if the transaction's home is elsewhere. */
-    public record Change(@Nullable TxnId txn, String cause, long steadyUs) {}
+    public record Change(@Nullable TxnId txn, String cause, long steadyUs) {
+        LastChange image(String bag) {
+            LastChange.Builder last =
+                    LastChange.newBuilder().setBag(bag).setCause(cause).setSteadyUs(steadyUs);
+            return (txn == null ? last : last.setTxn(txn)).build();
+        }
+    }
 
     /** Whether a name that an operator gave stands for this rule: it is its own, or its template's. */
     public static boolean names(String given, String rule) {
@@ -81,11 +87,6 @@ public final class Notes {
 
     void writeTo(StateImage.Builder image) {
         image.addAllDisabled(disabled.values());
-        changes.forEach((bag, change) -> {
-            LastChange.Builder last =
-                    LastChange.newBuilder().setBag(bag).setCause(change.cause).setSteadyUs(change.steadyUs);
-            image.addLastChanges(change.txn == null ? last : last.setTxn(change.txn));
-        });
     }
 
     void readFrom(StateImage image) {

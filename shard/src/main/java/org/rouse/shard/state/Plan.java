@@ -29,7 +29,14 @@ public final class Plan {
     private final String health;
     private final Map<String, Set<String>> imported = new TreeMap<>();
 
+    private volatile byte @Nullable [] bytes;
+
     Plan(BuildingPlan source) {
+        this(source, Map.of());
+    }
+
+    /** The rules that are {@code known} by their hashes are not parsed again. */
+    Plan(BuildingPlan source, Map<Long, Rule> known) {
         this.source = source;
         source.getDevicesList().forEach(device -> devices.put(device.getName(), device));
         source.getBagsList().forEach(bag -> stores.add(bag.getName()));
@@ -37,8 +44,9 @@ public final class Plan {
         stores.addAll(List.of(Names.CLOCK, Names.ALARMS, health));
         exported = new LinkedHashSet<>(source.getFollowedBagsList());
         for (String text : source.getRulesList()) {
-            Rule rule = RuleText.parseRule(text);
-            rules.put(Hashes.of(text), rule);
+            long hash = Hashes.of(text);
+            Rule rule = known.containsKey(hash) ? known.get(hash) : RuleText.parseRule(text);
+            rules.put(hash, rule);
             for (Line line : rule.when()) {
                 String bag = line.bag();
                 if (bag != null && !owns(bag)) {
@@ -51,6 +59,13 @@ public final class Plan {
 
     public BuildingPlan source() {
         return source;
+    }
+
+    /** The source, encoded once for all snapshots. Any thread may ask. */
+    public byte[] bytes() {
+        byte[] encoded = bytes != null ? bytes : source.toByteArray();
+        bytes = encoded;
+        return encoded;
     }
 
     public Map<String, DeviceSpec> devices() {

@@ -69,7 +69,7 @@ public final class ShardState {
                 TransactionFacts.abortUndecided(this, fact.getTookOver(), listener);
                 DeviceFacts.noteOutage(this, fact.getTookOver().getOutageUs());
             }
-            case INSTALLED -> Installation.install(this, new Plan(fact.getInstalled()));
+            case INSTALLED -> Installation.install(this, new Plan(fact.getInstalled(), plan.rules()));
             case SERVED -> cells.put(fact.getServed().getCell(), fact.getServed());
             case JOINED -> DeviceFacts.join(this, fact.getJoined());
             case SAMPLED -> DeviceFacts.sample(this, fact.getSampled());

@@ -1,59 +1,43 @@
 package org.rouse.shard.state;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.shard.proto.Delivery;
-import org.rouse.shard.proto.DeviceImage;
 import org.rouse.shard.proto.StateImage;
 import org.rouse.tuples.Bag;
 
-/** Copies a {@link ShardState}: to a snapshot, from one, or for a new leader. */
+/** Makes a {@link ShardState} from a snapshot, or copies one for a new leader. */
 public final class StateImages {
     private StateImages() {}
 
-    public static StateImage image(ShardState state) {
-        StateImage.Builder image = withoutBags(state);
-        state.shelves.bags.forEach((name, bag) -> {
-            StateImage.BagImage.Builder entries =
-                    StateImage.BagImage.newBuilder().setName(name);
-            bag.entries().forEach(entry -> entries.addEntries(Protos.data(entry)));
-            image.addBags(entries);
-        });
-        return image.build();
-    }
-
     public static ShardState restore(BuildingPlan plan, StateImage image) {
-        ShardState state = withoutBags(new Plan(plan), image);
-        for (StateImage.BagImage entries : image.getBagsList()) {
-            Bag bag = new Bag();
-            entries.getEntriesList().forEach(entry -> bag.add(Protos.entry(entry)));
-            state.shelves.bags.put(entries.getName(), bag);
-        }
-        return state;
+        return restore(new Plan(plan), image);
     }
 
     /** Shares the plan and the tuples, which never change. */
     public static ShardState copy(ShardState original) {
-        return copy(original, bag -> true);
+        return new Capture(original).revive();
     }
 
     /** Also shares every bag that is not {@code changing}, so it is good only until the original changes. */
     static ShardState copy(ShardState original, Predicate<String> changing) {
-        ShardState state = withoutBags(original.plan, withoutBags(original).build());
-        original.shelves.bags.forEach((name, entries) -> {
-            Bag bag = entries;
-            if (changing.test(name)) {
-                bag = new Bag();
-                entries.entries().forEach(bag::add);
-            }
-            state.shelves.bags.put(name, bag);
-        });
+        ShardState state = new Capture(original, changing).revive();
+        original.shelves.bags.forEach(state.shelves.bags::putIfAbsent);
         return state;
     }
 
-    private static StateImage.Builder withoutBags(ShardState state) {
+    static void add(ShardState state, String name, DeviceState device) {
+        state.devices.put(name, device);
+        if (!device.pending.isEmpty()) {
+            List.copyOf(device.pending.values()).forEach(part -> DeviceFacts.pend(state, name, part));
+        }
+    }
+
+    /** All but what there is for each device and each bag. */
+    static StateImage smallParts(ShardState state) {
         StateImage.Builder image = StateImage.newBuilder()
                 .addAllCells(state.cells.values())
                 .addAllMarks(state.marks.values())
@@ -64,7 +48,6 @@ public final class StateImages {
                 .setFeedCursor(state.shelves.feedCursor)
                 .setCommitted(state.committed)
                 .setAborted(state.aborted);
-        state.devices.forEach((name, device) -> image.addDevices(device.image(name)));
         state.deliveries.values().forEach(image::addAllDeliveries);
         state.rests.forEach(
                 (rule, sinceUs) -> image.addRestsBuilder().setRule(rule).setSinceSteadyUs(sinceUs));
@@ -76,10 +59,10 @@ public final class StateImages {
         state.notes.writeTo(image);
         state.followed.forEach((building, cursor) -> image.addFollowed(
                 StateImage.Cursor.newBuilder().setBuilding(building).setCursor(cursor)));
-        return image;
+        return image.build();
     }
 
-    private static ShardState withoutBags(Plan plan, StateImage image) {
+    static ShardState restore(Plan plan, StateImage image) {
         ShardState state = new ShardState();
         state.plan = plan;
         state.shelves.exported = plan.exported();
@@ -87,9 +70,11 @@ public final class StateImages {
         state.shelves.feedCursor = image.getFeedCursor();
         state.committed = image.getCommitted();
         state.aborted = image.getAborted();
-        for (DeviceImage device : image.getDevicesList()) {
-            state.devices.put(device.getName(), new DeviceState(device));
-            device.getPendingList().forEach(part -> DeviceFacts.pend(state, device.getName(), part));
+        image.getDevicesList().forEach(device -> add(state, device.getName(), new DeviceState(device)));
+        for (StateImage.BagImage entries : image.getBagsList()) {
+            Bag bag = new Bag();
+            entries.getEntriesList().forEach(entry -> bag.add(Protos.entry(entry)));
+            state.shelves.bags.put(entries.getName(), bag);
         }
         image.getCellsList().forEach(served -> state.cells.put(served.getCell(), served));
         image.getMarksList().forEach(state::mark);
