@@ -158,7 +158,7 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
         List<Placement> placements = Directories.placements(newer);
         List<Group> all = new ArrayList<>();
         for (Placement placement : placements) {
-            all.add(groupsByName.computeIfAbsent(placement.getGroup(), name -> newGroup(placement)));
+            all.add(groupsByName.computeIfAbsent(placement.getGroup(), name -> newGroup(placement, placements.size())));
         }
         // Only now, so that a shard that starts at once finds every other shard's members.
         for (int i = 0; i < all.size(); i++) {
@@ -171,7 +171,7 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
         peers.announce();
     }
 
-    private Group newGroup(Placement placement) {
+    private Group newGroup(Placement placement, int groupCount) {
         String name = placement.getGroup();
         if (name.equals(Directories.CATALOG)) {
             loadByLoop[0]++;
@@ -183,6 +183,8 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
                     () -> new Catalog(founding, loop, resources.background(), this));
         }
         Loop own = leastLoadedLoop(placement);
+        // Handing work to another thread costs more than it saves, unless that thread would be idle.
+        Loop leaders = loadByLoop.length >= 2 * groupCount - 1 ? leastLoadedLoop(placement) : null;
         SplittableRandom seeds = random.split();
         return new Group(
                 placement,
@@ -190,7 +192,7 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
                 shared,
                 random.nextLong(),
                 () -> new ShardService(
-                        new Shard(name, own, transport, this, seeds.split()),
+                        new Shard(name, own, leaders, transport, this, seeds.split()),
                         new History(name, own, resources.disk(), resources.background(), HISTORY_FILES),
                         own,
                         resources.background()));

@@ -52,7 +52,7 @@ final class LineReader {
             return seek(seek);
         }
         if (line instanceof RuleParser.PutLineContext put) {
-            return new Line.Put(put.NAME().getText(), sums(fewEnough(put.sum())));
+            return new Line.Put(put.NAME().getText().intern(), sums(fewEnough(put.sum())));
         }
         if (line instanceof RuleParser.HoldLineContext hold) {
             return new Line.Put(Line.Write.HOLD, hold.NAME().getText(), sums(hold.sum()), lasts(hold.duration()), 0);
@@ -86,7 +86,7 @@ final class LineReader {
         boolean quantified = seek.bag.getType() != RuleLexer.NAME;
         String bag = quantified
                 ? seek.bag.getText().substring(3).replace('\u00A0', ' ').strip()
-                : seek.bag.getText();
+                : seek.bag.getText().intern();
         if (quantified && (verb != Line.Verb.RD || !Glob.isGlob(bag))) {
             throw new SyntaxException(number, "any and all stand between rd and a name with a * in it");
         }

@@ -10,7 +10,6 @@ import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
-import org.rouse.replication.Replica;
 import org.rouse.rules.Line;
 import org.rouse.rules.RuleText;
 import org.rouse.shard.cells.Cells;
@@ -33,10 +32,11 @@ import org.rouse.shard.participant.Bindings;
 import org.rouse.shard.participant.Participant;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.PeerBatch;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.TookOver;
-import org.rouse.shard.state.StateImages;
+import org.rouse.shard.state.ShardState;
 
 /**
  * Puts the parts of a leader together and hands each message to the right one.
@@ -66,7 +66,7 @@ final class Leader {
     private final Inspector inspector;
     private final Mender mender;
     private final Replies replies = new Replies();
-    private boolean serving;
+    private volatile boolean serving;
 
     Leader(
             String building,
@@ -74,19 +74,13 @@ final class Leader {
             Loop loop,
             Transport transport,
             ShardHost host,
-            Replica replica,
+            Consumer<LogEntry> log,
+            ShardState state,
+            long steadyUs,
             Ledger ledger,
             RandomGenerator random) {
         this.transport = transport;
-        tenure = new Tenure(
-                building,
-                term,
-                loop,
-                ledger.steadyUs(),
-                StateImages.copy(ledger.state()),
-                replica,
-                this::bagChanged,
-                this::stagesChanged);
+        tenure = new Tenure(building, term, loop, steadyUs, state, log, this::bagChanged, this::stagesChanged);
         peers = new Peers(tenure, transport, host::members, this::fromShard);
         cells = new Cells(tenure, transport, random);
         participant = new Participant(tenure, peers, cells);

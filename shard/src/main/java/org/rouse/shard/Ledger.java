@@ -21,7 +21,7 @@ import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.ShardState;
 import org.rouse.shard.state.StateImages;
 
-/** What is committed, as every replica keeps it. */
+/** What is committed, as every replica keeps it. The leader reads its keys and recent decisions from another loop. */
 final class Ledger implements ShardState.Listener {
     /** Entries that arrive over a shorter time than this may all be a replay of the log. */
     private static final long LONGEST_REPLAY_US = 5_000_000;
@@ -34,7 +34,7 @@ final class Ledger implements ShardState.Listener {
     private final Showings showings;
     private final Indexer indexer;
     private ShardState state = new ShardState();
-    private KeyBook keys = new KeyBook();
+    private volatile KeyBook keys = new KeyBook();
     private long steadyUs;
     private long wallUs;
     private long appliedUs;
@@ -80,8 +80,7 @@ final class Ledger implements ShardState.Listener {
         return justStarted && wallUs != 0 ? Math.max(0, loop.wallUs() - wallUs - (loop.nowUs() - appliedUs)) : 0;
     }
 
-    void apply(byte[] bytes) {
-        LogEntry entry = parse(LogEntry.parser(), bytes);
+    void apply(LogEntry entry) {
         reach(entry.getFormat(), entry.getSteadyUs(), entry.getWallUs());
         recent.trim();
         for (Fact fact : entry.getFactsList()) {
@@ -143,7 +142,7 @@ final class Ledger implements ShardState.Listener {
         firstAppliedUs = Math.min(firstAppliedUs, appliedUs);
     }
 
-    private static <T> T parse(Parser<T> parser, byte[] bytes) {
+    static <T> T parse(Parser<T> parser, byte[] bytes) {
         try {
             return parser.parseFrom(bytes);
         } catch (InvalidProtocolBufferException e) {

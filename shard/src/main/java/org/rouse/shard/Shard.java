@@ -2,8 +2,7 @@ package org.rouse.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -20,16 +19,17 @@ import org.rouse.platform.Transport;
 import org.rouse.replication.Replica;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.clients.Replies;
-import org.rouse.shard.leading.Peers;
 import org.rouse.shard.mending.Overhaul;
-import org.rouse.shard.proto.PeerBatch;
+import org.rouse.shard.proto.LogEntry;
+import org.rouse.shard.state.Capture;
 import org.rouse.shard.state.Epoch;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** One replica of a building's shard: its {@link Ledger} always, and a {@link Leader} while it leads. */
+/**
+ * One replica of a building's shard: its {@link Ledger} always, and a {@link Leader} in its {@link Office} while it
+ * leads. All calls and replies are made on the log's loop.
+ */
 public final class Shard implements Replica.Machine {
-    private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
+    private static final long DRAINED_FOR_US = 250_000;
 
     private final String building;
     private final Loop loop;
@@ -37,47 +37,49 @@ public final class Shard implements Replica.Machine {
     private final ShardHost host;
     private final RandomGenerator random;
     private final Ledger ledger;
+    private final Office office;
+    /** What the leader has proposed and is not yet applied, which need not be parsed again. */
+    private final ArrayDeque<LogEntry> proposed = new ArrayDeque<>();
+
     private @Nullable Replica replica;
-    private @Nullable Leader leader;
-    /** The order that is being logged while this member leads without a {@link #leader}. */
+    /** The term in which this member leads, or zero. */
+    private long leadingTerm;
+    /** The order that is being logged while this member leads with its office closed. */
     private @Nullable Overhaul overhaul;
 
     private boolean overridden;
-    private long malformed;
+    private volatile long drainedUntilUs = Long.MIN_VALUE;
 
-    public Shard(String building, Loop loop, Transport transport, ShardHost host, RandomGenerator random) {
+    /** {@code loop} is the log's. The leader shares it unless it is given one of its own. */
+    public Shard(
+            String building,
+            Loop loop,
+            @Nullable Loop leadersLoop,
+            Transport transport,
+            ShardHost host,
+            RandomGenerator random) {
         this.building = building;
         this.loop = loop;
         this.transport = transport;
         this.host = host;
         this.random = random;
         ledger = new Ledger(loop, host);
+        office = new Office(building, loop, leadersLoop, transport);
     }
 
     /** Starts listening. */
     public void attach(Replica member) {
         replica = member;
-        transport.listen(
-                Cells.mailbox(building),
-                loop,
-                (from, bytes) -> read(from, FromGateway.parser(), bytes, message -> fromGateway(from, message)));
-        transport.listen(Peers.mailbox(building), loop, (from, bytes) -> {
-            Leader leading = leader;
-            if (leading != null) {
-                read(from, PeerBatch.parser(), bytes, batch -> leading.fromNode(from, batch));
-            }
-        });
+        office.listen((gateway, message) -> office.handBack(() -> redirect(gateway, message)));
     }
 
     public boolean isLeading() {
-        return leader != null && leader.isServing();
+        return leadingTerm != 0 && office.isServing();
     }
 
     /** Does nothing unless this replica leads and the plan is newer than its own. */
     public void install(BuildingPlan plan) {
-        if (leader != null) {
-            leader.install(plan);
-        }
+        office.tell(leader -> leader.install(plan));
     }
 
     /** The version of the site that is committed here. */
@@ -90,9 +92,14 @@ public final class Shard implements Replica.Machine {
         return ledger.recent().decisionsAfter(cursor);
     }
 
-    /** Holds back new keys for a moment. True once a new leader would abort no client's transaction, or it has waited long enough. */
+    /**
+     * Holds back new keys for a moment. True once a new leader would abort no client's transaction, or it has waited long
+     * enough. The answer may be that to the call before, so keep asking.
+     */
     public boolean drain() {
-        return leader == null || leader.drain();
+        office.tell(
+                leader -> drainedUntilUs = leader.drain() ? office.loop().nowUs() + DRAINED_FOR_US : Long.MIN_VALUE);
+        return !isLeading() || loop.nowUs() < drainedUntilUs;
     }
 
     /** This member has been forced to go on alone. It starts a new epoch before it serves anybody. */
@@ -101,31 +108,33 @@ public final class Shard implements Replica.Machine {
     }
 
     public void request(ShardRequest request, Consumer<ShardReply> reply) {
-        if (leader == null || !leader.isServing()) {
-            reply.accept(Replies.unavailable(transport.self() + " does not lead " + building));
+        Consumer<ShardReply> back = answer -> office.handBack(() -> reply.accept(answer));
+        if (!isLeading()) {
+            reply.accept(office.notLeading());
         } else if (request.hasWatch()) {
             ledger.recent().watch(request.getWatch(), reply);
         } else if (Overhaul.isOne(request.getMend())) {
-            overhaul(leader, new Overhaul(request.getMend(), reply));
+            office.ask(back, leader -> overhaul(leader, new Overhaul(request.getMend(), back)));
         } else {
-            leader.request(request, reply);
+            office.ask(back, leader -> leader.request(request, back));
         }
     }
 
     @Override
     public void apply(long index, long term, byte[] entry) {
+        if (leadingTerm != 0 && term != leadingTerm) {
+            throw new IllegalStateException(
+                    "the leader of " + building + " in term " + leadingTerm + " was given an entry of term " + term);
+        }
         Epoch before = ledger.state().epoch();
-        ledger.apply(entry);
+        LogEntry own = proposed.poll();
+        ledger.apply(own != null ? own : Ledger.parse(LogEntry.parser(), entry));
         host.beforeTelling();
-        if (leader != null) {
-            if (term != leader.term()) {
-                throw new IllegalStateException("the leader of " + building + " in term " + leader.term()
-                        + " was given an entry of term " + term);
-            }
-            leader.entryCommitted();
+        if (own != null) {
+            office.tell(Leader::entryCommitted);
         }
         ledger.recent().publish();
-        ledger.showings().endEntry(leader != null);
+        ledger.showings().endEntry(own != null);
         Overhaul logged = overhaul;
         if (logged != null && ledger.state().epoch().termOffset() != before.termOffset()) {
             overhaul = null;
@@ -147,12 +156,28 @@ public final class Shard implements Replica.Machine {
 
     @Override
     public void startedLeading(long term) {
+        leadingTerm = term;
         if (overridden) {
             propose(Overhaul.afterOverride(), term, ledger.steadyUs());
             return;
         }
-        leader = new Leader(building, term, loop, transport, host, requireNonNull(replica), ledger, random);
-        leader.takeOver(ledger.outageUs());
+        Capture committed = new Capture(ledger.state());
+        long steadyOffsetUs = ledger.steadyUs() - loop.nowUs();
+        Consumer<LogEntry> log = entry -> office.handBack(() -> propose(term, entry));
+        Loop own = office.loop();
+        office.open(
+                () -> new Leader(
+                        building,
+                        term,
+                        own,
+                        transport,
+                        host,
+                        log,
+                        committed.revive(),
+                        own.nowUs() + steadyOffsetUs,
+                        ledger,
+                        random),
+                ledger.outageUs());
     }
 
     @Override
@@ -161,48 +186,46 @@ public final class Shard implements Replica.Machine {
             overhaul.reply().accept(Replies.unavailable("the leader of " + building + " changed"));
             overhaul = null;
         }
-        Leader former = leader;
-        leader = null;
-        if (former != null) {
-            former.stop();
-        }
+        leadingTerm = 0;
+        proposed.clear();
+        office.close();
     }
 
+    /** On the leader's loop. */
     private void overhaul(Leader former, Overhaul order) {
-        ShardReply refusal = order.refusal(building, former.tenure().state(), loop.wallUs());
+        ShardReply refusal =
+                order.refusal(building, former.tenure().state(), office.loop().wallUs());
         if (refusal != null) {
             order.reply().accept(refusal);
             return;
         }
-        stoppedLeading();
-        propose(order, former.term(), former.tenure().steadyUs());
+        office.dismiss(former);
+        long steadyUs = former.tenure().steadyUs();
+        office.handBack(() -> propose(order, former.term(), steadyUs));
+    }
+
+    private void propose(long term, LogEntry entry) {
+        if (term == leadingTerm) {
+            proposed.add(entry);
+            requireNonNull(replica).propose(term, entry.toByteArray());
+        }
     }
 
     private void propose(Overhaul order, long term, long steadyUs) {
-        overhaul = order;
-        requireNonNull(replica).propose(term, order.entry(term, steadyUs, loop.wallUs()));
+        if (term == leadingTerm) {
+            overhaul = order;
+            requireNonNull(replica).propose(term, order.entry(term, steadyUs, loop.wallUs()));
+        } else {
+            order.reply().accept(office.notLeading());
+        }
     }
 
-    private void fromGateway(String gateway, FromGateway message) {
-        if (leader != null) {
-            leader.fromGateway(gateway, message);
-            return;
-        }
+    private void redirect(String gateway, FromGateway message) {
         String believed = requireNonNull(replica).leader();
         ToGateway.Builder redirect = ToGateway.newBuilder()
                 .setCell(message.getCell())
                 .setBuilding(building)
                 .setRedirect(believed == null || believed.equals(transport.self()) ? "" : believed);
         transport.send(gateway, Cells.GATEWAY_MAILBOX, redirect.build().toByteArray());
-    }
-
-    private <T> void read(String from, Parser<T> parser, byte[] bytes, Consumer<T> receiver) {
-        try {
-            receiver.accept(parser.parseFrom(bytes));
-        } catch (InvalidProtocolBufferException e) {
-            if (Long.bitCount(++malformed) == 1) {
-                LOG.warn("{} has dropped {} malformed messages, the last from {}", building, malformed, from);
-            }
-        }
     }
 }

@@ -1,5 +1,6 @@
 package org.rouse.simulation;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -9,6 +10,7 @@ import org.rouse.coordinator.CoordinatorNode;
 import org.rouse.coordinator.NodeListener;
 import org.rouse.coordinator.NodeResources;
 import org.rouse.coordinator.NodeSettings;
+import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 import org.rouse.platform.VirtualClock;
 import org.rouse.replication.disk.simulated.SimulatedDisk;
@@ -39,8 +41,9 @@ final class CoordinatorMachine extends SimulatedNode {
 
     @Override
     void boot(SimulatedProcess process, Transport transport) {
-        NodeResources resources =
-                new NodeResources(List.of(process), process::execute, transport, disk, random.split());
+        // With loops to spare, a shard's leader and its log pass their work to each other. Half of the nodes do that.
+        List<Loop> loops = Collections.nCopies(transport.self().hashCode() % 2 == 0 ? 1 : 64, process);
+        NodeResources resources = new NodeResources(loops, process::execute, transport, disk, random.split());
         node = CoordinatorNode.start(settings, resources, listeners.apply(process));
     }
 

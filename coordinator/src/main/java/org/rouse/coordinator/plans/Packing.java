@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import org.rouse.coordinator.proto.SiteSource;
@@ -54,10 +55,13 @@ public final class Packing {
 
     public static ByteString deflate(MessageLite message) {
         ByteString.Output bytes = ByteString.newOutput();
-        try (OutputStream out = new DeflaterOutputStream(bytes)) {
-            message.writeTo(out);
+        Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+        try (OutputStream out = new DeflaterOutputStream(bytes, deflater, 1 << 14)) {
+            out.write(message.toByteArray());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        } finally {
+            deflater.end();
         }
         return bytes.toByteString();
     }

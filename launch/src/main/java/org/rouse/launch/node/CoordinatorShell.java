@@ -45,7 +45,7 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
         NodeCredentials credentials = NodeCredentials.load(settings.credentials());
         NodeSettings own = new NodeSettings(founders(settings), settings.replicas(), credentials.firstTokenHash());
         FileDisk disk = new FileDisk(settings.data());
-        TlsTransport transport = threads.network(Math.max(1, Math.min(4, Threads.cores() / 4)))
+        TlsTransport transport = threads.network(Math.max(1, Math.min(4, Threads.cores() / 2)))
                 .coordinator(credentials, settings.listen(), settings.coordinators());
         transport.isolateFrom(node -> settings.isolated());
         List<Loop> loops = IntStream.range(0, Math.max(2, Math.min(MOST_LOOPS, Threads.cores() / 2)))
@@ -53,7 +53,13 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
                 .toList();
         CoordinatorNode node = CoordinatorNode.start(
                 own,
-                new NodeResources(loops, threads.loop("stand-in"), threads.pool("background", 2), transport, disk, Threads.freshRandom()),
+                new NodeResources(
+                        loops,
+                        threads.loop("stand-in"),
+                        threads.pool("background", 2),
+                        transport,
+                        disk,
+                        Threads.freshRandom()),
                 listener);
         return new CoordinatorShell(
                 node,

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.CellSpec;
+import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.SafetyRule;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.cells.Cells;
@@ -35,14 +36,17 @@ final class DeviceAlarms {
 
     List<Alarm> list() {
         List<Alarm> alarms = new ArrayList<>();
-        Map<String, List<String>> devicesByCell = new HashMap<>();
-        tenure.plan().devices().forEach((name, device) -> devicesByCell
-                .computeIfAbsent(device.getCell(), cell -> new ArrayList<>())
-                .add(name));
+        Map<String, List<String>> troubledByCell = new HashMap<>();
+        for (DeviceSpec device : HealthFacts.troubled(tenure.state(), tenure.steadyUs() - Pending.GRACE_US)) {
+            troubledByCell
+                    .computeIfAbsent(device.getCell(), cell -> new ArrayList<>())
+                    .add(device.getName());
+        }
         Set<String> explained = new HashSet<>();
         for (CellSpec cell : tenure.plan().source().getCellsList()) {
-            List<String> devices = devicesByCell.getOrDefault(cell.getGateway(), List.of());
-            Alarm outage = outage(cell.getGateway(), devices);
+            List<String> devices = tenure.plan().namesIn(cell.getGateway());
+            List<String> troubled = troubledByCell.getOrDefault(cell.getGateway(), List.of());
+            Alarm outage = outage(cell.getGateway(), devices, troubled);
             if (outage != null) {
                 alarms.add(outage);
                 explained.addAll(devices);
@@ -56,7 +60,7 @@ final class DeviceAlarms {
                         "the gateway is away, and " + served.getGateway() + " serves its cell",
                         tenure.steadyUs()));
             }
-            devices.stream().map(this::ofDevice).filter(Objects::nonNull).forEach(alarms::add);
+            troubled.stream().map(this::ofDevice).filter(Objects::nonNull).forEach(alarms::add);
         }
         for (SafetyRule rule : tenure.plan().source().getSafetyRulesList()) {
             List<String> unfit = rule.getDevicesList().stream()
@@ -85,11 +89,11 @@ final class DeviceAlarms {
                 .build();
     }
 
-    private @Nullable Alarm outage(String cell, List<String> devices) {
+    private @Nullable Alarm outage(String cell, List<String> devices, List<String> troubled) {
         if (!cells.isServed(cell)) {
             return alarm("unserved", cell, "no gateway serves this cell" + safetyRulesOf(devices), tenure.steadyUs());
         }
-        List<String> silent = devices.stream()
+        List<String> silent = troubled.stream()
                 .filter(device -> fitness(device) == Fitness.SILENT)
                 .toList();
         return silent.size() >= FEWEST_SILENT_FOR_A_CELL && 2 * silent.size() > devices.size()

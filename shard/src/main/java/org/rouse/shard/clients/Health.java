@@ -5,7 +5,6 @@ import java.util.function.Consumer;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.BuildingPlan;
-import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardStatus;
 import org.rouse.rules.Limits;
@@ -64,10 +63,9 @@ public final class Health {
             status.addAlarms(deviceAlarms.alarm(
                     "disabled", order.getRule(), order.getBy() + " has disabled it", order.getSinceSteadyUs()));
         }
-        for (DeviceSpec device : plan.getDevicesList()) {
-            DeviceState state = tenure.state().device(device.getName());
+        for (DeviceState state : tenure.state().roll()) {
             status.setJoined(status.getJoined() + (state.loggedSample() > 0 ? 1 : 0));
-            status.setPendingParts(status.getPendingParts() + state.pending().size());
+            status.setPendingParts(status.getPendingParts() + state.pendingCount());
         }
         List<StagedPart> waiting = tenure.state().staged().all().stream()
                 .filter(part -> part.getOpsCount() > 0)

@@ -29,20 +29,20 @@ public final class RecentDecisions {
         this.loop = loop;
     }
 
-    public void add(Decision decision) {
+    public synchronized void add(Decision decision) {
         cursor++;
         recent.add(decision);
     }
 
     /** Called before an entry, so that all of the last one's decisions could be read. */
-    public void trim() {
+    public synchronized void trim() {
         while (recent.size() > KEPT) {
             recent.remove();
         }
     }
 
-    /** Newest first. */
-    List<Decision> newest(Predicate<Decision> wanted, int most) {
+    /** Newest first. Any thread may ask. */
+    synchronized List<Decision> newest(Predicate<Decision> wanted, int most) {
         List<Decision> found = new ArrayList<>();
         for (Iterator<Decision> newest = recent.descendingIterator(); newest.hasNext() && found.size() < most; ) {
             Decision decision = newest.next();
@@ -53,7 +53,7 @@ public final class RecentDecisions {
         return found;
     }
 
-    public void restartAt(long decisions) {
+    public synchronized void restartAt(long decisions) {
         recent.clear();
         cursor = decisions;
     }

@@ -50,12 +50,8 @@ public final class HealthBag implements Cells.Listener {
     private final Cells cells;
     private final Participant participant;
     private final Devices devices;
-    private final Map<String, Long> heardUs = new HashMap<>();
     private final Map<String, Service> services = new HashMap<>();
     private final Set<DeviceSpec> news = Collections.newSetFromMap(new IdentityHashMap<>());
-
-    /** What the bag shows. Every word from a device asks, so it is kept at hand. */
-    private final Map<String, Fitness> showing = new HashMap<>();
 
     private long sweptUs;
     private Iterator<DeviceSpec> unswept = Collections.emptyIterator();
@@ -84,7 +80,7 @@ public final class HealthBag implements Cells.Listener {
     public void heard(DeviceSpec device, GatewayItem item) {
         devices.heard(device, item);
         if (!item.hasSilent()) {
-            heardUs.put(device.getName(), tenure.steadyUs());
+            tenure.state().device(device.getName()).heard(tenure.steadyUs());
         }
         // After the whole batch: a boot and the fault that outlasted it must not show as a moment of health.
         if (news.add(device)) {
@@ -96,7 +92,7 @@ public final class HealthBag implements Cells.Listener {
     }
 
     public void followPlan() {
-        showing.clear();
+
         beginSweep();
         sweepSome();
     }
@@ -128,10 +124,10 @@ public final class HealthBag implements Cells.Listener {
     }
 
     private void review(DeviceSpec device) {
-        Fitness shown = showing.computeIfAbsent(device.getName(), name -> HealthFacts.shown(tenure.state(), name));
+        Fitness shown = HealthFacts.shown(tenure.state(), device.getName());
         Fitness fitness = diagnose(device, shown);
         if (fitness != null && fitness != shown && tenure.plan().devices().containsKey(device.getName())) {
-            showing.put(device.getName(), fitness);
+
             Tuple tuple = fitness.tuple(device.getName());
             participant.sweeps().builtInShows(tenure.plan().health(), tuple);
             tenure.log()
@@ -149,15 +145,15 @@ public final class HealthBag implements Cells.Listener {
         long nowUs = tenure.steadyUs();
         DeviceState state = tenure.state().device(device.getName());
         Service service = services.getOrDefault(device.getCell(), new Service(false, nowUs));
-        Long heard = heardUs.get(device.getName());
+        long heardUs = state.heardUs();
         if (devices.silentSince().containsKey(device.getName())
-                || (shown == Fitness.SILENT && (heard == null || heard < state.diagnosedUs()))) {
+                || (shown == Fitness.SILENT && (heardUs == 0 || heardUs < state.diagnosedUs()))) {
             return Fitness.SILENT;
         }
         if (!service.served && (shown == Fitness.UNREACHABLE || nowUs - service.sinceUs >= UNREACHABLE_AFTER_US)) {
             return Fitness.UNREACHABLE;
         }
-        long quietUs = nowUs - Math.max(state.sampledUs(), heard == null ? 0 : heard);
+        long quietUs = nowUs - Math.max(state.sampledUs(), heardUs);
         if (quietUs > LONGEST_QUIET_US + device.getWakePeriodMs() * 1000L) {
             boolean hadItsChance = service.served && nowUs - service.sinceUs >= CATCH_UP_US;
             return hadItsChance ? Fitness.SILENT : state.incarnation() == 0 ? shown : Fitness.UNREACHABLE;

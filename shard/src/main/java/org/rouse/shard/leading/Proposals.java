@@ -3,8 +3,8 @@ package org.rouse.shard.leading;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.rouse.platform.Loop;
-import org.rouse.replication.Replica;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.state.ShardState;
@@ -25,7 +25,7 @@ public final class Proposals {
     private static final int MOST_UNCOMMITTED_FACTS = 20_000;
 
     private final Tenure tenure;
-    private final Replica replica;
+    private final Consumer<LogEntry> proposer;
     private final ShardState.Listener listener;
     private final ArrayDeque<Batch> proposed = new ArrayDeque<>();
     private Batch open = new Batch();
@@ -38,9 +38,9 @@ public final class Proposals {
         Loop.Timer timer = () -> {};
     }
 
-    Proposals(Tenure tenure, Replica replica, ShardState.Listener listener) {
+    Proposals(Tenure tenure, Consumer<LogEntry> proposer, ShardState.Listener listener) {
         this.tenure = tenure;
-        this.replica = replica;
+        this.proposer = proposer;
         this.listener = listener;
     }
 
@@ -133,7 +133,7 @@ public final class Proposals {
                     .setFormat(FORMAT)
                     .setSteadyUs(tenure.steadyUs())
                     .setWallUs(tenure.loop().wallUs());
-            replica.propose(tenure.logTerm(), batch.entry.build().toByteArray());
+            proposer.accept(batch.entry.build());
         }
     }
 }

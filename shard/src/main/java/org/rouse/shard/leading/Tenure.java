@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.platform.Loop;
-import org.rouse.replication.Replica;
+import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.state.Indexer;
 import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.ShardState;
@@ -35,7 +35,7 @@ public final class Tenure {
             Loop loop,
             long steadyUs,
             ShardState state,
-            Replica replica,
+            Consumer<LogEntry> proposer,
             Consumer<String> onChange,
             Consumer<TxnId> onStages) {
         this.building = building;
@@ -52,7 +52,7 @@ public final class Tenure {
         this.trace = new Trace(building, loop);
         this.agenda = new Agenda(loop, this::mayStart);
         this.indexer = new Indexer(state::shelves, agenda::after, wakeups::signal);
-        this.log = new Proposals(this, replica, new ShardState.Listener() {
+        this.log = new Proposals(this, proposer, new ShardState.Listener() {
             @Override
             public void bagChanged(String bag) {
                 onChange.accept(bag);

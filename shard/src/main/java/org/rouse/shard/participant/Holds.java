@@ -27,7 +27,7 @@ import org.rouse.tuples.Tuple;
 final class Holds implements Bags {
     private final Tenure tenure;
     private final Map<String, List<Hold>> byBag = new HashMap<>();
-    /** Numbers are given out at binding, before the log has them. */
+    /** Numbers are given out at binding, before the log has them. An entry goes once the log has caught up. */
     private final Map<String, Long> nextNumbers = new HashMap<>();
 
     Holds(Tenure tenure) {
@@ -97,6 +97,9 @@ final class Holds implements Bags {
         holds.remove(hold);
         if (holds.isEmpty()) {
             byBag.remove(hold.bag);
+            if (hold.device != null && hold.sealed) {
+                nextNumbers.remove(hold.bag, hold.number + 1);
+            }
         }
     }
 

@@ -13,7 +13,7 @@ import org.rouse.shard.state.StagedParts;
 
 /** Tells which of this shard's devices have yet to apply a commit. */
 public final class Pending {
-    private static final long GRACE_US = 10_000_000;
+    public static final long GRACE_US = 10_000_000;
 
     private Pending() {}
 

@@ -87,7 +87,7 @@ public final class Capture {
     }
 
     /** Uses the capture up. */
-    ShardState revive() {
+    public ShardState revive() {
         ShardState state = StateImages.restore(plan, rest);
         devices.forEach((name, device) -> StateImages.add(state, name, device));
         changes.forEach(state.notes.changes::put);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Sample;
 import org.rouse.rules.Fitness;
@@ -24,6 +25,13 @@ public final class DeviceState {
     long overflows;
     long outageUs;
     long nextNumber = 1;
+    /** Its tuple in the bag {@code health}, kept at hand once {@link #knowsShown}. It is in no snapshot. */
+    @Nullable
+    Fitness shown;
+
+    boolean knowsShown;
+    private long heardUs;
+
     final TreeMap<Long, PendingPart> pending = new TreeMap<>();
     /** When each event that can expire does so, by its id. */
     final TreeMap<Long, Long> expiries = new TreeMap<>();
@@ -31,7 +39,13 @@ public final class DeviceState {
     /** The holds on its outputs, for its snapshot. Only the device knows when a timed one ends, so those are left out. */
     final List<Op> holds = new ArrayList<>(0);
 
-    DeviceState() {}
+    private DeviceState() {}
+
+    static DeviceState unheard() {
+        DeviceState device = new DeviceState();
+        device.knowsShown = true;
+        return device;
+    }
 
     DeviceState(DeviceState other) {
         incarnation = other.incarnation;
@@ -44,6 +58,8 @@ public final class DeviceState {
         overflows = other.overflows;
         outageUs = other.outageUs;
         nextNumber = other.nextNumber;
+        shown = other.shown;
+        knowsShown = other.knowsShown;
         pending.putAll(other.pending);
         expiries.putAll(other.expiries);
         if (!other.holds.isEmpty()) {
@@ -127,6 +143,19 @@ public final class DeviceState {
     /** When its tuple in the bag {@code health} last changed, on the steady clock. */
     public long diagnosedUs() {
         return diagnosedUs;
+    }
+
+    /** When the present leader last heard it, on the steady clock, or zero. It is not logged. */
+    public long heardUs() {
+        return heardUs;
+    }
+
+    public void heard(long steadyUs) {
+        heardUs = steadyUs;
+    }
+
+    public int pendingCount() {
+        return pending.size();
     }
 
     public long overflows() {

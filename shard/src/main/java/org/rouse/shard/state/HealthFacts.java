@@ -1,9 +1,11 @@
 package org.rouse.shard.state;
 
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.proto.Diagnosed;
 import org.rouse.tuples.Condition;
@@ -17,8 +19,36 @@ public final class HealthFacts {
 
     /** Null until the device has been heard, or has failed to be. */
     public static @Nullable Fitness shown(ShardState state, String device) {
-        Entry entry = entry(state, device);
-        return entry == null ? null : Fitness.of(entry.tuple().get(1));
+        DeviceState known = state.devices.get(device);
+        return known == null ? null : shown(state, device, known);
+    }
+
+    /** The devices that show trouble, have lost events, or have had a part pending since before this time. */
+    public static List<DeviceSpec> troubled(ShardState state, long pendingBeforeUs) {
+        List<DeviceSpec> troubled = new ArrayList<>();
+        List<DeviceState> roll = state.roll();
+        for (int index = 0; index < roll.size(); index++) {
+            DeviceState device = roll.get(index);
+            Fitness shown = device.knowsShown
+                    ? device.shown
+                    : shown(state, state.plan.source().getDevices(index).getName(), device);
+            if ((shown != null && shown != Fitness.OK && shown != Fitness.UNREACHABLE)
+                    || device.overflows > 0
+                    || (!device.pending.isEmpty()
+                            && device.pending.firstEntry().getValue().getSinceSteadyUs() < pendingBeforeUs)) {
+                troubled.add(state.plan.source().getDevices(index));
+            }
+        }
+        return troubled;
+    }
+
+    private static @Nullable Fitness shown(ShardState state, String name, DeviceState device) {
+        if (!device.knowsShown) {
+            Entry entry = entry(state, name);
+            device.shown = entry == null ? null : Fitness.of(entry.tuple().get(1));
+            device.knowsShown = true;
+        }
+        return device.shown;
     }
 
     static void diagnose(ShardState state, Diagnosed diagnosed) {
@@ -26,11 +56,16 @@ public final class HealthFacts {
         String device = ((Value.Text) entry.tuple().get(0)).text();
         forget(state, device);
         state.shelves.add(state.plan.health(), entry);
-        state.device(device).diagnosedUs = diagnosed.getSteadyUs();
+        DeviceState known = state.device(device);
+        known.diagnosedUs = diagnosed.getSteadyUs();
+        known.shown = Fitness.of(entry.tuple().get(1));
     }
 
     static void forget(ShardState state, String device) {
-        Entry old = entry(state, device);
+        DeviceState known = state.device(device);
+        Entry old = known.knowsShown && known.shown == null ? null : entry(state, device);
+        known.shown = null;
+        known.knowsShown = true;
         if (old != null) {
             state.shelves.remove(state.plan.health(), old.id());
         }

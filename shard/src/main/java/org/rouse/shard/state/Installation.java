@@ -20,6 +20,7 @@ final class Installation {
     static void install(ShardState state, Plan plan) {
         Plan old = state.plan;
         state.plan = plan;
+        state.roll = null;
         state.shelves.exported = plan.exported();
 
         state.shelves
@@ -34,7 +35,7 @@ final class Installation {
         state.marks.keySet().retainAll(plan.rules().keySet());
         for (StoreBagSpec bag : plan.source().getBagsList()) {
             if (state.shelves.bag(bag.getName()) == null) {
-                state.shelves.reset(bag.getName());
+                state.shelves.reset(bag.getName().intern());
                 for (int index = 0; index < bag.getHoldsCount(); index++) {
                     state.shelves.add(
                             bag.getName(), new Entry(firstId(plan, index), Protos.tuple(bag.getHolds(index))));
@@ -63,7 +64,7 @@ final class Installation {
         if (before != null && before.getPointsList().equals(device.getPointsList())) {
             return;
         }
-        state.devices.putIfAbsent(name, new DeviceState());
+        state.devices.computeIfAbsent(name, any -> DeviceState.unheard());
         state.device(name).nextNumber = Math.max(state.device(name).nextNumber, state.epoch.leastPartNumber());
         state.shelves.bags.putIfAbsent(name, new Bag());
         state.device(name)

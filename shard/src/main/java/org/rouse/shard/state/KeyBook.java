@@ -50,11 +50,11 @@ public final class KeyBook {
     }
 
     /** A full book takes no new keys until old ones have been kept long enough. */
-    public boolean isFull() {
+    public synchronized boolean isFull() {
         return pages.size() >= MOST_PAGES;
     }
 
-    public @Nullable Decided find(String key) {
+    public synchronized @Nullable Decided find(String key) {
         int hash = (int) Hashes.of(key);
         for (int slot = hash & (places.length - 1); places[slot] != 0; slot = (slot + 1) & (places.length - 1)) {
             if (hashes[slot] == hash && isLive(places[slot])) {
@@ -67,7 +67,7 @@ public final class KeyBook {
         return null;
     }
 
-    public void add(Decided decided, long steadyUs) {
+    public synchronized void add(Decided decided, long steadyUs) {
         byte[] answer = Decided.newBuilder()
                 .setDecision(decided.getDecision())
                 .setLinesHash(decided.getLinesHash())
@@ -80,14 +80,14 @@ public final class KeyBook {
         page.newestUs = steadyUs;
     }
 
-    public void forgetOld(long steadyUs) {
+    public synchronized void forgetOld(long steadyUs) {
         while (!pages.isEmpty() && pages.get(0).newestUs < steadyUs - KEPT_US) {
             pages.remove(0);
             firstPage++;
         }
     }
 
-    public List<byte[]> pages() {
+    public synchronized List<byte[]> pages() {
         return pages.stream().map(Page::filled).toList();
     }
 

@@ -85,6 +85,7 @@ final class MendingFacts {
                 load(state, device.getUnit().getDevice(), device);
             }
         }
+        state.devices.values().forEach(device -> device.knowsShown = false);
         state.staged.forgetAll();
         state.marks.clear();
         for (BuildingImage.Fired fired : image.getFiredList()) {

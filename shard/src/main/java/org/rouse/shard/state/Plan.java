@@ -1,5 +1,7 @@
 package org.rouse.shard.state;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +25,7 @@ import org.rouse.tuples.Value;
 public final class Plan {
     private final BuildingPlan source;
     private final Map<String, DeviceSpec> devices = new LinkedHashMap<>();
+    private final Map<String, List<String>> namesByCell = new HashMap<>();
     private final Map<Long, Rule> rules = new LinkedHashMap<>();
     private final Set<String> stores = new LinkedHashSet<>();
     private final Set<String> exported;
@@ -37,9 +40,21 @@ public final class Plan {
 
     /** The rules that are {@code known} by their hashes are not parsed again. */
     Plan(BuildingPlan source, Map<Long, Rule> known) {
-        this.source = source;
-        source.getDevicesList().forEach(device -> devices.put(device.getName(), device));
-        source.getBagsList().forEach(bag -> stores.add(bag.getName()));
+        // Names are interned, as in rules, so that a look-up compares references and reads no text from memory.
+        BuildingPlan.Builder interned = source.toBuilder().clearDevices();
+        for (DeviceSpec given : source.getDevicesList()) {
+            DeviceSpec device = given.toBuilder()
+                    .setName(given.getName().intern())
+                    .setCell(given.getCell().intern())
+                    .build();
+            interned.addDevices(device);
+            devices.put(device.getName(), device);
+            namesByCell
+                    .computeIfAbsent(device.getCell(), cell -> new ArrayList<>())
+                    .add(device.getName());
+        }
+        this.source = interned.build();
+        source.getBagsList().forEach(bag -> stores.add(bag.getName().intern()));
         health = Names.health(source.getBuilding());
         stores.addAll(List.of(Names.CLOCK, Names.ALARMS, health));
         exported = new LinkedHashSet<>(source.getFollowedBagsList());
@@ -70,6 +85,10 @@ public final class Plan {
 
     public Map<String, DeviceSpec> devices() {
         return devices;
+    }
+
+    public List<String> namesIn(String cell) {
+        return namesByCell.getOrDefault(cell, List.of());
     }
 
     /** By the hash of their text, which is their identity. */

@@ -53,6 +53,9 @@ public final class ShardState {
     long committed;
     long aborted;
 
+    @Nullable
+    List<DeviceState> roll;
+
     /** Hears what a fact did. */
     public interface Listener {
         default void bagChanged(String bag) {}
@@ -125,6 +128,14 @@ public final class ShardState {
 
     public DeviceState device(String name) {
         return requireNonNull(devices.get(name), name);
+    }
+
+    /** The plan's devices in its order, for going through them all without looking any up. */
+    public List<DeviceState> roll() {
+        roll = roll != null
+                ? roll
+                : plan.devices().keySet().stream().map(this::device).toList();
+        return roll;
     }
 
     public @Nullable Served served(String cell) {

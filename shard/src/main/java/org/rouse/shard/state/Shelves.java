@@ -21,6 +21,7 @@ import org.rouse.tuples.Pattern;
 /** A shard's bags: its store bags, its mirrors of device bags and its copies of followed bags. */
 public final class Shelves implements Bags {
     private static final int FEED_LENGTH = 4096;
+    private static final int FEW_BAGS = 12;
 
     final Map<String, Bag> bags = new LinkedHashMap<>();
     /** The latest changes to the bags that other shards follow. */
@@ -28,7 +29,7 @@ public final class Shelves implements Bags {
 
     long feedCursor;
     Set<String> exported = Set.of();
-    private final Set<String> changed = new LinkedHashSet<>();
+    private Set<String> changed = new LinkedHashSet<>();
     private final Set<String> indexing = new LinkedHashSet<>();
 
     @Override
@@ -153,6 +154,10 @@ public final class Shelves implements Bags {
             }
         }
         changed.forEach(onChange);
+        if (changed.size() > FEW_BAGS) {
+            // Clearing a set takes as long as its table is large, and that never shrinks.
+            changed = new LinkedHashSet<>();
+        }
         changed.clear();
     }
 

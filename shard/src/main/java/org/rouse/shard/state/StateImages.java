@@ -70,11 +70,11 @@ public final class StateImages {
         state.shelves.feedCursor = image.getFeedCursor();
         state.committed = image.getCommitted();
         state.aborted = image.getAborted();
-        image.getDevicesList().forEach(device -> add(state, device.getName(), new DeviceState(device)));
+        image.getDevicesList().forEach(device -> add(state, device.getName().intern(), new DeviceState(device)));
         for (StateImage.BagImage entries : image.getBagsList()) {
             Bag bag = new Bag();
             entries.getEntriesList().forEach(entry -> bag.add(Protos.entry(entry)));
-            state.shelves.bags.put(entries.getName(), bag);
+            state.shelves.bags.put(entries.getName().intern(), bag);
         }
         image.getCellsList().forEach(served -> state.cells.put(served.getCell(), served));
         image.getMarksList().forEach(state::mark);
