@@ -9,7 +9,7 @@ from browser import LOOPBACK
 from campus import ROOT, DemoCase
 
 NOBODY = 65534
-TOOLS = ["sh", "dirname", "readlink", "cksum", "tr", "rm", "sleep"]
+TOOLS = ["sh", "dirname", "readlink", "cksum", "tr", "rm", "sleep", "ls", "mkdir", "mv"]
 
 
 class ArchiveTest(DemoCase):

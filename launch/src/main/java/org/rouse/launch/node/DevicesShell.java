@@ -47,6 +47,8 @@ public final class DevicesShell {
     private final List<DeviceRack> racks = new ArrayList<>();
 
     /**
+     * What the devices are made from.
+     *
      * @param secrets gives a cell's secret, from which its devices are given their keys
      * @param units the unit's number, of each device that has been replaced
      */
