@@ -17,8 +17,8 @@ const tile = (label, value, isBad = false) =>
 
 async function recentTimeline() {
   if (example.txn === null || performance.now() - example.chosenMs > EXAMPLE_STAYS_MS) {
-    const {rows} = await get('timelines', {limit: 20});
-    const row = rows.find(row => row.done_us !== null && row.follows === null && row.part_count <= MOST_EXAMPLE_ROWS);
+    const {rows} = await get('timelines', {limit: 20, search: 'committed confirmed'});
+    const row = rows.find(row => row.follows === null && row.part_count <= MOST_EXAMPLE_ROWS);
     example = {txn: row ? await get(`timelines/${encodeURIComponent(row.txn)}`) : null, chosenMs: performance.now()};
   }
   return example.txn;
@@ -36,7 +36,7 @@ function tiles(status, waits) {
     tile('open alarms', count(alarms), alarms > 0),
     tile('median wait', duration(waits.p50_ms)),
     tile('99th percentile', duration(waits.p99_ms)),
-    tile('aborted in 5 min', outOf(waits.aborted, waits.aborted + waits.committed)));
+    tile(`aborted of ${count(waits.aborted + waits.committed)} in 5 min`, count(waits.aborted)));
 }
 
 const ifLed = cell => building => building.leader === null ? '' : cell(building);

@@ -17,7 +17,8 @@ export const transactions = list({
     ['Confirmed after', row => between(row.begun_us, row.done_us), 'number'],
   ],
   ifEmpty: 'No transaction has called a device under the present leaders.',
-  about: 'The latest transactions that called a device of their own building. Choose one for its timeline.',
+  about: 'The latest transactions that called a device of their own building, once they are decided or a second old. '
+    + 'Choose one for its timeline.',
 });
 
 export const locks = list({

@@ -33,6 +33,8 @@ import org.rouse.shard.tracing.Trace;
 /** Answers with one page of one list, after one pass over what the leader knows. It wakes no device. */
 public final class Inspector {
     private static final int TUPLES_SHOWN = 32;
+    /** Else, at a peak, the newest timelines would all be undecided, and have no rule's name yet. */
+    private static final long UNDECIDED_SHOWN_AFTER_US = 1_000_000;
 
     private final Tenure tenure;
     private final Participant participant;
@@ -189,8 +191,9 @@ public final class Inspector {
                 new Page<>(Comparator.comparingLong(Timeline::begunUs).reversed(), request.getLimit());
         for (Timeline timeline : tenure.trace().timelines()) {
             if (timeline.txn().getHome().equals(tenure.building())
-                    && search.fits(
-                            () -> Protos.text(timeline.txn()) + " " + timeline.cause() + " " + timeline.outcome())) {
+                    && (timeline.isDecided() || tenure.loop().wallUs() - timeline.begunUs() > UNDECIDED_SHOWN_AFTER_US)
+                    && search.fits(() -> Protos.text(timeline.txn()) + " " + timeline.cause() + " " + timeline.outcome()
+                            + (timeline.isConfirmed() ? " confirmed" : ""))) {
                 page.offer(timeline);
             }
         }

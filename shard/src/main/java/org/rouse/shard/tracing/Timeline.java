@@ -54,6 +54,15 @@ public final class Timeline {
         return word(decision == null ? Outcome.UNDECIDED : decision.getOutcome());
     }
 
+    public boolean isDecided() {
+        return decision != null;
+    }
+
+    /** Whether every device has acknowledged its part or been let go. */
+    public boolean isConfirmed() {
+        return doneUs != 0;
+    }
+
     public long begunUs() {
         return decision == null ? parts.get(0).times.getCalledUs() : decision.getBegunUs();
     }
