@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.client.RejectedException;
@@ -49,14 +48,14 @@ record Forecast(long chargeUc, List<Prospect> rules) {
                 .filter(rule -> names.contains(rule.name()))
                 .toList();
         Map<String, List<Tuple>> bags = firstTuples(site, difference);
-        bags.putAll(rules.stream()
+        List<String> asked = rules.stream()
                 .flatMap(rule -> rule.when().stream())
                 .map(Line::bag)
                 .filter(bag -> bag != null && !bags.containsKey(bag))
                 .distinct()
-                .toList()
-                .parallelStream()
-                .collect(Collectors.toMap(bag -> bag, bag -> read(client, bag))));
+                .toList();
+        Together.map(asked, bag -> Map.entry(bag, read(client, bag)))
+                .forEach(read -> bags.put(read.getKey(), read.getValue()));
         List<Prospect> prospects =
                 rules.stream().map(rule -> prospect(site, rule, bags)).toList();
         return new Forecast(

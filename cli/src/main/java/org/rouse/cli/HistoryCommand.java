@@ -1,15 +1,11 @@
 package org.rouse.cli;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,7 +16,6 @@ import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.jspecify.annotations.Nullable;
 import org.rouse.client.Answer;
-import org.rouse.client.Page;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Status;
 import org.rouse.rules.Names;
@@ -76,37 +71,24 @@ final class HistoryCommand implements Callable<Integer> {
         Instant from = instant(since);
         Instant to = until == null ? null : instant(until);
         RouseClient client = cluster.client();
-        List<Answer> all = client.status().buildings().parallelStream()
-                .map(Status.Building::name)
-                .flatMap(building -> recall(client, building, from, to).stream())
-                .sorted(Comparator.comparing(answer -> Instant.parse(requireNonNull(answer.decided()))))
-                .toList();
-        List<Answer> shown = all.subList(Math.max(0, all.size() - limit), all.size());
-        String text = csv
-                ? csv(shown)
-                : shown.stream()
-                        .map(answer -> answer.decided() + "  " + cause(answer) + "  " + Answers.inFull(answer))
-                        .collect(Collectors.joining("\n"));
-        output.result(Map.of("decisions", shown), () -> text.isEmpty() ? "Nothing was decided in that time." : text);
+        Recollection recalled = new Recollection(
+                client.status().buildings().stream().map(Status.Building::name).toList(),
+                limit,
+                (building, most, before) -> client.history(building, name, from, to, most, before));
+        recalled.missed()
+                .forEach((building, missed) -> output.progress("The leader of " + building + " does not have "
+                        + Output.count(missed, "earlier decision") + "."));
+        List<Answer> shown = recalled.decisions();
+        output.result(Map.of("decisions", shown), () -> csv ? csv(shown) : text(shown));
         return Exit.FINE;
     }
 
-    private List<Answer> recall(RouseClient client, String building, Instant from, @Nullable Instant to) {
-        List<Answer> found = new ArrayList<>();
-        long missed = 0;
-        long before = 0;
-        do {
-            Page page = client.history(building, name, from, to, limit - found.size(), before);
-            found.addAll(page.decisions());
-            missed += page.missed();
-            before = page.before();
-        } while (before != 0 && found.size() < limit);
-        if (missed > 0) {
-            output.progress(
-                    "The leader of " + building + " does not have " + Output.count(missed, "earlier decision") + ".");
-        }
-        Collections.reverse(found);
-        return found;
+    private static String text(List<Answer> answers) {
+        return answers.isEmpty()
+                ? "Nothing was decided in that time."
+                : answers.stream()
+                        .map(answer -> answer.decided() + "  " + cause(answer) + "  " + Answers.inFull(answer))
+                        .collect(Collectors.joining("\n"));
     }
 
     private static Instant instant(String when) {
@@ -126,7 +108,7 @@ final class HistoryCommand implements Callable<Integer> {
         return Objects.requireNonNullElse(answer.rule(), Objects.requireNonNullElse(answer.key(), ""));
     }
 
-    private static String csv(List<Answer> answers) throws IOException {
+    private static String csv(List<Answer> answers) {
         StringWriter text = new StringWriter();
         try (CSVPrinter rows = new CSVPrinter(
                 text, CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get())) {
@@ -146,6 +128,8 @@ final class HistoryCommand implements Callable<Integer> {
                         .map(HistoryCommand::asText)
                         .toList());
             }
+        } catch (IOException impossible) {
+            throw new UncheckedIOException(impossible);
         }
         return text.toString().stripTrailing();
     }

@@ -10,12 +10,13 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.zip.InflaterInputStream;
 import org.rouse.coordinator.plans.Packing;
 import org.rouse.coordinator.proto.HistoryBlock;
+import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.Recall;
 import org.rouse.platform.Loop;
@@ -91,14 +92,22 @@ public final class History {
         timer.cancel();
         Decisions block = unwritten.build();
         unwritten = Decisions.newBuilder().setCursor(block.getCursor());
+        long first = block.getCursor() - block.getDecisionsCount() + 1;
         if (fileBytes >= FILE_BYTES) {
-            startFile(block.getCursor() - block.getDecisionsCount() + 1);
+            startFile(first);
         }
+        LongSummaryStatistics times = block.getDecisionsList().stream()
+                .mapToLong(Decision::getProposedUs)
+                .summaryStatistics();
         ByteString.Output bytes = ByteString.newOutput();
         try {
             HistoryBlock.newBuilder()
                     .setFormat(FORMAT)
                     .setDecisions(Packing.deflate(block))
+                    .setFirst(first)
+                    .setLast(block.getCursor())
+                    .setEarliestUs(times.getMin())
+                    .setLatestUs(times.getMax())
                     .build()
                     .writeDelimitedTo(bytes);
         } catch (IOException impossible) {
@@ -159,16 +168,13 @@ public final class History {
     }
 
     /** Newest first. What cannot be read shows in the answer as missed. */
-    private Collection<Decisions> blocks(long first) {
-        ArrayDeque<Decisions> blocks = new ArrayDeque<>();
+    private Collection<HistoryBlock> blocks(long first) {
+        ArrayDeque<HistoryBlock> blocks = new ArrayDeque<>();
         try (InputStream in = new ByteArrayInputStream(disk.read(name(first)))) {
             for (HistoryBlock block = HistoryBlock.parseDelimitedFrom(in);
                     block != null && block.getFormat() == FORMAT;
                     block = HistoryBlock.parseDelimitedFrom(in)) {
-                try (InputStream decisions =
-                        new InflaterInputStream(block.getDecisions().newInput())) {
-                    blocks.addFirst(Decisions.parseFrom(decisions));
-                }
+                blocks.addFirst(block);
             }
         } catch (IOException e) {
             LOG.debug("{} ends early", name(first), e);

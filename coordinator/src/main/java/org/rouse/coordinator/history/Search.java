@@ -1,5 +1,12 @@
 package org.rouse.coordinator.history;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.zip.InflaterInputStream;
+import org.rouse.coordinator.proto.HistoryBlock;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Decisions;
@@ -12,12 +19,16 @@ final class Search {
 
     private final Recall recall;
     private final int limit;
+    /** Bytes that every wanted decision holds, a character for each. Of a transaction's id, only its home is text. */
+    private final String mark;
+
     private final Decisions.Builder found = Decisions.newBuilder();
     private long before;
     private boolean pastSince;
 
     Search(Recall recall, long newest) {
         this.recall = recall;
+        mark = new String(recall.getName().replaceFirst("\\.\\d+\\.\\d+$", "").getBytes(UTF_8), ISO_8859_1);
         limit = recall.getLimit() <= 0 ? MOST_A_PAGE : Math.min(recall.getLimit(), MOST_A_PAGE);
         before = recall.getBefore() == 0 ? newest + 1 : Math.min(recall.getBefore(), newest + 1);
     }
@@ -28,6 +39,28 @@ final class Search {
 
     boolean isOver() {
         return pastSince || found.getDecisionsCount() == limit;
+    }
+
+    /** Unpacks no more than it must. A block that cannot be read shows in the answer as missed. */
+    void through(HistoryBlock block) {
+        if (isOver() || block.getFirst() >= before) {
+            return;
+        }
+        boolean tooOld = block.getLatestUs() < recall.getSinceUs();
+        if (!tooOld && !isTooNew(block.getEarliestUs())) {
+            try (InputStream in = new InflaterInputStream(block.getDecisions().newInput())) {
+                byte[] plain = in.readAllBytes();
+                if (new String(plain, ISO_8859_1).contains(mark)) {
+                    through(Decisions.parseFrom(plain));
+                    return;
+                }
+            } catch (IOException damaged) {
+                return;
+            }
+        }
+        found.setMissed(found.getMissed() + Math.max(0, before - 1 - block.getLast()));
+        before = block.getFirst();
+        pastSince = tooOld;
     }
 
     void through(Decisions block) {
@@ -58,7 +91,7 @@ final class Search {
 
     private boolean isWanted(Decision decision) {
         long atUs = decision.getProposedUs();
-        if (atUs < recall.getSinceUs() || (recall.getUntilUs() != 0 && atUs > recall.getUntilUs())) {
+        if (atUs < recall.getSinceUs() || isTooNew(atUs)) {
             return false;
         }
         String name = recall.getName();
@@ -70,6 +103,10 @@ final class Search {
                 || isIn(decision.getBag(), name)
                 || decision.getOpsList().stream().anyMatch(op -> isIn(op.getBag(), name))
                 || name.equals(Protos.text(decision.getTxn()));
+    }
+
+    private boolean isTooNew(long atUs) {
+        return recall.getUntilUs() != 0 && atUs > recall.getUntilUs();
     }
 
     private static boolean isIn(String bag, String zone) {

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.Recall;
+import org.rouse.messages.proto.TxnId;
 import org.rouse.platform.VirtualClock;
 import org.rouse.replication.disk.simulated.SimulatedDisk;
 import org.rouse.shard.state.Hashes;
@@ -43,6 +44,25 @@ class HistoryTest {
                         history,
                         Recall.newBuilder().setName("rule-7").setSinceUs(1_000).setUntilUs(1_300)))
                 .containsExactly(1_207L, 1_107L, 1_007L);
+    }
+
+    @Test
+    void blocksThatArePassedOverUnreadAreNotCountedAsMissed() {
+        History history = open(100);
+        add(history, 1, 5_000);
+        history.add(Decisions.newBuilder()
+                .addDecisions(Decision.newBuilder()
+                        .setKey("Tür")
+                        .setTxn(TxnId.newBuilder().setHome("b.1").setTerm(2).setCounter(3))
+                        .setProposedUs(5_001))
+                .setCursor(5_001)
+                .build());
+        add(history, 5_002, 9_000);
+
+        assertThat(recall(history, Recall.newBuilder().setName("Tür"))).containsExactly(5_001L);
+        assertThat(recall(history, Recall.newBuilder().setName("b.1.2.3"))).containsExactly(5_001L);
+        assertThat(recall(history, Recall.newBuilder().setName("nothing"))).isEmpty();
+        assertThat(missed).isZero();
     }
 
     @Test
