@@ -1,5 +1,7 @@
 package org.rouse.hardware;
 
+import org.rouse.record.RecordLine;
+import org.rouse.record.Recorder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,13 +18,17 @@ import org.rouse.wire.WakeAddress;
 
 /** One cell's channels and devices, on a virtual or a real loop. Everything is called on that loop. */
 public final class SimulatedCell {
+    private static final long SECOND_US = 1_000_000;
+
     private final String name;
+    private final Recorder recorder;
     private final Agenda agenda;
     private final Air air;
     private final DeviceRack devices;
     private final List<Port> ports = new ArrayList<>();
     private final Map<Long, Air.Place> vacancies = new HashMap<>();
     private BiConsumer<Frame, List<Long>> overhearer = (frame, hardwareIds) -> {};
+    private int callsThisSecond;
 
     public SimulatedCell(Loop loop, String name, List<DeviceSetup> setups, Settings.Radio radio, Bench bench) {
         this(loop, name, setups, radio, bench, device -> false);
@@ -37,6 +43,7 @@ public final class SimulatedCell {
             Bench bench,
             Predicate<String> runsElsewhere) {
         this.name = name;
+        this.recorder = bench.recorder();
         this.agenda = new Agenda(loop);
         this.air = new Air(agenda, radio, bench.random(), this::deliver);
         this.devices = new DeviceRack(agenda, bench);
@@ -100,6 +107,16 @@ public final class SimulatedCell {
         return air.use();
     }
 
+    private void countCall() {
+        if (callsThisSecond++ == 0) {
+            long beganUs = agenda.wallUs();
+            agenda.after(SECOND_US, () -> {
+                recorder.write(new RecordLine.WakeCalls(beganUs, name, callsThisSecond));
+                callsThisSecond = 0;
+            });
+        }
+    }
+
     private void deliver(Frame frame, int hops) {
         for (Port port : List.copyOf(ports)) {
             if (port.listener != null) {
@@ -133,7 +150,10 @@ public final class SimulatedCell {
                 throw new IllegalArgumentException("a wake call has one to eight addresses, not " + addresses.size());
             }
             List<WakeAddress> called = List.copyOf(addresses);
-            agenda.input(() -> air.call(called, new Report(ticket, true)));
+            agenda.input(() -> {
+                countCall();
+                air.call(called, new Report(ticket, true));
+            });
         }
 
         /** The gateway has died, and with it whatever had not left its antenna. */

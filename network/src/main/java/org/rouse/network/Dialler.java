@@ -1,5 +1,7 @@
 package org.rouse.network;
 
+import io.netty.channel.ConnectTimeoutException;
+import java.net.ConnectException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class Dialler {
     private static final long FIRST_PAUSE_MS = 10;
     private static final long LONGEST_PAUSE_MS = 200;
+    /** A gateway with nothing to say dials again too, so that a coordinator which has returned can reach it. */
+    private static final long IDLE_PAUSE_MS = 4_000;
+
     private static final long SETTLED_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final Bootstrap bootstrap;
@@ -27,6 +32,7 @@ final class Dialler {
     private final boolean keptOpen;
     private final AtomicBoolean busy = new AtomicBoolean();
     private volatile boolean closed;
+    private volatile boolean refused;
     private @Nullable Channel channel;
     private long pauseMs = FIRST_PAUSE_MS;
 
@@ -62,6 +68,11 @@ final class Dialler {
         }
     }
 
+    /** Whether the machine answered the last try, and said that nothing listens. */
+    boolean isRefused() {
+        return refused;
+    }
+
     void send(String mailbox, byte[] message) {
         outbox.add(mailbox, message);
         wake();
@@ -95,6 +106,8 @@ final class Dialler {
             pause(0);
             return;
         }
+        var unusedToo = connecting.addListener(done -> refused =
+                done.cause() instanceof ConnectException && !(done.cause() instanceof ConnectTimeoutException));
         channel = connecting.channel();
         var unused = channel.closeFuture().addListener(ended -> pause(System.nanoTime() - dialledNs));
     }
@@ -113,6 +126,9 @@ final class Dialler {
         busy.set(false);
         if (keptOpen || !outbox.isEmpty()) {
             wake();
+        } else if (!closed && !thread.isShuttingDown()) {
+            long spreadMs = ThreadLocalRandom.current().nextLong(IDLE_PAUSE_MS / 2, IDLE_PAUSE_MS);
+            var unused = thread.schedule(this::wake, spreadMs, TimeUnit.MILLISECONDS);
         }
     }
 }

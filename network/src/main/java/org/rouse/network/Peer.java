@@ -41,6 +41,15 @@ final class Peer {
         return true;
     }
 
+    boolean isGone() {
+        Dialler own = dialler;
+        Accepted theirs = accepted;
+        if (theirs != null && theirs.channel.isActive()) {
+            return false;
+        }
+        return own != null ? own.isRefused() : theirs != null;
+    }
+
     synchronized void received(long serial, String mailbox, byte[] message) {
         if (serial >= newestHeard) {
             newestHeard = serial;

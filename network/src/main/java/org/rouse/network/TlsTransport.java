@@ -86,6 +86,12 @@ public final class TlsTransport implements Transport, AutoCloseable {
                         receiver, new Inlet(loop, COORDINATOR_QUEUE_BYTES), new Inlet(loop, 4 * GATEWAY_QUEUE_BYTES)));
     }
 
+    @Override
+    public boolean isGone(String node) {
+        Peer peer = peers.get(node);
+        return peer != null && peer.isGone() && !cutOff.test(node);
+    }
+
     /** Replaces the coordinators' addresses. This node's own may be among them. */
     public synchronized void setCoordinators(Map<String, InetSocketAddress> addresses) {
         addresses.keySet().stream().filter(name -> !name.equals(self())).forEach(this::peer);

@@ -4,7 +4,7 @@ package org.rouse.platform;
  * Carries messages between named mailboxes on named nodes, this node included.
  *
  * <p>Messages from one thread to one node arrive in order and at most once, but any may be lost, and nobody is told.
- * The sender's name is authenticated. Both methods are safe to call from any thread.
+ * The sender's name is authenticated. All methods are safe to call from any thread.
  */
 public interface Transport {
     /** This node's name: a coordinator's is {@code coordinator-N}, a gateway's is its name in the site. */
@@ -14,6 +14,14 @@ public interface Transport {
 
     /** Delivers the mailbox's messages on the given loop, in place of any earlier receiver. */
     void listen(String mailbox, Loop loop, Receiver receiver);
+
+    /**
+     * Whether the node's process seems to have ended: its machine refuses connections, or the one that it made has
+     * closed. This only saves waiting out a silence. A node that is paused or cut off is not gone.
+     */
+    default boolean isGone(String node) {
+        return false;
+    }
 
     /** Takes the messages of one mailbox. */
     interface Receiver {

@@ -52,6 +52,13 @@ public record Attempt(
         return dot < 0 ? txn : txn.substring(0, dot);
     }
 
+    /** The term of the leader that began it, or zero if the id is not one of {@link #id}'s. */
+    public long term() {
+        int dot = home().length();
+        String digits = dot < txn.length() ? txn.substring(dot + 1, txn.lastIndexOf('.')) : "";
+        return digits.matches("[0-9]{1,18}") ? Long.parseLong(digits) : 0;
+    }
+
     public boolean committed() {
         return outcome == Outcome.COMMITTED;
     }

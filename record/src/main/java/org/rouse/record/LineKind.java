@@ -11,6 +11,7 @@ enum LineKind {
     FAULT(FaultLine.class),
     SHOWN_APPLIED(RecordLine.ShownApplied.class),
     SHOWN_SAMPLE(RecordLine.ShownSample.class),
+    WAKE_CALLS(RecordLine.WakeCalls.class),
     TIMER_LAG(RecordLine.TimerLag.class),
     DISAGREEMENT(RecordLine.Disagreement.class),
     CLOCK(RecordLine.Clock.class),

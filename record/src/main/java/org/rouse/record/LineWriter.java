@@ -60,6 +60,7 @@ public final class LineWriter implements Closeable {
             case FAULT -> fault((FaultLine) line);
             case SHOWN_APPLIED -> shown((RecordLine.ShownApplied) line);
             case SHOWN_SAMPLE -> shown((RecordLine.ShownSample) line);
+            case WAKE_CALLS -> wakeCalls((RecordLine.WakeCalls) line);
             case TIMER_LAG -> timerLag((RecordLine.TimerLag) line);
             case DISAGREEMENT -> disagreement((RecordLine.Disagreement) line);
             case CLOCK -> clock((RecordLine.Clock) line);
@@ -193,6 +194,12 @@ public final class LineWriter implements Closeable {
         time("t", line.atUs());
         json.writeStringField("device", line.device());
         json.writeStringField("id", tupleId(line.device(), line.id()));
+    }
+
+    private void wakeCalls(RecordLine.WakeCalls line) throws IOException {
+        time("t", line.atUs());
+        json.writeStringField("cell", line.cell());
+        json.writeNumberField("count", line.count());
     }
 
     private void timerLag(RecordLine.TimerLag line) throws IOException {

@@ -20,6 +20,7 @@ public sealed interface RecordLine
                 RecordLine.Bag,
                 RecordLine.ShownApplied,
                 RecordLine.ShownSample,
+                RecordLine.WakeCalls,
                 RecordLine.TimerLag,
                 RecordLine.Disagreement {
 
@@ -43,6 +44,9 @@ public sealed interface RecordLine
 
     /** Optional: when the sample with this tuple id could first be read through the API. */
     record ShownSample(long atUs, String device, long id) implements RecordLine {}
+
+    /** Optional: how many wake calls a cell's gateways made in the second that began at this time. */
+    record WakeCalls(long atUs, String cell, long count) implements RecordLine {}
 
     /** One bucket of a histogram: the hardware ran {@code count} of its timers this late. */
     record TimerLag(long lateUs, long count) implements RecordLine {}

@@ -76,6 +76,7 @@ public final class RecordMerge {
         List<RecordLine> extras = new ArrayList<>(disagreements);
         applied.forEach((part, atUs) -> extras.add(new ShownApplied(atUs + shiftUs, part.txn(), part.device())));
         readable.forEach((sample, atUs) -> extras.add(new ShownSample(atUs + shiftUs, sample.device(), sample.id())));
+        extras.addAll(sorted(RecordLine.WakeCalls.class, RecordLine.WakeCalls::atUs));
         timerLags.forEach((lateUs, count) -> extras.add(new RecordLine.TimerLag(lateUs, count)));
         return new RunRecord(
                 new RecordLine.Run(run.mode(), run.protocol(), run.seed(), 0, run.endUs() + shiftUs),
@@ -173,6 +174,9 @@ public final class RecordMerge {
         }
         if (line instanceof FaultLine f) {
             return new FaultLine(f.atUs() + us, f.healed(), f.action(), f.target(), f.name());
+        }
+        if (line instanceof RecordLine.WakeCalls calls) {
+            return new RecordLine.WakeCalls(calls.atUs() + us, calls.cell(), calls.count());
         }
         if (line instanceof Energy e) {
             return new Energy(

@@ -13,7 +13,7 @@ import org.rouse.replication.store.GroupStore;
  * Asks for votes and gives them.
  *
  * <pre>
- * quiet --no leader heard--> trial --quorum--> candidate --quorum--> won
+ * quiet --no leader heard, or its process gone--> trial --quorum--> candidate --quorum--> won
  * trial, candidate --time is up--> trial          any --a leader heard--> quiet
  * </pre>
  *
@@ -82,6 +82,7 @@ final class Election {
     }
 
     void tick() {
+        forsakeLeaderIfGone();
         if (seat.nowUs() < dueUs || !store.isSynced()) {
             return;
         }
@@ -118,10 +119,13 @@ final class Election {
 
     void asked(String candidate, Envelope message) {
         VoteAsk theirs = message.getVoteAsk();
+        boolean justGone = forsakeLeaderIfGone();
         boolean founding = theirs.getLast().getIndex() == 0;
         boolean granted = (!founding || raft.voters().contains(seat.self())) && raft.grants(candidate, theirs);
         if (granted && !theirs.getTrial()) {
             waitFor(SILENCE_US);
+        } else if (granted && justGone) {
+            waitFor(RETRY_US);
         }
         heardOfLog(candidate, theirs.getLast());
         Envelope.Builder answer = Envelope.newBuilder()
@@ -173,6 +177,17 @@ final class Election {
                 + " members if they have all rejoined since they started, or else "
                 + Quorum.recoverySize(voters.size()) + ", and there is no answer from " + String.join(", ", silent)
                 + ". Start or reconnect them, with an empty disk if need be. Forcing recovery may lose commits";
+    }
+
+    /** If so there is no silence to wait out. Whoever notices first asks, and the others let it go first. */
+    private boolean forsakeLeaderIfGone() {
+        String leader = raft.leader();
+        if (leader == null || !seat.transport().isGone(leader)) {
+            return false;
+        }
+        raft.forsakeLeader();
+        dueUs = seat.nowUs();
+        return true;
     }
 
     private void stand(boolean invited) {

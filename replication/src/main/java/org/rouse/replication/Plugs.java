@@ -69,15 +69,20 @@ final class Plugs {
 
         private final Loop loop;
         private final long startUs;
+        private long skippedMillis;
 
         FastClock(Loop loop) {
             this.loop = loop;
             startUs = loop.nowUs();
         }
 
+        void skip(int seconds) {
+            skippedMillis += seconds * 1_000L;
+        }
+
         @Override
         public long millis() {
-            return AHEAD_MILLIS + (loop.nowUs() - startUs) / 100;
+            return AHEAD_MILLIS + skippedMillis + (loop.nowUs() - startUs) / 100;
         }
 
         @Override

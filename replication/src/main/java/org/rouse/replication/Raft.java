@@ -45,6 +45,7 @@ final class Raft {
     private final int epoch;
     private final Plugs.Calls calls = new Plugs.Calls();
     private final Plugs.Commits commits;
+    private final Plugs.FastClock clock;
     private final RaftNodeImpl node;
     private final RaftState state;
     private final RaftLog log;
@@ -58,6 +59,7 @@ final class Raft {
         epoch = stored.standing().getEpoch();
         snapshot = stored.snapshot();
         firstIndex = stored.firstIndex();
+        clock = new Plugs.FastClock(seat.loop());
         commits = new Plugs.Commits(committed);
         // Its log is a ring that overwrites silently, and the disk's snapshot may be older than the last one taken.
         int spareEntries = 2 * seat.sizes().maxUncommittedEntries()
@@ -77,7 +79,7 @@ final class Raft {
                 .setTransport(calls)
                 .setStore(new Plugs.Store(store))
                 .setStateMachine(commits)
-                .setClock(new Plugs.FastClock(seat.loop()))
+                .setClock(clock)
                 .setRandom(new Random(seat.random().nextLong()))
                 .build();
         state = node.state();
@@ -180,6 +182,12 @@ final class Raft {
 
     void follow(int term) {
         node.toFollower(term);
+    }
+
+    /** From now on it may help another to be elected, however lately it heard its leader. */
+    void forsakeLeader() {
+        follow(term());
+        clock.skip(LOYAL_SECONDS + 1);
     }
 
     void heardLeader(String leader) {

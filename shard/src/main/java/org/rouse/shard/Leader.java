@@ -236,6 +236,7 @@ final class Leader {
     }
 
     private void tick() {
+        cells.tick();
         clock.tick();
         healthBag.tick();
         participant.tick();

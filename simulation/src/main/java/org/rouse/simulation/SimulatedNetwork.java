@@ -13,6 +13,9 @@ import org.rouse.platform.VirtualClock;
 public final class SimulatedNetwork {
     private static final long LEAST_LATENCY_US = 100;
     private static final long USUAL_JITTER_US = 200;
+    /** A killed process's memory is freed before its sockets close, and then its peers have to dial again. */
+    private static final long NOTICE_DEATH_US = 50_000;
+
     /** One gigabit a second. */
     private static final int BYTES_PER_US = 125;
 
@@ -101,6 +104,15 @@ public final class SimulatedNetwork {
                     to.process.deliver(() -> to.receive(name, mailbox, message));
                 }
             });
+        }
+
+        @Override
+        public boolean isGone(String node) {
+            Endpoint other = endpoints.get(node);
+            return other != null
+                    && other.process.isDeadFor(NOTICE_DEATH_US)
+                    && carries(name, node)
+                    && carries(node, name);
         }
 
         /** A simulated node has one loop, its process. */

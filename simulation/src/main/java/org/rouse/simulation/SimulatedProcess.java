@@ -16,6 +16,7 @@ final class SimulatedProcess implements Loop {
     private final VirtualClock clock;
     private final ArrayDeque<Task> waiting = new ArrayDeque<>();
     private boolean dead;
+    private long diedUs;
     private boolean paused;
     private long wallSkewUs;
 
@@ -62,7 +63,12 @@ final class SimulatedProcess implements Loop {
         return dead;
     }
 
+    boolean isDeadFor(long spanUs) {
+        return dead && clock.nowUs() - diedUs >= spanUs;
+    }
+
     void kill() {
+        diedUs = clock.nowUs();
         dead = true;
         waiting.clear();
     }

@@ -46,6 +46,11 @@ public final class GuardedTransport implements Transport {
         });
     }
 
+    @Override
+    public boolean isGone(String node) {
+        return transport.isGone(node);
+    }
+
     /** How many messages were malformed, or came from a node that may not send them. */
     public long drops() {
         return drops.get();

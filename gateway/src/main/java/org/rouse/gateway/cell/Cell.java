@@ -30,6 +30,8 @@ import org.rouse.wire.Uplink;
  * cell for a while only waste airtime.
  */
 public final class Cell implements Session.Served, GatewayRadio.Listener {
+    private static final int MOST_OVERHEARD = 4_096;
+
     private final String name;
     private final Loop loop;
     private final RandomGenerator random;
@@ -39,6 +41,9 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     private final RadioPolicy policy;
     private final Map<Integer, Peer> byAddress = new TreeMap<>();
     private final Map<Long, Peer> byHardwareId = new HashMap<>();
+    /** Devices' hops, noted on standby, so that a backup starts out knowing them. A forged one costs only time. */
+    private final Map<Long, Integer> overheard = new HashMap<>();
+
     private final Set<String> unheard = new HashSet<>();
     private String keeper = "";
     private int epoch;
@@ -114,6 +119,10 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
             Peer peer = byAddress.computeIfAbsent(member.getSpec().getAddress(), address -> new Peer(member.getSpec()));
             byHardwareId.put(peer.hardwareId(), peer);
             peer.session = session;
+            Integer hops = overheard.remove(peer.hardwareId());
+            if (hops != null) {
+                peer.path().overheard(hops);
+            }
             Orders.enrol(peer, member, loop.nowUs());
         }
         if (roster.getEpoch() > 0 && roster.getEpoch() >= highestEpoch) {
@@ -163,10 +172,13 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
 
     @Override
     public void received(Frame frame, int hops) {
+        Peer peer = byHardwareId.get(frame.source());
+        if (peer == null && overheard.size() < MOST_OVERHEARD) {
+            overheard.put(frame.source(), hops);
+        }
         if (byAddress.isEmpty()) {
             return;
         }
-        Peer peer = byHardwareId.get(frame.source());
         if (peer == null) {
             strangers++;
         } else if (peer.isServed()) {

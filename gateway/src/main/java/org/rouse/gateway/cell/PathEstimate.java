@@ -30,6 +30,14 @@ public final class PathEstimate {
         return Math.min(delivery, StrictMath.pow(WORST_HOP_DELIVERY, hops));
     }
 
+    /** From frames that were meant for another gateway. It counts only until this one hears the device itself. */
+    void overheard(int newHops) {
+        if (count < 0) {
+            hops = Math.max(1, newHops);
+            delivery = StrictMath.pow(USUAL_HOP_DELIVERY, hops);
+        }
+    }
+
     void heard(int newHops, long newCount) {
         hops = Math.max(1, newHops);
         long gap = newCount - count;

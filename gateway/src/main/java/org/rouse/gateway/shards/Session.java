@@ -176,11 +176,12 @@ public final class Session {
         cell.stoodBy(this);
     }
 
+    /** A member that names itself has just been elected, or misses a heartbeat. It is answered at once. */
     private void follow(String from, String named) {
-        if (from.equals(leader)) {
+        if (from.equals(leader) || from.equals(named)) {
             leader = null;
         }
-        if (leader == null && !named.isEmpty() && !named.equals(from) && members.contains(named)) {
+        if (leader == null && members.contains(named)) {
             leader = named;
             sendTo(List.of(named));
         }

@@ -62,7 +62,7 @@ final class Cell {
         this.tenure = tenure;
         this.transport = transport;
         this.spec = spec;
-        this.serving = new Serving(tenure);
+        this.serving = new Serving(tenure, transport);
     }
 
     void install(CellSpec newSpec, List<DeviceSpec> members) {
@@ -86,7 +86,13 @@ final class Cell {
         return session != null && tenure.steadyUs() - heardUs < UNSERVED_AFTER_US;
     }
 
-    /** Saves both gateways the search for a new leader. */
+    void tick() {
+        if (serving.missesHolder(spec)) {
+            announce();
+        }
+    }
+
+    /** Both gateways answer this at once, which also saves them the search for a new leader. */
     void announce() {
         for (String gateway : List.of(spec.getGateway(), spec.getBackup())) {
             if (!gateway.isEmpty()) {

@@ -62,6 +62,10 @@ public final class Cells {
         }
     }
 
+    public void tick() {
+        cells.values().forEach(Cell::tick);
+    }
+
     public void receive(String gateway, FromGateway message, Listener listener) {
         Cell cell = cells.get(message.getCell());
         if (cell != null) {

@@ -1,5 +1,6 @@
 package org.rouse.shard.cells;
 
+import org.rouse.platform.Transport;
 import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.FromGateway;
 import org.rouse.shard.leading.Tenure;
@@ -9,6 +10,9 @@ import org.rouse.shard.proto.Served;
 /**
  * Chooses which of a cell's two gateways serves it. The cell's keeper decides and logs an epoch; the other shards
  * follow the highest epoch that they hear of. A wrong choice costs only time: two gateways in one cell are harmless.
+ *
+ * <p>When the gateway that serves misses a heartbeat, the keeper calls both. The cell passes to the standby if it alone
+ * answers, which also shows that the trouble is not the keeper's own.
  */
 final class Serving {
     private static final long ALONE_US = 600_000;
@@ -20,9 +24,17 @@ final class Serving {
     /** When a shard dies or returns, the two gateways notice that at slightly different times. */
     private static final long BETTER_FOR_US = 1_000_000;
 
+    /** Heartbeats are at most 250 ms apart. */
+    private static final long MISSED_AFTER_US = 270_000;
+    /** How far the answer of the gateway that serves may trail the standby's. */
+    private static final long ANSWER_WITHIN_US = 90_000;
+    /** By then neither has answered, and the first to return is heard without being called. */
+    private static final long CALL_FOR_US = 1_500_000;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Tenure tenure;
+    private final Transport transport;
     private final long createdUs;
     /** Since when only the gateway on standby has been heard. Unlike plain silence, a pause of ours does not count. */
     private long aloneSinceUs = NEVER;
@@ -35,8 +47,15 @@ final class Serving {
 
     private int holderUnheard;
     private int highestEpoch;
+    /** A connection that closed before this leader heard its gateway may be old news. */
+    private String lastHeardHolder = "";
 
-    Serving(Tenure tenure) {
+    private long holderHeardUs;
+    private boolean calling;
+    private long standbyAnsweredUs = NEVER;
+
+    Serving(Tenure tenure, Transport transport) {
+        this.transport = transport;
         this.tenure = tenure;
         this.createdUs = tenure.steadyUs();
     }
@@ -51,12 +70,17 @@ final class Serving {
         String holder =
                 served != null && served.getGateway().equals(cell.getBackup()) ? cell.getBackup() : cell.getGateway();
         if (!gateway.equals(holder)) {
-            if (!standbyTakesOver(gateway.equals(cell.getGateway()), message.getShardsUnheard())) {
+            if (!standbyAloneAnswers(holder)
+                    && !standbyTakesOver(gateway.equals(cell.getGateway()), message.getShardsUnheard())) {
                 return false;
             }
             standbySinceUs = NEVER;
             betterSinceUs = NEVER;
         }
+        lastHeardHolder = gateway;
+        holderHeardUs = tenure.steadyUs();
+        calling = false;
+        standbyAnsweredUs = NEVER;
         aloneSinceUs = NEVER;
         holderUnheard = message.getShardsUnheard();
         int leastEpoch = tenure.state().epoch().number();
@@ -75,6 +99,18 @@ final class Serving {
         return true;
     }
 
+    /** Whether to call both gateways now. */
+    boolean missesHolder(CellSpec cell) {
+        long silentUs = tenure.steadyUs() - holderHeardUs;
+        boolean misses = keeps(cell)
+                && !cell.getBackup().isEmpty()
+                && !lastHeardHolder.isEmpty()
+                && silentUs < CALL_FOR_US
+                && (silentUs >= MISSED_AFTER_US || transport.isGone(lastHeardHolder));
+        calling |= misses;
+        return misses;
+    }
+
     /** The epoch to put in a roster. */
     int issuedEpoch(CellSpec cell) {
         Served served = tenure.state().served(cell.getGateway());
@@ -83,6 +119,14 @@ final class Serving {
 
     private boolean keeps(CellSpec cell) {
         return cell.getKeeper().equals(tenure.building());
+    }
+
+    private boolean standbyAloneAnswers(String holder) {
+        if (!calling || !holder.equals(lastHeardHolder)) {
+            return false;
+        }
+        standbyAnsweredUs = Math.min(standbyAnsweredUs, tenure.steadyUs());
+        return transport.isGone(holder) || tenure.steadyUs() - standbyAnsweredUs >= ANSWER_WITHIN_US;
     }
 
     private boolean standbyTakesOver(boolean isPrimary, int shardsUnheard) {

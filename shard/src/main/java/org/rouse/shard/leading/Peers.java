@@ -114,6 +114,9 @@ public final class Peers {
                 .build()
                 .toByteArray();
         peer.outbox.clear();
+        if (peer.leader != null && transport.isGone(peer.leader)) {
+            peer.leader = null;
+        }
         for (String node : peer.leader != null ? List.of(peer.leader) : members.apply(building)) {
             transport.send(node, mailbox(building), batch);
         }

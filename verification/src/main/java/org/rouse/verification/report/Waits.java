@@ -20,7 +20,6 @@ import org.rouse.verification.history.Times;
 /** The figures about expected firings. */
 final class Waits {
     private static final int MOST_INTERVALS = 720;
-    private static final int MOST_FAULTS = 100;
 
     private Waits() {}
 
@@ -38,23 +37,7 @@ final class Waits {
                 .forEach((rule, firings) -> waits(firings).writeTo(byRule.putObject(rule)));
         writeWorstCell(history, expected, json);
         writeOverTime(history, expected, json.putObject("over_time"));
-        ArrayNode faults = json.putArray("node_faults");
-        history.record().faults().stream()
-                .filter(fault -> !fault.healed() && fault.target() != FaultLine.Target.DEVICE)
-                .limit(MOST_FAULTS)
-                .forEach(fault -> writeAround(fault, expected, faults.addObject()));
-    }
-
-    /** The waits of firings that were set off from a second before the fault until four after it. */
-    private static void writeAround(FaultLine fault, List<Expected> expected, ObjectNode json) {
-        json.put("t", fault.atUs() / 1000.0).put("do", fault.action()).put("name", fault.name());
-        List<Expected> near = expected.stream()
-                .filter(firing -> firing.stimulus().atUs() >= fault.atUs() - Times.SECOND_US
-                        && firing.stimulus().atUs() < fault.atUs() + 4 * Times.SECOND_US)
-                .toList();
-        ObjectNode byBuilding = json.putObject("wait_ms_by_building");
-        group(near, firing -> firing.stimulus().device().split("/", 2)[0])
-                .forEach((building, firings) -> waits(firings).writeTo(byBuilding.putObject(building)));
+        NodeFaults.write(history, json.putArray("node_faults"));
     }
 
     /** A firing belongs to the cell of the device that set it off. */
@@ -103,7 +86,7 @@ final class Waits {
         return firing.waitUs() <= Times.SECOND_US;
     }
 
-    private static Distribution waits(List<Expected> firings) {
+    static Distribution waits(List<Expected> firings) {
         return new Distribution(firings.stream().mapToLong(Expected::waitUs));
     }
 
