@@ -1,10 +1,10 @@
 package org.rouse.hardware;
 
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.rouse.platform.Loop;
+import org.rouse.platform.Schedule;
 import org.rouse.record.RecordLine;
 import org.rouse.record.Recorder;
 
@@ -19,11 +19,10 @@ public final class Agenda {
 
     private final Loop loop;
     private final long wallOffsetUs;
-    private final PriorityQueue<Step> steps = new PriorityQueue<>();
+    private final Schedule steps = new Schedule();
     private final Map<Long, Long> lateSteps = new TreeMap<>();
     private long punctualSteps;
     private long nowUs;
-    private long given;
     private boolean running;
     private boolean stopped;
     private Runnable afterSteps = () -> {};
@@ -59,12 +58,12 @@ public final class Agenda {
     }
 
     Loop.Timer at(long dueUs, Runnable action) {
-        Step step = new Step(Math.max(dueUs, nowUs), given++, action);
-        if (!stopped) {
-            steps.add(step);
-            if (!running) {
-                setAlarm();
-            }
+        if (stopped) {
+            return () -> {};
+        }
+        Loop.Timer step = steps.add(Math.max(dueUs, nowUs), action);
+        if (!running) {
+            setAlarm();
         }
         return step;
     }
@@ -95,16 +94,13 @@ public final class Agenda {
     }
 
     private void setAlarm() {
-        while (!steps.isEmpty() && steps.element().action == null) {
-            steps.remove();
-        }
-        Step next = steps.peek();
-        if (next != null && next.dueUs < alarmUs) {
+        long dueUs = steps.nextDueUs();
+        if (dueUs < alarmUs) {
             if (alarm != null) {
                 alarm.cancel();
             }
-            alarmUs = next.dueUs;
-            alarm = loop.after(next.dueUs - loop.nowUs(), () -> {
+            alarmUs = dueUs;
+            alarm = loop.after(dueUs - loop.nowUs(), () -> {
                 alarm = null;
                 alarmUs = Long.MAX_VALUE;
                 runDue();
@@ -117,13 +113,10 @@ public final class Agenda {
         long untilUs = loop.nowUs();
         running = true;
         try {
-            for (Step step = steps.peek(); step != null && step.dueUs <= untilUs; step = steps.peek()) {
-                steps.remove();
-                if (step.action != null) {
-                    nowUs = step.dueUs;
-                    countLag(loop.nowUs() - nowUs);
-                    step.action.run();
-                }
+            for (long dueUs = steps.nextDueUs(); dueUs <= untilUs; dueUs = steps.nextDueUs()) {
+                nowUs = dueUs;
+                countLag(loop.nowUs() - nowUs);
+                steps.runNext();
             }
             afterSteps.run();
         } finally {
@@ -138,28 +131,6 @@ public final class Agenda {
         } else {
             long bucketUs = lateUs < FINE_LAG_LIMIT_US ? FINE_LAG_BUCKET_US : COARSE_LAG_BUCKET_US;
             lateSteps.merge((lateUs + bucketUs - 1) / bucketUs * bucketUs, 1L, Long::sum);
-        }
-    }
-
-    private static final class Step implements Loop.Timer, Comparable<Step> {
-        private final long dueUs;
-        private final long order;
-        private @Nullable Runnable action;
-
-        Step(long dueUs, long order, Runnable action) {
-            this.dueUs = dueUs;
-            this.order = order;
-            this.action = action;
-        }
-
-        @Override
-        public void cancel() {
-            action = null;
-        }
-
-        @Override
-        public int compareTo(Step other) {
-            return dueUs != other.dueUs ? Long.compare(dueUs, other.dueUs) : Long.compare(order, other.order);
         }
     }
 }

@@ -1,7 +1,5 @@
 package org.rouse.hardware;
 
-import org.rouse.record.RecordLine;
-import org.rouse.record.Recorder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +9,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.platform.Loop;
+import org.rouse.record.RecordLine;
+import org.rouse.record.Recorder;
 import org.rouse.scenario.Settings;
 import org.rouse.wire.Frame;
 import org.rouse.wire.GatewayRadio;

@@ -77,6 +77,32 @@ class TlsTransportTest {
     }
 
     @Test
+    void aCoordinatorIsGoneOnlyWhileItsMachineRefusesConnections() throws Exception {
+        InetSocketAddress address = one.address();
+        TlsTransport two = coordinator(2, ANY_PORT, Map.of(ONE, address));
+        sendUntilHeard(two, atOne);
+        one.isolateFrom(node -> true);
+        assertThat(two.isGone(ONE)).isFalse();
+
+        one.close();
+        await(() -> two.isGone(ONE));
+
+        sendUntilHeard(two, inbox(coordinator(1, address, Map.of())));
+        assertThat(two.isGone(ONE)).isFalse();
+    }
+
+    @Test
+    void aGatewayIsGoneOnceItsConnectionHasClosed() throws Exception {
+        assertThat(one.isGone(GATEWAY)).isFalse();
+        TlsTransport gateway = gateway(cluster, Map.of(ONE, one.address()));
+        sendUntilHeard(gateway, atOne);
+        assertThat(one.isGone(GATEWAY)).isFalse();
+
+        gateway.close();
+        await(() -> one.isGone(GATEWAY));
+    }
+
+    @Test
     void aNodeThatCouldNotOpenASocketDialsAgain() throws Exception {
         TlsTransport two = coordinator(2, ANY_PORT, Map.of());
         AtomicInteger sockets = new AtomicInteger();

@@ -85,6 +85,12 @@ final class Cluster {
         }
     }
 
+    boolean refuses(String node, String dialler) {
+        return !cuts.contains(List.of(node, dialler))
+                && !cuts.contains(List.of(dialler, node))
+                && hosts.stream().anyMatch(host -> host.name.equals(node) && !host.isUp());
+    }
+
     void cut(Host from, Host to) {
         cuts.add(List.of(from.name, to.name));
     }

@@ -192,6 +192,11 @@ final class Host {
         }
 
         @Override
+        public boolean isGone(String other) {
+            return cluster.refuses(other, name);
+        }
+
+        @Override
         public void listen(String mailbox, Loop loop, Receiver receiver) {
             receivers.put(mailbox, receiver);
         }

@@ -38,7 +38,7 @@ class LeadershipTest {
                     tookUs[tookUs.length * 99 / 100] / MS,
                     tookUs[tookUs.length - 1] / MS);
         }
-        assertThat(tookUs[tookUs.length * 9 / 10]).isLessThan(700 * MS);
+        assertThat(tookUs[tookUs.length * 9 / 10]).isLessThan((fault.equals("kill") ? 200 : 700) * MS);
     }
 
     @Test

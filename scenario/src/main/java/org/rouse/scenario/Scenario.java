@@ -3,6 +3,7 @@ package org.rouse.scenario;
 import java.util.List;
 import java.util.Map;
 import org.rouse.rules.Glob;
+import org.rouse.rules.Names;
 import org.rouse.site.Device;
 import org.rouse.site.Site;
 import org.rouse.site.SiteFiles;
@@ -43,6 +44,14 @@ public record Scenario(
                 .filter(stimulus -> stimulus.atUs() >= warmupUs)
                 .mapToLong(stimulus -> stimulus.expects().size())
                 .sum();
+    }
+
+    /** Whether a rule or a request may read the bag {@code clock}. */
+    public boolean readsClock() {
+        return requests.stream().anyMatch(request -> request.ops().contains(Names.CLOCK))
+                || site.rules().stream()
+                        .flatMap(rule -> rule.lines().stream())
+                        .anyMatch(line -> Names.CLOCK.equals(line.bag()));
     }
 
     public Scenario withSettings(Settings newSettings) {

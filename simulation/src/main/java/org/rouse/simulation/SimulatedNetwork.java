@@ -24,6 +24,7 @@ public final class SimulatedNetwork {
     private final Map<String, Endpoint> endpoints = new HashMap<>();
     private final Set<String> isolated = new HashSet<>();
     private final Set<Route> cut = new HashSet<>();
+    private final Map<String, Long> delaysUs = new HashMap<>();
     private long jitterUs = USUAL_JITTER_US;
     private double loss;
 
@@ -36,6 +37,11 @@ public final class SimulatedNetwork {
     public void degrade(long newJitterUs, double newLoss) {
         jitterUs = newJitterUs;
         loss = newLoss;
+    }
+
+    /** From now on all that the node sends takes this much longer. */
+    public void delay(String node, long byUs) {
+        delaysUs.put(node, byUs);
     }
 
     /** Loses, or stops losing, what one node sends to another. The other direction stays as it is. */
@@ -123,7 +129,8 @@ public final class SimulatedNetwork {
 
         private long delayUs(String node, int bytes) {
             long[] lastUs = lastArrivalsUs.computeIfAbsent(node, unused -> new long[1]);
-            long aloneUs = clock.nowUs() + LEAST_LATENCY_US + random.nextLong(jitterUs + 1);
+            long aloneUs =
+                    clock.nowUs() + LEAST_LATENCY_US + random.nextLong(jitterUs + 1) + delaysUs.getOrDefault(name, 0L);
             lastUs[0] = Math.max(lastUs[0], aloneUs) + bytes / BYTES_PER_US;
             return lastUs[0] - clock.nowUs();
         }

@@ -20,7 +20,6 @@ import org.rouse.record.RecordFolder;
 import org.rouse.record.RecordMerge;
 import org.rouse.record.RunRecord;
 import org.rouse.replication.Sizes;
-import org.rouse.rules.Names;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.ScenarioFolder;
 import org.rouse.simulation.play.Play;
@@ -103,7 +102,7 @@ public final class Simulation {
         long leadUs = 0;
         // Time 0 must fall on the scenario's start, and a clock that jumped there would upset `when for`. So, where
         // anything reads the clock, a rehearsal measures how much earlier to begin.
-        if (readsClock(scenario)) {
+        if (scenario.readsClock()) {
             Simulation rehearsal = new Simulation(scenario, protocol, economy, unseen -> {}, startWallUs);
             CompletableFuture<?> unused = rehearsal.startUp(0);
             leadUs = rehearsal.clock.nowUs() + REHEARSAL_MARGIN_US;
@@ -190,13 +189,5 @@ public final class Simulation {
         if (decision.hasRule()) {
             play.decided(decision.getRule(), decision.getOutcome() == Outcome.COMMITTED, decision.getProposedUs());
         }
-    }
-
-    private static boolean readsClock(Scenario scenario) {
-        return scenario.site().rules().stream()
-                        .flatMap(rule -> rule.lines().stream())
-                        .anyMatch(line -> Names.CLOCK.equals(line.bag()))
-                || scenario.requests().stream()
-                        .anyMatch(request -> request.ops().contains(Names.CLOCK));
     }
 }

@@ -2,7 +2,9 @@ package org.rouse.coordinator.peers;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Gossip;
@@ -12,7 +14,7 @@ import org.rouse.coordinator.proto.Seat;
 import org.rouse.platform.Loop;
 
 /**
- * Heartbeats between all coordinators. They say who is up and who leads what, and a node that hears of a newer
+ * Heartbeats between all coordinators. They say who is up, whose link is slow and who leads what, and a node that hears of a newer
  * directory fetches it from the sender, so none of this needs the catalog. It runs on the node's first loop.
  */
 public final class Peers {
@@ -23,6 +25,8 @@ public final class Peers {
     private final Node node;
     private final Post<Gossip> post;
     private final Map<String, Heard> heard = new ConcurrentHashMap<>();
+    private final String self;
+    private final RoundTrips roundTrips = new RoundTrips();
     private long mayFetchUs = Long.MIN_VALUE;
     private boolean beatQueued;
 
@@ -42,6 +46,7 @@ public final class Peers {
     public Peers(Loop loop, GuardedTransport transport, Node node) {
         this.loop = loop;
         this.node = node;
+        self = transport.self();
         post = new Post<>(transport, "peers", Gossip.parser());
     }
 
@@ -74,10 +79,19 @@ public final class Peers {
     private void beat() {
         beatQueued = false;
         Directory directory = node.directory();
+        long roundTripUs = roundTrips.shortestUs(loop.nowUs());
+        LongStream othersUs = heard.keySet().stream()
+                .filter(peer -> !peer.equals(self))
+                .map(this::heartbeat)
+                .filter(Objects::nonNull)
+                .mapToLong(Heartbeat::getRoundTripUs);
         Gossip beat = Gossip.newBuilder()
                 .setHeartbeat(Heartbeat.newBuilder()
                         .setDirectoryVersion(directory.getVersion())
                         .setStopping(node.isStopping())
+                        .setSentUs(loop.nowUs())
+                        .setRoundTripUs(roundTripUs)
+                        .setSlow(RoundTrips.isSlow(roundTripUs, othersUs))
                         .addAllLeads(node.leads()))
                 .build();
         for (Seat seat : directory.getCoordinatorsList()) {
@@ -88,6 +102,8 @@ public final class Peers {
     private void received(String from, Gossip gossip) {
         if (gossip.hasHeartbeat()) {
             heardBeat(from, gossip.getHeartbeat());
+        } else if (gossip.hasEcho()) {
+            roundTrips.echoed(from.equals(self), gossip.getEcho(), loop.nowUs());
         } else if (gossip.hasSendDirectory()) {
             post.send(from, Gossip.newBuilder().setDirectory(node.directory()).build());
         } else if (gossip.hasDirectory()) {
@@ -97,6 +113,7 @@ public final class Peers {
     }
 
     private void heardBeat(String from, Heartbeat beat) {
+        post.send(from, Gossip.newBuilder().setEcho(beat.getSentUs()).build());
         heard.put(from, new Heard(beat, loop.nowUs()));
         beat.getLeadsList().forEach(lead -> node.heardLead(from, lead));
         if (beat.getDirectoryVersion() > node.directory().getVersion() && loop.nowUs() >= mayFetchUs) {

@@ -2,13 +2,18 @@ package org.rouse.launch.fleet;
 
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.function.LongSupplier;
 import org.rouse.platform.Loop;
 
 /**
- * A loop whose wall clock is the machine's monotonic clock plus an offset. All processes with one offset agree to the
- * microsecond, and no adjustment of the system's time can reorder their records.
+ * A loop whose wall clock is the run's: usually the machine's monotonic clock plus an offset. All processes with one
+ * offset agree to the microsecond, and no adjustment of the system's time can reorder their records.
  */
-public record RunClock(Loop loop, long offsetUs) implements Loop {
+public record RunClock(Loop loop, LongSupplier wall) implements Loop {
+    public RunClock(Loop loop, long offsetUs) {
+        this(loop, () -> wallUs(offsetUs));
+    }
+
     /** The offset that makes the clock read this time now. */
     public static long offsetUs(Instant now) {
         return ChronoUnit.MICROS.between(Instant.EPOCH, now) - monotonicUs();
@@ -29,7 +34,7 @@ public record RunClock(Loop loop, long offsetUs) implements Loop {
 
     @Override
     public long wallUs() {
-        return wallUs(offsetUs);
+        return wall.getAsLong();
     }
 
     @Override

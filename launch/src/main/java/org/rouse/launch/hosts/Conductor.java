@@ -89,7 +89,7 @@ final class Conductor {
     }
 
     private static void check(Share share, Scenario scenario) {
-        if (!scenario.settings().faults().isEmpty() || Runner.readsClock(scenario)) {
+        if (!scenario.settings().faults().isEmpty() || scenario.readsClock()) {
             throw new IllegalArgumentException("on separate machines a scenario can neither list faults nor read the"
                     + " clock bag; cause faults from outside and note them with 'rouse faults', or use 'rouse run'");
         }

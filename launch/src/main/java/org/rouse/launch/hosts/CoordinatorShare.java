@@ -1,6 +1,8 @@
 package org.rouse.launch.hosts;
 
 import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.rouse.launch.fleet.RunClock;
@@ -23,9 +25,10 @@ final class CoordinatorShare {
         try (Recorder recorder = share.openRecorder();
                 RunnerLink link = new RunnerLink(share, recorder)) {
             LongSupplier runUs = () -> RunClock.wallUs(link.offsetUs());
-            long systemToRunUs = runUs.getAsLong() - SteppedClock.systemUs();
-            Recorder unskewed =
-                    new Unskewed(recorder, () -> SteppedClock.systemUs() + systemToRunUs - runUs.getAsLong());
+            long systemToRunUs = runUs.getAsLong() - systemUs();
+            // It starts on the run's clock, and follows every later step of the system's, as in production.
+            LongSupplier steppedUs = () -> systemUs() + systemToRunUs;
+            Recorder unskewed = new Unskewed(recorder, () -> steppedUs.getAsLong() - runUs.getAsLong());
             CoordinatorShell shell = CoordinatorShell.start(
                     new CoordinatorShell.Settings(
                             Credentials.coordinatorFolder(share.credentials(), machine.coordinator()),
@@ -35,7 +38,7 @@ final class CoordinatorShare {
                             machine.address(),
                             machine.api(),
                             false),
-                    new Threads(loop -> new SteppedClock(loop, systemToRunUs)),
+                    new Threads(loop -> new RunClock(loop, steppedUs)),
                     new RecordingListener(unskewed, runUs, decision -> {}, CoordinatorShell::halt));
             shell.handOverAtExit(() -> link.cue().getStage().getNumber() < Cue.Stage.OVER_VALUE);
             progress.accept(machine.coordinatorName() + " serves the API on " + machine.apiUrl());
@@ -43,6 +46,10 @@ final class CoordinatorShare {
                 recorder.flush();
             }
         }
+    }
+
+    private static long systemUs() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     }
 
     /** An attempt began by its leader's clock, and of the replicas' lines the merge keeps the first, the leader's own. */

@@ -28,7 +28,6 @@ import org.rouse.record.FileRecorder;
 import org.rouse.record.RecordLine;
 import org.rouse.record.Recorder;
 import org.rouse.rules.Line;
-import org.rouse.rules.Names;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.ScenarioFolder;
@@ -76,7 +75,7 @@ public final class Runner implements Fleet.Listener {
         Path out = folder.path();
         Instant start = scenario.settings().start();
         // Time 0 must wait for the scenario's start only if something can see the time.
-        boolean waits = readsClock(scenario);
+        boolean waits = scenario.readsClock();
         Duration allowance =
                 START_ALLOWANCE.plusMillis(scenario.site().devices().size() / 2);
         long offsetUs = RunClock.offsetUs(waits ? start.minus(allowance) : start);
@@ -147,13 +146,6 @@ public final class Runner implements Fleet.Listener {
 
     public static Play.Label label(Protocol protocol) {
         return new Play.Label("run", protocol.name().toLowerCase(Locale.ROOT).replace('_', '-'));
-    }
-
-    public static boolean readsClock(Scenario scenario) {
-        return scenario.requests().stream().anyMatch(request -> request.ops().contains(Names.CLOCK))
-                || scenario.site().rules().stream()
-                        .flatMap(rule -> rule.lines().stream())
-                        .anyMatch(line -> Names.CLOCK.equals(line.bag()));
     }
 
     private static Interest interest(Scenario scenario) {

@@ -1,8 +1,8 @@
 package org.rouse.shard.cells;
 
-import org.rouse.platform.Transport;
 import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.FromGateway;
+import org.rouse.platform.Transport;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Served;

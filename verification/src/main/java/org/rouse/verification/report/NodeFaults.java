@@ -20,8 +20,8 @@ import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine;
 import org.rouse.record.RecordLine;
 import org.rouse.rules.Line;
-import org.rouse.rules.Rule;
 import org.rouse.rules.Names;
+import org.rouse.rules.Rule;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.Expected;
 import org.rouse.verification.history.History;
@@ -74,11 +74,16 @@ final class NodeFaults {
                 .collect(partitioningBy(isHit));
         List<Expected> hit = near.getOrDefault(true, List.of());
         Waits.waits(hit).writeTo(json.putObject("hit_wait_ms"));
-        json.put("unserved", hit.stream().filter(firing -> firing.servedBy() == null).count());
-        json.put("last_act_ms", last(hit.stream()
-                .filter(firing -> firing.servedBy() != null)
-                .filter(firing -> atUs(firing) <= fault.atUs() + BACKLOG_US || firing.waitUs() > Times.SECOND_US)
-                .mapToLong(NodeFaults::doneUs)));
+        json.put(
+                "unserved",
+                hit.stream().filter(firing -> firing.servedBy() == null).count());
+        json.put(
+                "last_act_ms",
+                last(hit.stream()
+                        .filter(firing -> firing.servedBy() != null)
+                        .filter(firing ->
+                                atUs(firing) <= fault.atUs() + BACKLOG_US || firing.waitUs() > Times.SECOND_US)
+                        .mapToLong(NodeFaults::doneUs)));
         Waits.waits(near.getOrDefault(false, List.of())).writeTo(json.putObject("other_wait_ms"));
         Waits.waits(calm.stream().filter(isHit.negate()).toList()).writeTo(json.putObject("other_calm_wait_ms"));
         long[] unlocksUs = history.devices().stream()
@@ -112,17 +117,21 @@ final class NodeFaults {
     private Predicate<Rule> writeCell() {
         Predicate<DeviceHistory> inCell = device -> device.spec().cell().equals(fault.name());
         List<DeviceHistory> devices = history.devices().stream().filter(inCell).toList();
-        json.put("backup_acts_ms", last(devices.stream()
-                .flatMap(device -> device.parts().stream())
-                .filter(part -> part.commit().decidedUs() > fault.atUs() + history.slackUs())
-                .flatMap(part -> part.changes().stream())
-                .mapToLong(DeviceLine::atUs)
-                .min()
-                .stream()));
-        json.put("joins", devices.stream()
-                .flatMap(device -> device.lines().stream())
-                .filter(line -> line.event() == DeviceLine.Event.RESTORE && line.atUs() > fault.atUs())
-                .count());
+        json.put(
+                "backup_acts_ms",
+                last(devices.stream()
+                        .flatMap(device -> device.parts().stream())
+                        .filter(part -> part.commit().decidedUs() > fault.atUs() + history.slackUs())
+                        .flatMap(part -> part.changes().stream())
+                        .mapToLong(DeviceLine::atUs)
+                        .min()
+                        .stream()));
+        json.put(
+                "joins",
+                devices.stream()
+                        .flatMap(device -> device.lines().stream())
+                        .filter(line -> line.event() == DeviceLine.Event.RESTORE && line.atUs() > fault.atUs())
+                        .count());
         long warmupUs = Times.micros(history.scenario().settings().warmup());
         List<RecordLine.WakeCalls> seconds = history.record().extras(RecordLine.WakeCalls.class).stream()
                 .filter(second -> second.cell().equals(fault.name()) && second.atUs() >= warmupUs)

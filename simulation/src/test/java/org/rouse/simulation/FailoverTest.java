@@ -1,0 +1,68 @@
+package org.rouse.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.rouse.gateway.Protocol;
+import org.rouse.record.Attempt;
+import org.rouse.record.RunRecord;
+import org.rouse.scenario.Scenario;
+import org.rouse.verification.Verifier;
+import org.rouse.verification.report.Report;
+
+/** A node is lost just before the lab's reading of 22 s. All times are on the virtual clock. */
+class FailoverTest {
+    private static final long FAULT_US = 21_990_000;
+
+    @TempDir
+    private Path folder;
+
+    @ParameterizedTest
+    @CsvSource({"kill, leader b1, 200", "pause, leader b1, 600", "isolate, leader b1, 600"})
+    void aNewLeaderTakesUpTheReading(String action, String target, long withinMs) throws IOException {
+        JsonNode fault = play(action, target, withinMs);
+        assertThat(fault.path("new_leaders").toString()).contains("b1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"kill, gateway b1/gw, 400", "pause, gateway b1/gw, 700", "isolate, gateway b1/gw, 700"})
+    void theBackupTakesUpTheReadingWithNoNewJoins(String action, String target, long withinMs) throws IOException {
+        JsonNode fault = play(action, target, withinMs);
+        assertThat(fault.get("joins").asInt()).isZero();
+        assertThat(fault.get("most_calls_a_second").asInt()).isPositive();
+        assertThat(fault.get("backup_acts_ms").asDouble())
+                .isPositive()
+                .isLessThanOrEqualTo(fault.get("last_act_ms").asDouble());
+    }
+
+    private JsonNode play(String action, String target, long withinMs) throws IOException {
+        Scenario scenario = Scenarios.lab(
+                folder,
+                "coordinators: 3\nfaults:\n  - {at: %dms, do: %s, target: %s, for: 5s}\n"
+                        .formatted(FAULT_US / 1000, action, target),
+                "");
+        RunRecord record = Simulation.run(scenario, Protocol.WAKE_AWARE);
+        Report report = Verifier.verify(scenario, record);
+        assertThat(report.violations()).isEmpty();
+
+        Attempt settle = record.transactions().stream()
+                .filter(attempt -> attempt.decidedUs() > FAULT_US)
+                .findFirst()
+                .orElseThrow();
+        assertThat(settle.rule()).isEqualTo("settle");
+        assertThat(settle.begunUs()).isBetween(FAULT_US, FAULT_US + withinMs * 1000);
+
+        JsonNode fault = report.json().get("node_faults").get(0);
+        assertThat(fault.get("hit_wait_ms").get("count").asInt()).isOne();
+        assertThat(fault.get("unserved").asInt()).isZero();
+        assertThat(fault.get("last_act_ms").asDouble())
+                .isEqualTo(10 + fault.get("hit_wait_ms").get("max").asDouble(), within(0.001));
+        return fault;
+    }
+}
