@@ -77,10 +77,11 @@ final class Contact {
 
     /**
      * Whether a commit is repeated until it is acknowledged, and not blindly. Blind repeats to sleeping devices would
-     * need blind calls, which wake those that have acted already; and in a burst they are all lost together.
+     * need blind calls, which wake those that have acted already; and in a burst they are all lost together. A later
+     * stage that awaits the acknowledgement should not wait for a poll.
      */
     boolean wantsPromptAck(Part part) {
-        return Habits.isWide(part.effort()) || (bursts.areLikely() && !habits.isHot(part.sinceUs()));
+        return Habits.isWide(part.effort()) || part.effort().getAwaited() || (bursts.areLikely() && !habits.isHot(part.sinceUs()));
     }
 
     boolean isAsked() {
