@@ -183,14 +183,16 @@ final class Group {
                 .filter(held.members()::contains)
                 .filter(this::isStaying)
                 .toList();
+        List<String> quick = fit.stream().filter(n -> !isSlow(n)).toList();
         String preferred = wanted.get(0);
-        if (!fit.contains(preferred)) {
+        if (!quick.contains(preferred)) {
             unfitUntilUs = loop.nowUs() + PROBATION_US;
         }
         Heartbeat own = node.peers.heartbeat(self());
-        if (own != null && own.getStopping()) {
+        if (own != null && (own.getStopping() || own.getSlow())) {
+            List<String> heirs = quick.isEmpty() && own.getStopping() ? fit : quick;
             // Each group starts from another member, so that one node does not inherit everything.
-            return fit.stream()
+            return heirs.stream()
                     .min(Comparator.comparing((String n) -> !n.equals(preferred))
                             .thenComparing(n -> Math.floorMod(fit.indexOf(n) + name.hashCode(), fit.size())))
                     .orElse(null);
@@ -201,6 +203,11 @@ final class Group {
     private boolean isStaying(String peer) {
         Heartbeat beat = node.peers.heartbeat(peer);
         return beat != null && !beat.getStopping();
+    }
+
+    private boolean isSlow(String peer) {
+        Heartbeat beat = node.peers.heartbeat(peer);
+        return beat != null && beat.getSlow();
     }
 
     private List<String> others(List<String> nodes) {

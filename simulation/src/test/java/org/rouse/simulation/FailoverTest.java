@@ -1,11 +1,15 @@
 package org.rouse.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,6 +43,30 @@ class FailoverTest {
         assertThat(fault.get("backup_acts_ms").asDouble())
                 .isPositive()
                 .isLessThanOrEqualTo(fault.get("last_act_ms").asDouble());
+    }
+
+    @Test
+    void aLeaderHandsOverWhileItsLinkIsSlowAndOnlyThen() throws IOException {
+        Scenario scenario = Scenarios.lab(folder, "coordinators: 3\n", "");
+        List<String> leaders = new ArrayList<>();
+        RunRecord record = Simulation.run(scenario, Protocol.WAKE_AWARE, progress -> {}, campus -> {
+            Runnable look = () -> leaders.add(requireNonNull(campus.leaderOf("b1")));
+            look.run();
+            String first = leaders.get(0);
+            campus.loop().after(1_000_000, () -> campus.network().delay(first, 5_000));
+            campus.loop().after(9_000_000, look);
+            campus.loop().after(10_000_000, () -> campus.network().delay(first, 80_000));
+            campus.loop().after(14_000_000, look);
+            campus.loop().after(29_000_000, look);
+            campus.loop().after(30_000_000, () -> campus.network().delay(first, 0));
+            campus.loop().after(44_000_000, look);
+        });
+
+        assertThat(Verifier.verify(scenario, record).violations()).isEmpty();
+        String first = leaders.get(0);
+        String heir = leaders.get(2);
+        assertThat(heir).isNotEqualTo(first);
+        assertThat(leaders).containsExactly(first, first, heir, heir, first);
     }
 
     private JsonNode play(String action, String target, long withinMs) throws IOException {

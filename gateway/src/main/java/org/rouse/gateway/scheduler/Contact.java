@@ -81,7 +81,9 @@ final class Contact {
      * stage that awaits the acknowledgement should not wait for a poll.
      */
     boolean wantsPromptAck(Part part) {
-        return Habits.isWide(part.effort()) || part.effort().getAwaited() || (bursts.areLikely() && !habits.isHot(part.sinceUs()));
+        return Habits.isWide(part.effort())
+                || part.effort().getAwaited()
+                || (bursts.areLikely() && !habits.isHot(part.sinceUs()));
     }
 
     boolean isAsked() {
