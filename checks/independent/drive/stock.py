@@ -6,7 +6,7 @@ from urllib.parse import urlencode
 from .node import Stuck
 
 LISTED_TUPLES = 32  # The most that a row of /v1/devices shows.
-ROOMS_A_PROBE = 3
+ROOMS_A_PROBE = 7
 
 
 class Stock:
