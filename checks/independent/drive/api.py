@@ -24,7 +24,7 @@ class Api:
     def call(self, node, method, path, body=None):
         connection = self._connections[node]
         try:
-            connection.request(method, path, body and json.dumps(body).encode(), self._headers)
+            connection.request(method, path, _encode(body), self._headers)
             response = connection.getresponse()
             data = response.read()
             return response.status, data if response.getheader("Content-Type") == "application/gzip" else json.loads(data)
@@ -59,3 +59,7 @@ class Api:
             return
         finally:
             connection.close()
+
+
+def _encode(body):
+    return body if body is None or isinstance(body, bytes) else json.dumps(body).encode()

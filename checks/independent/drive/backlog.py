@@ -31,6 +31,8 @@ class Backlog:
             self._locks[device] = max(0, self._locks[device] - 1) if event == "unlock" else 0
         elif event == "publish" and pair[0] == "ppm":
             self._readings[device] = pair[1]
+        elif event == "expire":
+            self._events.discard(pair[1])
         elif event == "publish":
             self._events.add(pair[1])
 

@@ -8,6 +8,10 @@ SPANNING_CELLS = 30  # About so many have a room in another building.
 EDITIONS = 50
 PACE_S = 2
 LINGER_S = 1
+KNOCK_S = 1  # A knock expires after this, and its rule has as long to decide.
+OPENINGS = {
+    "pace": f"at most every {PACE_S}s\nwhen", "linger": f"when for {LINGER_S}s", "answer": f"deadline {KNOCK_S}s\nwhen",
+}
 
 # device: (wake period in seconds, has a wake-up receiver, [(point, role, max, initial)])
 DEVICES = {
@@ -23,6 +27,7 @@ DEVICES = {
 PUMP = (2, True, [("mark", "actuator", "", 0), ("speed", "held", "", 0)])
 PLANT = {
     "bell": DEVICES["button"], "reader": DEVICES["button"], "damp": DEVICES["co2"], "heat": DEVICES["co2"],
+    "door": (20, True, [("knock", "event", "", "")]),
     "latch": DEVICES["fan"], "spare": DEVICES["fan"], "pump-1": PUMP, "pump-2": PUMP,
 }
 
@@ -114,14 +119,14 @@ class Campus:
             devices.append((name, self.gateways[cell], wake_s, "yes" if on_demand else "no"))
             for point, role, most, initial in own_points:
                 role = role.replace("held", "actuator")
-                points.append((name, point, role, "number", "", most, initial, "never" if role == "event" else ""))
+                expires_s = {"press": "never", "knock": KNOCK_S}.get(point, "")
+                points.append((name, point, role, "number", "", most, initial, expires_s))
         text = []
         for bag, tuples in self.store_bags.items():
             holds = ", ".join(f'("{name}", {value})' for name, value in tuples)
             text.append(f"bag {bag} holds {holds}" if holds else f"bag {bag}")
         for name, (when, *do) in self._rules(edition).items():
-            opening = {"pace": f"at most every {PACE_S}s\nwhen", "linger": f"when for {LINGER_S}s"}
-            text += [f"rule {name}", opening.get(name.partition(":")[0], "when"), when, "do", *do, "end"]
+            text += [f"rule {name}", OPENINGS.get(name.partition(":")[0], "when"), when, "do", *do, "end"]
         return {
             "gateways.csv": _table("gateway,backup", gateways),
             "devices.csv": _table("device,gateway,wake_period_s,on_demand", devices),
@@ -143,7 +148,7 @@ class Campus:
             initial += [[name, point, first] for point, role, _, first in points if first != "" and role != "sensor"]
         return {
             "initial": initial, "devices": devices, "rules": self._rules("?edition"), "token_unit": TOKEN_UNIT,
-            "every_s": {"pace": PACE_S}, "for_s": {"linger": LINGER_S},
+            "every_s": {"pace": PACE_S}, "for_s": {"linger": LINGER_S}, "taken_within_s": {"knock": 2 * KNOCK_S},
         }
 
 
@@ -161,6 +166,7 @@ def _plant_rules(plant, edition):
             'alarm "refused", ?id',
         ],
         f"edited:{plant}": [f'get {plant}/bell ("press", ?id)', f'rd {plant}/editions ("edition", {edition})', receipt],
+        f"answer:{plant}": [f'get {plant}/door ("knock", ?id)', receipt],
         f"pace:{plant}": [f'rd {plant}/heat ("ppm", ?id > 1000)', receipt],
         f"linger:{plant}": [f'rd {plant}/damp ("ppm", ?id > 1000)', receipt],
     }

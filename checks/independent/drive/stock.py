@@ -14,12 +14,15 @@ class Stock:
         self._record = record
         self._device_bags = {}
 
-    def list_building(self, client, building):
+    def list_stores(self, client, building, kind):
         bags = [bag for bag in _get(client, "/v1/bags", building=building)["bags"] if not bag["bag"].endswith("/:alarms")]
         if any(bag["size"] != len(bag["entries"]) for bag in bags):
             raise Stuck(f"could not list all of {building}")
         for bag in bags:
-            self._record.note("final", bag=bag["bag"], tuples=[entry["tuple"] for entry in bag["entries"]])
+            self._record.note(kind, bag=bag["bag"], tuples=[entry["tuple"] for entry in bag["entries"]])
+
+    def list_building(self, client, building):
+        self.list_stores(client, building, "final")
         for row in _devices(client, building):
             tuples = row["tuples"] if len(row["tuples"]) < LISTED_TUPLES else client.read(row["name"])
             self._device_bags[row["name"]] = tuples

@@ -24,8 +24,8 @@ GAPS_S = (1, 5, 18)  # By lane. Outages must be rare enough to leave the time bo
 UPKEEP_GAP_S = 3
 UPKEEP_SILENCE_S = 20
 ROOM_SENSORS = [("button", "press"), ("co2", "ppm")]
-PLANT_SENSORS = [("bell", "press"), ("reader", "press"), ("damp", "ppm"), ("heat", "ppm")]
-PLANT_FIRINGS_A_SECOND = 3
+PLANT_SENSORS = [("bell", "press"), ("reader", "press"), ("damp", "ppm"), ("heat", "ppm"), ("door", "knock")]
+PLANT_FIRINGS_A_SECOND = 4
 
 
 class Trial:
@@ -48,7 +48,7 @@ class Trial:
             for stop in (self._stop_faults, self._stop_load, self._stop_watching):
                 stop.set()
             self._cluster.close()
-        self._device_logs.drain()
+            self._device_logs.close()
         self._record.note("end")
 
     def _play(self):
@@ -154,6 +154,10 @@ class Trial:
         self._cluster.wait_for("the alarms", self._note_alarms, 30)
         for backup in upkeep.backups:
             self._record.note("backup", sent=backup["sent"], t=backup["t"], items=saved_items(backup["file"]))
+        self._device_logs.close()  # What devices do for a restore is no transaction's.
+        self._say("restoring the last backup")
+        upkeep.restore()
+        self._finish(None, [self._spawn(stock.list_stores, self._client(name), name, "restored") for name in buildings])
         self._record.note("stock taken")
 
     def _note_alarms(self, building):

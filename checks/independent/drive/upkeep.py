@@ -5,7 +5,7 @@ import time
 from .campus import EDITIONS
 from .node import Stuck
 
-DISABLED_MS = 3000
+DISABLED_S = {"gate": 3, "answer": 6}
 PATIENCE_S = 90
 
 
@@ -46,15 +46,19 @@ class Upkeep:
         return self._insist("GET", "/v1/site/versions")["versions"]
 
     def _disable(self, _):
-        sent = time.time()
-        answer = self._insist("POST", "/v1/rules/disable", lambda: {"rule": "gate", "for_ms": DISABLED_MS})
-        self._done("disable", sent, rules=answer["rules"], for_s=DISABLED_MS / 1000)
+        for template, for_s in DISABLED_S.items():
+            sent = time.time()
+            answer = self._insist("POST", "/v1/rules/disable", lambda: {"rule": template, "for_ms": for_s * 1000})
+            self._done("disable", sent, rules=answer["rules"], for_s=for_s)
 
     def _back_up(self, _):
         sent = time.time()
         file = self._insist("GET", "/v1/backup")
         self.backups.append({"sent": sent, "t": time.time(), "file": file})
         self._say(f"backup: done in {time.time() - sent:.1f} s")
+
+    def restore(self):
+        self._insist("PUT", "/v1/backup", lambda: self.backups[-1]["file"])
 
     def _replace(self, random):
         """No next unit ever joins, so from then on every command to the device must fail."""

@@ -38,6 +38,12 @@ class DeviceLogs:
                     if line.get("event", "sample") != "sample"
                 ])
 
+    def close(self):
+        self.drain()
+        with self._lock:
+            while self._files:
+                self._files.pop().close()
+
     def follow(self, stop):
         while not stop.wait(0.01):
             self.drain()

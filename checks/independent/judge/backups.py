@@ -22,6 +22,16 @@ def whole_backup(history):
             yield f"the backup of {backup['sent']:.3f}..{backup['t']:.3f} {problem}"
 
 
+def exact_restore(history):
+    """After a restore, the store bags hold what the backup has, and nothing else."""
+    restored = Counter((entry["bag"], *pair) for entry in history.all("restored") for pair in entry["tuples"])
+    for backup in history.all("backup")[-1:] if history.all("stock taken") else ():
+        saved = Counter(tuple(item) for item in backup["items"] if item[0] not in history.site["devices"])
+        for item in (saved - restored) + (restored - saved):
+            if not item[0].endswith("/health"):
+                yield f"the backup has {item} {saved[item]} times, and its restore {restored[item]} times"
+
+
 def _is_counted(history, item):
     return history.role(item) in (None, "slot")
 

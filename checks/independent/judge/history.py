@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from datetime import datetime
 
 CLOCK_SLACK_S = 0.002
+TIMER_SLACK_S = 2  # For simulated hardware that runs late on a busy machine.
 
 
 @dataclass(eq=False, slots=True)
@@ -139,6 +140,14 @@ class History:
             for outage in self.all("outage")
             if outage["of"] == "coordinators" or cell is not None and (outage["cells"] is None or cell in outage["cells"])
         )
+
+    def timer_ends(self, device, end):
+        """The latest end of a device's own timer. It needs no message, so only a stop of the device can delay it."""
+        cell = self.site["devices"][device]["cell"]
+        for outage in self.all("outage"):
+            if cell in (outage["cells"] or ()) and outage["start"] <= end + TIMER_SLACK_S:
+                end = max(end, outage["t"])
+        return end + TIMER_SLACK_S
 
     def due(self, start, bound_s, device=None):
         """When a bound runs out. It starts afresh after each outage that it meets."""

@@ -4,7 +4,6 @@ from .history import CLOCK_SLACK_S
 from .lines import LINE
 
 PLACES = ("safety", "manual", "normal", "comfort", "base")
-LAPSE_SLACK_S = 2  # For simulated hardware that runs late on a busy machine.
 
 
 def highest_hold_wins(history):
@@ -60,15 +59,8 @@ class _Replay:
                 self._array[place] = item[2]
             for line in commit.lines:
                 if op == "hold" and line.startswith("hold ") and (ms := LINE.fullmatch(line)[5]):
-                    self._timers[place] = commit.decided + int(ms) / 1000, self._latest_end(applied + int(ms) / 1000)
-
-    def _latest_end(self, end):
-        """It needs no message, so only a stop of the device itself can delay it."""
-        cell = self._history.site["devices"][self._device]["cell"]
-        for outage in self._history.all("outage"):
-            if cell in (outage["cells"] or ()) and outage["start"] <= end + LAPSE_SLACK_S:
-                end = max(end, outage["t"])
-        return end + LAPSE_SLACK_S
+                    lasts_s = int(ms) / 1000
+                    self._timers[place] = commit.decided + lasts_s, self._history.timer_ends(self._device, applied + lasts_s)
 
     def _lapse(self, line):
         for place, value in list(self._array.items()):

@@ -11,9 +11,10 @@ PROMISES = (
     tuples.whole_transaction, tuples.committed_survives, tuples.nothing_from_aborts, tuples.no_tuple_taken_twice,
     tuples.conservation, order.serial_order,
     devices.valid_at_decision, devices.act_only_after_commit, devices.exactly_its_part, devices.pending_until_applied,
-    bounds.action_bound, bounds.locks_end, rules.once_a_match, rules.match_timing, rules.no_match_forgotten,
+    bounds.action_bound, bounds.locks_end,
+    rules.once_a_match, rules.match_timing, rules.events_expire, rules.no_match_forgotten,
     stages.then_order, holds.highest_hold_wins, reports.alarms_kept, reports.true_history, reports.true_health,
-    upkeep.edits_take_effect, upkeep.disabled_rules_rest, upkeep.old_unit_shut_out, backups.whole_backup,
+    upkeep.edits_take_effect, upkeep.disabled_rules_rest, upkeep.old_unit_shut_out, backups.whole_backup, backups.exact_restore,
     progress.enough_commits, progress.recovers,
 )
 

@@ -46,6 +46,18 @@ def match_timing(history):
                     yield f"{commit} came {lasted_s:.3f} s after its match began"
 
 
+def events_expire(history):
+    """No commit takes an event that has expired, or that should have by the time its firing began."""
+    for device, about in history.site["devices"].items():
+        if not about["roles"].keys() & history.site["taken_within_s"].keys():
+            continue
+        for line, item in history.device_items(device, "publish", "expire"):
+            latest = history.timer_ends(device, line["t"] + history.site["taken_within_s"][item[1]])
+            for commit in history.takers.get(item, ()):
+                if line["event"] == "expire" or commit.decided > latest:
+                    yield f"{commit} was decided {commit.decided - line['t']:.3f} s after the event's `{line['event']}`"
+
+
 def _beginnings(history, sensor):
     """For each reading that fits, when the first of its unbroken run was sensed."""
     published = [item for _, item in history.device_items(sensor, "publish")]
@@ -54,11 +66,12 @@ def _beginnings(history, sensor):
 
 
 def no_match_forgotten(history):
-    """Each published event, and each reading that still matches at the end, has fired its rule."""
+    """Each event that has not expired, and each reading that still matches at the end, has fired its rule."""
     firings = _firings(history)
     for rule, lines in history.site["rules"].items():
         verb, device = LINE.fullmatch(lines[0]).group(1, 2)
         published = [item for _, item in history.device_items(device, "publish")]
+        expired = {item for _, item in history.device_items(device, "expire") if item[1] in history.site["taken_within_s"]}
         for item in published if verb == "get" else [item for item in published[-1:] if item[2] > 1000]:
-            if item not in firings:
+            if item not in firings and item not in expired:
                 yield f"{rule} never fired for {item}"

@@ -191,6 +191,23 @@ class Timers(Case):
         self.air(13, 1003, fired=14)
         self.breaks("match-timing")
 
+    def test_an_event_may_go_untaken_only_if_it_expires(self):
+        self.story.sense(10, BUTTON, "press", 2)
+        self.story.device(11, BUTTON, "expire", "press", 2)
+        self.breaks("no-match-forgotten")
+        self.story.site["taken_within_s"]["press"] = 2
+        self.breaks()
+        self.story.fire("press", "expired", 11.5, ("get", BUTTON, "press", 2))
+        self.story.device(12, BUTTON, "take", "press", 2)
+        self.breaks("events-expire")
+
+    def test_an_event_taken_long_after_its_time_fails(self):
+        self.story.site["taken_within_s"]["press"] = 2
+        self.story.sense(10, BUTTON, "press", 2)
+        self.story.fire("press", "late", 15, ("get", BUTTON, "press", 2))
+        self.story.device(15, BUTTON, "take", "press", 2)
+        self.breaks("events-expire")
+
     def test_when_for_starts_afresh_only_after_a_reading_that_does_not_fit(self):
         self.story.site["for_s"]["air"] = 2
         self.air(10, 1001)

@@ -91,6 +91,16 @@ class Backups(Case):
 
     def back_up(self, *items, count=1, sent=10, t=20):
         self.story.note("backup", t, sent=sent, items=[["a/census", "count", count], [FAN, "position", 7], *items])
+        self.story.entries = [entry for entry in self.story.entries if entry["kind"] != "restored"]
+        for bag, *pair in [["a/census", "count", count], *(item for item in items if item[0] != VENT)]:
+            self.restored = self.story.note("restored", 199, bag=bag, tuples=[pair])
+
+    def test_a_restore_that_keeps_a_later_tuple_or_loses_one_fails(self):
+        self.back_up(*self.before)
+        self.restored["tuples"].append(["token", 101])
+        self.breaks("exact-restore")
+        self.restored["tuples"].clear()
+        self.breaks("exact-restore")
 
     def test_all_of_a_commit_or_none_passes(self):
         self.back_up(*self.before)
