@@ -8,13 +8,15 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.matching.Effect;
+import org.rouse.shard.leading.Rank;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.state.Ops;
 
 /**
  * Keeps a device's point, for a while, for a part that waits after {@code then}.
  *
- * <p>Those who find it kept hold nothing and so lose their rank. They form a line instead, and nobody behind them may
+ * <p>Those who find it kept hold nothing and so lose their rank. They form a line instead, by the rank that they came
+ * with, which a rule keeps from one attempt to the next. Nobody behind them may
  * promise the point again, or a busy rule with {@code then} would keep it for ever. Only a {@code safety} transaction
  * passes a promise or a line of lower priority.
  */
@@ -27,7 +29,7 @@ final class Promises {
     private final Tenure tenure;
     private final Map<TxnId, Waiter> line = new LinkedHashMap<>();
 
-    private record Waiter(String bag, int point, Urgency urgency, long seenUs) {}
+    private record Waiter(String bag, int point, Urgency urgency, Rank rank, long seenUs) {}
 
     Promises(Tenure tenure) {
         this.tenure = tenure;
@@ -40,14 +42,16 @@ final class Promises {
             return null;
         }
         line.values().removeIf(waiter -> tenure.steadyUs() - waiter.seenUs > PLACE_IN_LINE_US);
+        Waiter before = line.get(branch.txn);
+        Rank rank = before == null ? branch.rank : before.rank;
         for (Effect effect : effects) {
             DeviceSpec device = tenure.plan().devices().get(effect.bag());
             if (device == null) {
                 continue;
             }
-            Waiter waiter =
-                    new Waiter(effect.bag(), DeviceLines.point(device, effect), branch.urgency, tenure.steadyUs());
-            if (isPromised(device, waiter) || (effect instanceof Effect.Later && isBehindAnother(branch.txn, waiter))) {
+            Waiter waiter = new Waiter(
+                    effect.bag(), DeviceLines.point(device, effect), branch.urgency, rank, tenure.steadyUs());
+            if (isPromised(device, waiter) || (effect instanceof Effect.Later && isBehindAnother(waiter))) {
                 line.put(branch.txn, waiter);
                 return effect.bag();
             }
@@ -59,7 +63,8 @@ final class Promises {
     /** Its turn has come, but it has first to meet a device that listens only in its windows. */
     void keepPlace(TxnId txn) {
         line.computeIfPresent(
-                txn, (any, waiter) -> new Waiter(waiter.bag, waiter.point, waiter.urgency, tenure.steadyUs()));
+                txn,
+                (any, waiter) -> new Waiter(waiter.bag, waiter.point, waiter.urgency, waiter.rank, tenure.steadyUs()));
     }
 
     /** Only once it has ended: a transaction binds in steps, and getting through one must not cost it its place. */
@@ -78,10 +83,9 @@ final class Promises {
                 .anyMatch(op -> DeviceLines.point(device, Ops.effect(op, tenure.plan())) == waiter.point);
     }
 
-    private boolean isBehindAnother(TxnId txn, Waiter waiter) {
-        return line.entrySet().stream()
-                .takeWhile(ahead -> !ahead.getKey().equals(txn))
-                .map(Map.Entry::getValue)
+    private boolean isBehindAnother(Waiter waiter) {
+        return line.values().stream()
+                .filter(ahead -> ahead.rank.isBefore(waiter.rank))
                 .anyMatch(ahead ->
                         ahead.bag.equals(waiter.bag) && ahead.point == waiter.point && !passes(waiter, ahead.urgency));
     }

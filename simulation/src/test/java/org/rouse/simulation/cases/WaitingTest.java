@@ -7,6 +7,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.record.DeviceLine;
 
 /** A transaction that waits for a missing tuple must cost others nothing. Seeds of the soak showed each of these. */
@@ -75,17 +77,19 @@ class WaitingTest {
                 .isLessThan(10);
     }
 
-    @Test
-    void aRuleKeepsItsTurnAtAPromisedPointWhileItMeetsASleeper() {
+    @ParameterizedTest
+    @ValueSource(ints = {5, 8, 13})
+    void aRuleKeepsItsTurnAtAPromisedPointWhileItMeetsASleeper(int periodS) {
         String fill = "put a/shelf (\"v\", 0)\n";
         Played played = stage.actuators("a/fan")
                 .device("a/shelf", "slot", "0")
                 .withoutWakeReceiver()
-                .wakePeriodS(3)
+                .wakePeriodS(periodS)
                 .device("a/co2", "sensor", "0")
                 .rules("""
                         bag a/pile
                         rule hog
+                          deadline 20s
                         when
                           get a/pile ("v", _)
                         do
@@ -109,9 +113,9 @@ class WaitingTest {
                 .request(1300, "fill-3", 5_000, fill.repeat(15))
                 .request(2_000, "start", 5_000, "put a/pile (\"v\", 1)")
                 .sample(3_000, "a/co2", 1, "")
-                .play(40);
+                .play(85);
 
         assertThat(played.commits("other").get(0).decidedUs())
-                .isLessThan(played.commits("hog").get(1).decidedUs());
+                .isLessThan(played.commits("hog").get(2).decidedUs());
     }
 }
