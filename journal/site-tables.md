@@ -10,9 +10,12 @@ A row with a bad cell still declares its name, so that its points and rules are 
 **The separator comes from the header.** We know which columns must be there, so the header is the first line that has
 them under some separator. That handles titles and `sep=;` lines with no statistics. Encodings are not guessed.
 
-**`10.000` is refused** in a table separated by semicolons, and `10,000` in any. Taking the separator as a sign of the
-locale was the tempting option, but Swiss files have semicolons and decimal points, and a `max` wrong by a factor of a
-thousand is worse than a message. The cost: a German `21,125` needs a trailing zero. `0,125` is not ambiguous.
+**`10.000` and `10,000` are refused.** Taking the separator as a sign of the locale was the tempting option, but Swiss
+files have semicolons and decimal points, and a `max` wrong by a factor of a thousand is worse than a message. The cost:
+`21,125` and `21.125` need a trailing zero. `0,125` is not ambiguous. At first a table with commas between its cells was
+trusted to mean ten by `10.000`. That was a wrong guess, and no re-saving by a script showed it: LibreOffice itself, run in
+15 locales, wrote `5.000,"-0,25"` in German, Spanish, Portuguese, Danish and Turkish, and the 5,000 was read as 5. Only a
+scenario's links and stimuli, which programs write, are still trusted so.
 
 **Checked** on 162 re-savings of three small tables, each changed in one way (separators, quoting, titles, number
 formats, damage). None was misread and none crashed. The refusals were cells with no single meaning (units, totals,

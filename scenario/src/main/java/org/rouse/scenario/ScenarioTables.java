@@ -55,7 +55,9 @@ final class ScenarioTables {
             }
             links.put(device.name(), link(row));
         };
-        if (new Table(LINKS, LINK_COLUMNS, List.of()).read(folder.resolve(LINKS), reader, mistakes)) {
+        if (new Table(LINKS, LINK_COLUMNS, List.of())
+                .writtenByPrograms()
+                .read(folder.resolve(LINKS), reader, mistakes)) {
             site.devices().stream()
                     .filter(device -> !named.contains(device.name()))
                     .forEach(device -> mistakes.accept(new Mistake(LINKS, 0, "add a row for " + device.name())));
@@ -66,6 +68,7 @@ final class ScenarioTables {
     List<Stimulus> readStimuli(Path folder) {
         List<Stimulus> stimuli = new ArrayList<>();
         new Table(STIMULI, List.of("at_ms", "device", "point", "value"), List.of("expects"))
+                .writtenByPrograms()
                 .read(folder.resolve(STIMULI), row -> stimuli.add(stimulus(row)), mistakes);
         stimuli.sort(Comparator.comparingLong(Stimulus::atUs));
         return stimuli;

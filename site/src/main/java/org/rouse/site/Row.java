@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.rouse.rules.Names;
@@ -13,16 +14,26 @@ import org.rouse.tuples.Value;
 
 /** A data row of a {@link Table}. A cell that is not what it is asked to be throws {@link BadCell}. */
 public final class Row {
+    // A spreadsheet writes its booleans in the language of its user.
+    private static final Set<String> YES = Set.of(
+            "true yes y t 1 on wahr ja vrai oui verdadero verdadeiro vero waar sant sand sann tosi prawda pravda igaz doğru истина"
+                    .split(" "));
+    private static final Set<String> NO = Set.of(
+            "false no n f 0 off falsch nein faux non falso onwaar falskt falsk usann epätosi fałsz nepravda hamis yanliş ложь"
+                    .split(" "));
+
     private final Header header;
     private final List<String> cells;
     private final long line;
     private final long number;
+    private final boolean pointIsDecimal;
 
-    Row(Header header, List<String> cells, long line, long number) {
+    Row(Header header, List<String> cells, long line, long number, boolean pointIsDecimal) {
         this.header = header;
         this.cells = cells;
         this.line = line;
         this.number = number;
+        this.pointIsDecimal = pointIsDecimal;
     }
 
     /** The line of the file on which it starts. */
@@ -53,7 +64,7 @@ public final class Row {
     }
 
     public BigDecimal decimal(String column) {
-        return SheetNumbers.parse(column, required(column), header.delimiter() == ',');
+        return SheetNumbers.parse(column, required(column), pointIsDecimal);
     }
 
     public long whole(String column) {
@@ -74,12 +85,11 @@ public final class Row {
     }
 
     public boolean truth(String column) {
-        return switch (required(column).toLowerCase(Locale.ROOT)) {
-            // A spreadsheet writes its booleans in the language of its user.
-            case "true", "yes", "y", "t", "1", "on", "wahr", "ja", "vrai", "oui", "verdadero", "vero", "waar" -> true;
-            case "false", "no", "n", "f", "0", "off", "falsch", "nein", "faux", "non", "falso", "onwaar" -> false;
-            default -> throw bad(column, "is neither yes nor no; write yes, no, true or false");
-        };
+        String word = required(column).toLowerCase(Locale.ROOT);
+        if (!YES.contains(word) && !NO.contains(word)) {
+            throw bad(column, "is neither yes nor no; write yes, no, true or false");
+        }
+        return YES.contains(word);
     }
 
     public Value value(String column, Point.Type type) {

@@ -16,7 +16,7 @@ final class SheetNumbers {
 
     private SheetNumbers() {}
 
-    /** {@code pointIsDecimal} is true for a comma-separated table, in which 1.234 is not taken for a thousand. */
+    /** {@code pointIsDecimal} says that 1.234 cannot be a thousand and more. */
     static BigDecimal parse(String column, String cell, boolean pointIsDecimal) {
         if (cell.length() > MOST_CHARS) {
             throw bad(column, cell, "is too long for a number");

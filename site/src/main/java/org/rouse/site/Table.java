@@ -30,14 +30,32 @@ public final class Table {
     private final String file;
     private final List<String> required;
     private final List<String> columns;
+    private final boolean pointIsDecimal;
 
     private record Heading(Header header, int line) {}
 
     /** {@code file} is what mistakes call it. Columns are named in lower case, such as {@code wake_period_s}. */
     public Table(String file, List<String> required, List<String> optional) {
+        this(
+                file,
+                List.copyOf(required),
+                Stream.concat(required.stream(), optional.stream()).toList(),
+                false);
+    }
+
+    private Table(String file, List<String> required, List<String> columns, boolean pointIsDecimal) {
         this.file = file;
-        this.required = List.copyOf(required);
-        this.columns = Stream.concat(required.stream(), optional.stream()).toList();
+        this.required = required;
+        this.columns = columns;
+        this.pointIsDecimal = pointIsDecimal;
+    }
+
+    /**
+     * For a table that programs write: with commas between its cells, 5.000 is five. LibreOffice in German writes five
+     * thousand just so, which is why other tables refuse it.
+     */
+    public Table writtenByPrograms() {
+        return new Table(file, required, columns, true);
     }
 
     /** Reads a UTF-8 file as {@link #read(Reader, Consumer, Consumer)} does. */
@@ -123,7 +141,7 @@ public final class Table {
                     if (width > 0) {
                         number++;
                         checkWidth(cells, width, header);
-                        rows.accept(new Row(header, cells, line, number));
+                        rows.accept(new Row(header, cells, line, number, pointIsDecimal && header.delimiter() == ','));
                     }
                 } catch (BadCell bad) {
                     mistakes.accept(new Mistake(file, line, String.valueOf(bad.getMessage())));

@@ -28,6 +28,8 @@ class TableTest {
                 "\uFEFF\"device\",wake_period_s,on_demand\r\na,0.5,TRUE\r\nb,20,FALSE",
                 "device,wake_period_s,on_demand\ra,.5,Y\rb,2E+01,N\r",
                 "sep=;\nDevice;Wake period (s);On demand\na;0,5;WAHR\nb;20,00;FALSCH\n",
+                "device,wake_period_s,on_demand\na,\"0,5\",DOĞRU\nb,20,YANLIŞ\n",
+                "device,wake_period_s,on_demand\na,\"0,5\",ИСТИНА\nb,20,EPÄTOSI\n",
                 "device\twake_period_s\ton_demand\na\t0.50\t1\nb\t20\t0\n",
                 "Devices of \"B1\", 2026\n,,\n\nOn-Demand , DEVICE,wake_period_s,,\n Yes ,a\u00A0, \"0,5\",,\n,,,,\n\nno,b,20\n",
             })
@@ -37,7 +39,8 @@ class TableTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            , | 1.234        | a 1.234
+            , | 5.000        | write 5000 if it is a whole number, or 5.0000
+            , | 1.2340       | a 1.234
             , | "1,234"      | two ways
             ; | 1.234        | two ways
             ; | 10,000       | write 10000 if it is a whole number, or 10,0000

@@ -61,6 +61,7 @@ public final class TypedScenario {
         List<Value> values = new ArrayList<>();
         List<String> mistakes = new ArrayList<>();
         new Table("the sample", List.of("value"), List.of())
+                .writtenByPrograms()
                 .read(
                         new StringReader("value\n\"" + text.replace("\"", "\"\"") + "\"\n"),
                         row -> values.add(row.value("value", point.type())),
