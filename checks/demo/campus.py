@@ -1,7 +1,10 @@
 """A real demo for a class of tests to use."""
 
 import json
+import os
 import re
+import shutil
+import socket
 import subprocess
 import tempfile
 import time
@@ -10,7 +13,18 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 ROUSE = str(ROOT / "rouse")
+MOSQUITTO = shutil.which("mosquitto", path=os.environ["PATH"] + ":/usr/sbin") or "mosquitto"
 PATIENCE_S = 120
+
+
+class NeverCame(AssertionError):
+    pass
+
+
+def free_port(kind=socket.SOCK_STREAM):
+    with socket.socket(type=kind) as free:
+        free.bind(("127.0.0.1", 0))
+        return free.getsockname()[1]
 
 
 def until(what, probe):
@@ -19,7 +33,7 @@ def until(what, probe):
         if found := probe():
             return found
         time.sleep(0.02)
-    raise AssertionError(f"waited {PATIENCE_S} s for {what}")
+    raise NeverCame(f"waited {PATIENCE_S} s for {what}")
 
 
 class Program:

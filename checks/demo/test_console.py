@@ -6,7 +6,7 @@ import signal
 from pathlib import Path
 
 from browser import Browser
-from campus import DemoCase
+from campus import DemoCase, NeverCame
 
 MARKUP = "<img src=x onerror=alert(1)><b>bold</b>"
 
@@ -58,13 +58,14 @@ class ConsoleTest(DemoCase):
 
     def test_a_timeline_has_every_device_of_every_building_with_its_steps_in_order(self):
         # A leader takes its timelines with it, and leaders are still being spread in the demo's first seconds.
+        # That excuses a row that never comes, but not a wrong one.
         terms = self.terms()
         try:
             self.check_timeline(MARKUP)
-        except AssertionError:
+        except NeverCame:
             if self.terms() == terms:
                 raise
-            self.browser.errors()
+            self.expect_errors("/v1/timelines/.* (404|503)")
             self.check_timeline(MARKUP + " under the new leader")
 
     def check_timeline(self, key):

@@ -4,14 +4,11 @@ import json
 import os
 import pwd
 import re
-import shutil
 import signal
-import socket
 import subprocess
 
-from campus import DemoCase, Program
+from campus import MOSQUITTO, DemoCase, Program, free_port
 
-MOSQUITTO = shutil.which("mosquitto", path=os.environ["PATH"] + ":/usr/sbin") or "mosquitto"
 FAN = "b01/c01/lab-2/fan"
 
 
@@ -19,9 +16,7 @@ class BridgeTest(DemoCase):
     @classmethod
     def setUpClass(cls):
         super().setUpClass()
-        with socket.socket() as free:
-            free.bind(("127.0.0.1", 0))
-            cls.port = str(free.getsockname()[1])
+        cls.port = str(free_port())
         for command in (
                 "openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out ca.pem -subj /CN=broker"
                 " -addext subjectAltName=IP:127.0.0.1",

@@ -1,0 +1,142 @@
+"""The examples of the README and the docs, as they are printed, but for their ports and /tmp."""
+
+import collections
+import functools
+import json
+import os
+import re
+import shlex
+import shutil
+import signal
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+
+from campus import MOSQUITTO, ROOT, ROUSE, DemoCase, Program, free_port, until
+
+PAGES = [ROOT / "README.md", *ROOT.glob("docs/*.md"), ROOT / "examples/hospital/README.md"]
+
+
+def blocks(page, language="sh"):
+    return [text for named, text in re.findall(r"^```(\w*)\n(.*?)^```", (ROOT / page).read_text(), re.M | re.S)
+            if named == language]
+
+
+class Reader:
+    """Types examples into a shell, in a folder that looks like a checkout."""
+
+    def __init__(self, test, **environment):
+        scratch = tempfile.TemporaryDirectory(prefix="rouse-check-")
+        test.addCleanup(scratch.cleanup)
+        self.test, self.folder = test, Path(scratch.name)
+        for name in "rouse", "examples":
+            (self.folder / name).symlink_to(ROOT / name)
+        self.ports = collections.defaultdict(lambda: str(free_port()))
+        self.environment = {name: value for name, value in os.environ.items() if not name.startswith("ROUSE_")}
+        self.environment |= {"PATH": f"{self.folder}:{os.environ['PATH']}", "no_proxy": "*", **environment}
+
+    def start(self, page, words):
+        """Starts the one example of the page that has these words."""
+        (script,) = (text for text in blocks(page) if words in text)
+        script = re.sub(r"\b(7[456]\d\d|1883)\b", lambda port: self.ports[port[0]], script)
+        script = script.replace("/tmp/", f"{self.folder}/")
+        shell = Program(self.folder / "shell.log", ["sh", "-ec", script], cwd=self.folder, env=self.environment,
+                        stdin=subprocess.PIPE, start_new_session=True)
+        self.test.addCleanup(self.end, shell)
+        return shell
+
+    def follow(self, page, words, expected):
+        shell = self.start(page, words)
+        self.test.assertEqual(shell.process.wait(), 0, shell.text())
+        self.test.assertRegex(shell.text(), expected)
+
+    @staticmethod
+    def end(shell):
+        shell.process.stdin.close()
+        try:
+            os.killpg(shell.process.pid, signal.SIGKILL)
+        except ProcessLookupError:
+            pass
+        shell.process.wait()
+
+
+class WithTheDemoTest(DemoCase):
+    def setUp(self):
+        self.reader = Reader(self, ROUSE_SERVER=self.cluster[1], ROUSE_CREDENTIALS=self.cluster[3])
+
+    def test_a_first_transaction(self):
+        self.reader.follow("README.md", "rouse txn", r"(?s)committed.*fan is applied")
+        self.reader.follow("docs/command-line.md", "rouse put", r"(?s)committed.*fan is applied")
+        self.reader.follow("docs/api.md", "curl", '"outcome":"committed"')
+        self.reader.follow("docs/console.md", "rouse batteries", "purge:b01")
+
+    def test_the_bridge(self):
+        broker = Program(self.reader.folder / "broker.log", [MOSQUITTO, "-p", self.reader.ports["1883"]])
+        self.addCleanup(broker.stop)
+        broker.printed("running")
+        shell = self.reader.start("docs/mqtt.md", "rouse mqtt")
+        self.assertEqual(shell.process.wait(), 0, shell.text())
+        until("the answer", lambda: 'rouse/answers/m1 {"outcome":"committed"' in shell.text())
+
+    def test_the_daily_work(self):
+        shutil.copytree(self.told(r"^ +site +(\S+)"), self.reader.folder / "site")
+        for words, expected in {
+            "rouse plan": r"(?s)Adds: 1 bag.*purge:b01/c01/lab-1",
+            "rouse history": "purge:b01/c01/lab-1",
+            "rouse backup": "Resumed b01, b02",
+            "rouse pause": "Resumed b01",
+            "rouse replace": "Install unit 2",
+        }.items():
+            self.reader.follow("docs/daily-work.md", words, expected)
+        self.assertIn("purge:b01/c01/lab-1", (self.reader.folder / "audit.csv").read_text())
+
+
+class WithoutAClusterTest(unittest.TestCase):
+    def test_scenarios_and_credentials(self):
+        reader = Reader(self)
+        reader.follow("examples/hospital/README.md", "rouse sim", '"act"')
+        reader.follow("docs/scenarios.md", "rouse verify", "served")
+        shutil.copytree(ROOT / "examples/hospital/airlock/site", reader.folder / "site")
+        reader.follow("docs/security.md", "rouse init", "5 coordinators")
+
+    def test_nodes_by_hand(self):
+        shell = Reader(self).start("docs/running.md", "cluster.csv")
+        shell.printed("running 5 devices")
+        shell.process.stdin.write(b"h/lab-1/co2 ppm 1200\n")
+        shell.process.stdin.flush()
+        shell.printed(r'h/lab-1/fan \w+ \("speed", 80\)')
+
+    def test_every_whole_rule_is_well_formed(self):
+        with tempfile.TemporaryDirectory() as site:
+            Path(site, "rules").mkdir()
+            examples = [text for page in PAGES for text in blocks(page, "") if re.search("^when$", text, re.M)]
+            for number, text in enumerate(examples):
+                Path(site, f"rules/{number}.rules").write_text(text)
+            done = subprocess.run([ROUSE, "check", site, "--json"], capture_output=True, text=True)
+        self.assertGreater(len(examples), 3)
+        self.assertEqual([mistake for mistake in json.loads(done.stdout)["mistakes"] if "is missing" not in mistake], [])
+
+    def test_every_command_that_is_named_exists_with_its_options(self):
+        @functools.cache
+        def usage(*command):
+            return subprocess.run([ROUSE, *command, "--help"], capture_output=True, text=True).stdout
+
+        for page in PAGES:
+            lines = [line for text in blocks(page) for line in text.replace("\\\n", " ").splitlines()]
+            for line in lines + re.findall(r"`([^`\n]+)`", page.read_text()):
+                for command, rest in re.findall(r"(?:^|[(/]|&& )rouse ((?:token |member )?[a-z]+)\b([^&|#]*)", line):
+                    with self.subTest(page=page.name, line=line):
+                        self.assertIn("rouse " + command, usage(*shlex.split(command)))
+                        for option in re.findall(r" (--[a-z-]+)", rest):
+                            self.assertRegex(usage(*shlex.split(command)), option + r"\b")
+
+    def test_every_link_leads_somewhere(self):
+        for page in PAGES:
+            for target, anchor in re.findall(r"]\((?!http)([^)#]*)#?([^)]*)\)", page.read_text()):
+                with self.subTest(page=page.name, link=f"{target}#{anchor}"):
+                    linked = page.parent / target if target else page
+                    self.assertTrue(linked.exists())
+                    if anchor:
+                        headings = re.findall(r"^#+ (.*)", linked.read_text().lower(), re.M)
+                        self.assertIn(anchor, [re.sub(r"[^\w -]", "", one).replace(" ", "-") for one in headings])
