@@ -39,6 +39,7 @@ import org.rouse.replication.ReplicaNode;
 import org.rouse.replication.Sizes;
 import org.rouse.shard.Shard;
 import org.rouse.shard.ShardHost;
+import org.rouse.shard.state.Heap;
 
 /**
  * Keeps a node's groups in step with its copy of the directory. It runs on the node's first loop, with the catalog and
@@ -57,6 +58,7 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
     private final Directory founding;
     private final GuardedTransport transport;
     private final Peers peers;
+    private final Heap heap;
     private final Group.Node shared;
     private final GatewayDesk desk;
     private final DirectoryFile file;
@@ -74,6 +76,7 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
         this.founding = founding;
         this.resources = resources;
         this.listener = listener;
+        heap = Heap.of(resources.heapBytes());
         loop = resources.loops().get(0);
         loadByLoop = new long[resources.loops().size()];
         random = new SplittableRandom(resources.random().nextLong());
@@ -163,6 +166,9 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
         // Only now, so that a shard that starts at once finds every other shard's members.
         for (int i = 0; i < all.size(); i++) {
             Group group = all.get(i);
+            if (!placements.get(i).getHoldersList().contains(self())) {
+                heap.forget(group.name());
+            }
             group.place(placements.get(i), newer.getVersion(), newer.getVersion() > 0 && onDisk.remove(group.name()));
         }
         groups = all;
@@ -264,6 +270,11 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
     public List<String> members(String building) {
         Group group = group(building);
         return group == null ? List.of() : group.placement().getHoldersList();
+    }
+
+    @Override
+    public Heap heap() {
+        return heap;
     }
 
     @Override

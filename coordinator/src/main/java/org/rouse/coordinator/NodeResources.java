@@ -16,10 +16,16 @@ import org.rouse.replication.disk.Disk;
  * @param random must give different numbers at each start
  */
 public record NodeResources(
-        List<Loop> loops, Loop standIn, Executor background, Transport transport, Disk disk, RandomGenerator random) {
+        List<Loop> loops,
+        Loop standIn,
+        Executor background,
+        Transport transport,
+        Disk disk,
+        RandomGenerator random,
+        long heapBytes) {
     /** For a virtual clock, on which no task holds up a loop. */
     public NodeResources(
             List<Loop> loops, Executor background, Transport transport, Disk disk, RandomGenerator random) {
-        this(loops, loops.get(0), background, transport, disk, random);
+        this(loops, loops.get(0), background, transport, disk, random, Long.MAX_VALUE);
     }
 }

@@ -80,7 +80,8 @@ final class Leader {
             Ledger ledger,
             RandomGenerator random) {
         this.transport = transport;
-        tenure = new Tenure(building, term, loop, steadyUs, state, log, this::bagChanged, this::stagesChanged);
+        tenure = new Tenure(
+                building, term, loop, steadyUs, state, host.heap(), log, this::bagChanged, this::stagesChanged);
         peers = new Peers(tenure, transport, host::members, this::fromShard);
         cells = new Cells(tenure, transport, random);
         participant = new Participant(tenure, peers, cells);

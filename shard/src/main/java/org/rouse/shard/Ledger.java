@@ -28,6 +28,7 @@ final class Ledger implements ShardState.Listener {
 
     private static final long NEW_ENTRY_US = 1_000_000;
 
+    private final String building;
     private final Loop loop;
     private final ShardHost host;
     private final RecentDecisions recent;
@@ -44,7 +45,8 @@ final class Ledger implements ShardState.Listener {
 
     private long firstAppliedUs = Long.MAX_VALUE;
 
-    Ledger(Loop loop, ShardHost host) {
+    Ledger(String building, Loop loop, ShardHost host) {
+        this.building = building;
         this.loop = loop;
         this.host = host;
         recent = new RecentDecisions(loop);
@@ -82,7 +84,7 @@ final class Ledger implements ShardState.Listener {
 
     void apply(LogEntry entry) {
         reach(entry.getFormat(), entry.getSteadyUs(), entry.getWallUs());
-        recent.trim();
+        recent.trim(building, host.heap().outcomes());
         for (Fact fact : entry.getFactsList()) {
             showings.note(fact, state);
             state.apply(fact, this);
@@ -91,6 +93,8 @@ final class Ledger implements ShardState.Listener {
             }
         }
         keys.forgetOld(steadyUs);
+        host.heap().tuples().use(building, state.shelves().heapBytes());
+        host.heap().answers().use(building, keys.bytes());
         indexer.poll();
     }
 

@@ -63,7 +63,7 @@ public final class Shard implements Replica.Machine {
         this.transport = transport;
         this.host = host;
         this.random = random;
-        ledger = new Ledger(loop, host);
+        ledger = new Ledger(building, loop, host);
         office = new Office(building, loop, leadersLoop, transport);
     }
 

@@ -4,11 +4,14 @@ import java.util.List;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.shard.state.Heap;
 
 /** What a shard needs from the node that hosts it. It is called on the shard's loop. */
 public interface ShardHost {
     /** The nodes that hold replicas of a building's shard, or none if the building is unknown. */
     List<String> members(String building);
+
+    Heap heap();
 
     /**
      * This replica has applied a fact that gives devices their numbers. Like {@link #decided}, it is called on every

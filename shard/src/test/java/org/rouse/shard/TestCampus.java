@@ -32,6 +32,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
+import org.rouse.shard.state.Heap;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
@@ -49,6 +50,7 @@ final class TestCampus implements ShardHost {
     private final Map<String, Transport.Receiver> mailboxes = new HashMap<>();
     private final Map<String, TestLog> logs = new HashMap<>();
     private final Map<String, TestGateway> gateways = new HashMap<>();
+    Heap heap = Heap.of(Long.MAX_VALUE);
     private int keys;
     private int version;
 
@@ -156,6 +158,11 @@ final class TestCampus implements ShardHost {
     @Override
     public List<String> members(String building) {
         return logs.containsKey(building) ? List.of(building) : List.of();
+    }
+
+    @Override
+    public Heap heap() {
+        return heap;
     }
 
     @Override

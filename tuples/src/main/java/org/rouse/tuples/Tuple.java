@@ -31,4 +31,16 @@ public record Tuple(List<Value> fields) {
     public String toString() {
         return fields.stream().map(Value::toString).collect(joining(", ", "(", ")"));
     }
+
+    /** Roughly what it takes on the heap, in a bag. */
+    public int heapBytes() {
+        int bytes = 96;
+        for (int position = 0; position < size(); position++) {
+            bytes += 64
+                    + (get(position) instanceof Value.Text text
+                            ? 2 * text.text().length()
+                            : 0);
+        }
+        return bytes;
+    }
 }

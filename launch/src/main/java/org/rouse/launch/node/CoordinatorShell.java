@@ -59,7 +59,8 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
                         threads.pool("background", 2),
                         transport,
                         disk,
-                        Threads.freshRandom()),
+                        Threads.freshRandom(),
+                        Runtime.getRuntime().maxMemory()),
                 listener);
         return new CoordinatorShell(
                 node,

@@ -13,6 +13,7 @@ import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.Watch;
 import org.rouse.platform.Loop;
+import org.rouse.shard.state.Allowance;
 
 /** The latest committed decisions. A cursor counts the shard's decisions, so it means the same on every replica. */
 public final class RecentDecisions {
@@ -24,6 +25,7 @@ public final class RecentDecisions {
     private final ArrayDeque<Decision> recent = new ArrayDeque<>();
     private final Set<Runnable> watchers = new LinkedHashSet<>();
     private long cursor;
+    private long keptBytes;
 
     public RecentDecisions(Loop loop) {
         this.loop = loop;
@@ -32,13 +34,15 @@ public final class RecentDecisions {
     public synchronized void add(Decision decision) {
         cursor++;
         recent.add(decision);
+        keptBytes += decision.getSerializedSize();
     }
 
     /** Called before an entry, so that all of the last one's decisions could be read. */
-    public synchronized void trim() {
-        while (recent.size() > KEPT) {
-            recent.remove();
+    public synchronized void trim(String building, Allowance allowance) {
+        while (recent.size() > KEPT || !allowance.permits(building, keptBytes)) {
+            keptBytes -= recent.remove().getSerializedSize();
         }
+        allowance.use(building, keptBytes);
     }
 
     /** Newest first. Any thread may ask. */
@@ -55,6 +59,7 @@ public final class RecentDecisions {
 
     public synchronized void restartAt(long decisions) {
         recent.clear();
+        keptBytes = 0;
         cursor = decisions;
     }
 

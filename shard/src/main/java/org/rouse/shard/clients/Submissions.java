@@ -90,7 +90,11 @@ public final class Submissions {
         } else if (isDraining()) {
             // If the leadership goes meanwhile, the request is passed to the next leader.
             tenure.agenda().after(DRAIN_POLL_US, () -> submit(submit, reply));
-        } else if (keys.get().isFull() || !tenure.log().hasRoom()) {
+        } else if (keys.get().isFull()
+                || !tenure.heap()
+                        .answers()
+                        .permits(tenure.building(), keys.get().bytes())
+                || !tenure.log().hasRoom()) {
             reply.accept(Replies.unavailable("the shard of " + tenure.building() + " is too busy to take a new key"));
         } else {
             running.put(key, new Running(linesHash, new ArrayDeque<>(List.of(reply))));

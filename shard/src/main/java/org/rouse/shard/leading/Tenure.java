@@ -6,6 +6,7 @@ import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.platform.Loop;
 import org.rouse.shard.proto.LogEntry;
+import org.rouse.shard.state.Heap;
 import org.rouse.shard.state.Indexer;
 import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.ShardState;
@@ -19,6 +20,7 @@ public final class Tenure {
     private final Loop loop;
     private final long steadyOffsetUs;
     private final ShardState state;
+    private final Heap heap;
     private final Agenda agenda;
     private final Proposals log;
     private final Wakeups wakeups = new Wakeups();
@@ -35,6 +37,7 @@ public final class Tenure {
             Loop loop,
             long steadyUs,
             ShardState state,
+            Heap heap,
             Consumer<LogEntry> proposer,
             Consumer<String> onChange,
             Consumer<TxnId> onStages) {
@@ -48,6 +51,7 @@ public final class Tenure {
         this.loop = loop;
         this.steadyOffsetUs = steadyUs - loop.nowUs();
         this.state = state;
+        this.heap = heap;
         this.lateness = new Lateness(loop);
         this.trace = new Trace(building, loop);
         this.agenda = new Agenda(loop, this::mayStart);
@@ -99,6 +103,10 @@ public final class Tenure {
     /** What is committed, and what this leader has proposed since. */
     public ShardState state() {
         return state;
+    }
+
+    public Heap heap() {
+        return heap;
     }
 
     public Plan plan() {

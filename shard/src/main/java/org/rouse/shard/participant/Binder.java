@@ -127,6 +127,15 @@ final class Binder {
                 devices.put(effect.bag(), device);
             }
         }
+        String overfilled = overfilled(branch, effects);
+        if (overfilled != null) {
+            return nok(
+                    branch,
+                    overfilled,
+                    "the bags of " + tenure.building() + " are full at "
+                            + (tenure.state().shelves().heapBytes() >> 20)
+                            + " MiB; take tuples out, or give the coordinators more heap");
+        }
         String kept = promises.firstBagKeptFrom(branch, effects);
         if (kept != null) {
             return branch.stop(
@@ -162,6 +171,38 @@ final class Binder {
         return flaw != null
                 ? branch.failed(Reason.INVALID, claim.bag(), flaw)
                 : refusal(branch, device, claim.entry().tuple());
+    }
+
+    /** A store bag that the branch puts into, if it would leave the shard larger than it was and than it may be. */
+    private @Nullable String overfilled(Branch branch, List<Effect> effects) {
+        String bag = null;
+        long growth = 0;
+        for (Effect effect : effects) {
+            growth += growth(effect);
+            bag = effect.eventual() instanceof Effect.Put
+                            && tenure.plan().stores().contains(effect.bag())
+                    ? effect.bag()
+                    : bag;
+        }
+        long bytes = tenure.state().shelves().heapBytes() + growth;
+        // A flood must not stop the safety rules, so they may go a quarter further.
+        long counted = branch.urgency == Urgency.SAFETY ? bytes - bytes / 5 : bytes;
+        if (bag == null
+                || branch.request.getFollowUp()
+                || tenure.heap().tuples().permits(tenure.building(), counted)) {
+            return null;
+        }
+        for (Hold hold : branch.holds.values()) {
+            growth += hold.effects.stream().mapToLong(Binder::growth).sum();
+        }
+        return growth > 0 ? bag : null;
+    }
+
+    private static long growth(Effect effect) {
+        if (effect.eventual() instanceof Effect.Put put) {
+            return put.replaces() ? 0 : put.entry().tuple().heapBytes();
+        }
+        return effect instanceof Effect.Take take ? -take.entry().tuple().heapBytes() : 0;
     }
 
     private @Nullable Progress refusal(Branch branch, DeviceSpec device, Tuple command) {

@@ -22,6 +22,7 @@ final class Installation {
         state.plan = plan;
         state.roll = null;
         state.shelves.exported = plan.exported();
+        state.shelves.weighAgain();
 
         state.shelves
                 .bags

@@ -18,7 +18,7 @@ import org.rouse.shard.proto.Decided;
 public final class KeyBook {
     private static final long KEPT_US = Duration.ofMinutes(11).toNanos() / 1000;
     private static final int PAGE_BYTES = 256 * 1024;
-    private static final int MOST_PAGES = 1024;
+    private static final long MOST_BYTES = 256L << 20;
     private static final int HEADER_BYTES = 20;
 
     private final List<Page> pages = new ArrayList<>();
@@ -28,6 +28,7 @@ public final class KeyBook {
 
     private int[] hashes = new int[16];
     private int used;
+    private long keptBytes;
 
     private static final class Page {
         byte[] array;
@@ -51,7 +52,11 @@ public final class KeyBook {
 
     /** A full book takes no new keys until old ones have been kept long enough. */
     public synchronized boolean isFull() {
-        return pages.size() >= MOST_PAGES;
+        return keptBytes >= MOST_BYTES;
+    }
+
+    public synchronized long bytes() {
+        return keptBytes;
     }
 
     public synchronized @Nullable Decided find(String key) {
@@ -78,11 +83,12 @@ public final class KeyBook {
         index((int) hash, page.bytes.position());
         page.bytes.putLong(steadyUs).putLong(hash).putInt(answer.length).put(answer);
         page.newestUs = steadyUs;
+        keptBytes += HEADER_BYTES + answer.length;
     }
 
     public synchronized void forgetOld(long steadyUs) {
         while (!pages.isEmpty() && pages.get(0).newestUs < steadyUs - KEPT_US) {
-            pages.remove(0);
+            keptBytes -= pages.remove(0).bytes.position();
             firstPage++;
         }
     }
@@ -96,6 +102,7 @@ public final class KeyBook {
         for (byte[] bytes : pages) {
             Page page = new Page(bytes);
             book.pages.add(page);
+            book.keptBytes += bytes.length;
             while (page.bytes.hasRemaining()) {
                 int offset = page.bytes.position();
                 page.newestUs = page.bytes.getLong();

@@ -20,6 +20,7 @@ import org.rouse.tuples.Pattern;
 
 /** A shard's bags: its store bags, its mirrors of device bags and its copies of followed bags. */
 public final class Shelves implements Bags {
+    private static final long UNWEIGHED = -1;
     private static final int FEED_LENGTH = 4096;
     private static final int FEW_BAGS = 12;
 
@@ -28,6 +29,7 @@ public final class Shelves implements Bags {
     final ArrayDeque<BagChange> feed = new ArrayDeque<>();
 
     long feedCursor;
+    private long heapBytes = UNWEIGHED;
     Set<String> exported = Set.of();
     private Set<String> changed = new LinkedHashSet<>();
     private final Set<String> indexing = new LinkedHashSet<>();
@@ -75,6 +77,21 @@ public final class Shelves implements Bags {
         return entries;
     }
 
+    /** Of the tuples in all bags. */
+    public long heapBytes() {
+        if (heapBytes == UNWEIGHED) {
+            heapBytes = 0;
+            bags.values().forEach(bag -> bag.entries()
+                    .forEach(entry -> heapBytes += entry.tuple().heapBytes()));
+        }
+        return heapBytes;
+    }
+
+    /** Whole bags have come or gone. */
+    void weighAgain() {
+        heapBytes = UNWEIGHED;
+    }
+
     public long feedCursor() {
         return feedCursor;
     }
@@ -100,6 +117,7 @@ public final class Shelves implements Bags {
             entries(name).forEach(entry -> remove(name, entry.id()));
         }
         bags.put(name, new Bag());
+        weighAgain();
         changed.add(name);
     }
 
@@ -107,6 +125,7 @@ public final class Shelves implements Bags {
         Bag bag = bags.get(name);
         if (bag != null) {
             bag.add(entry);
+            grow(entry.tuple().heapBytes());
             changed.add(name);
             if (exported.contains(name)) {
                 feed.add(change(name).addAdded(Protos.data(entry)).build());
@@ -116,7 +135,9 @@ public final class Shelves implements Bags {
 
     void remove(String name, long id) {
         Bag bag = bags.get(name);
-        if (bag != null && bag.remove(id) != null) {
+        Entry removed = bag == null ? null : bag.remove(id);
+        if (removed != null) {
+            grow(-removed.tuple().heapBytes());
             changed.add(name);
             if (exported.contains(name)) {
                 feed.add(change(name).addRemoved(id).build());
@@ -159,6 +180,10 @@ public final class Shelves implements Bags {
             changed = new LinkedHashSet<>();
         }
         changed.clear();
+    }
+
+    private void grow(int bytes) {
+        heapBytes += heapBytes == UNWEIGHED ? 0 : bytes;
     }
 
     private BagChange.Builder change(String name) {

@@ -1,0 +1,101 @@
+package org.rouse.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.messages.proto.Outcome.ABORTED;
+import static org.rouse.messages.proto.Outcome.COMMITTED;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Decisions;
+import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Urgency;
+import org.rouse.messages.proto.Watch;
+import org.rouse.shard.state.Allowance;
+import org.rouse.shard.state.Heap;
+
+/** No client can make a shard outgrow its part of the heap. */
+class HeapTest {
+    private static final String LARGE = "(\"" + "x".repeat(4_000) + "\")";
+    private static final long LIMIT_BYTES = 100_000;
+
+    private final TestCampus campus = new TestCampus();
+    private final Allowance small = new Allowance(LIMIT_BYTES);
+    private final Allowance ample = new Allowance(Long.MAX_VALUE);
+    private int keys;
+
+    @Test
+    void fullBagsTakeOnlyWhatDoesNotGrowThemOrIsForSafety() {
+        share(new Heap(small, ample, ample));
+        fill("a");
+        campus.log("a").electAnother();
+        campus.pass(100);
+
+        assertThat(campus.tuples("a/store")).hasSize(11);
+        assertThat(run("put a/store " + LARGE, Urgency.NORMAL).getDetail()).contains("the bags of a are full");
+        assertThat(run("get a/store (?s); put a/tokens (?s)", Urgency.NORMAL).getOutcome())
+                .isEqualTo(COMMITTED);
+        assertThat(run("put a/store " + LARGE, Urgency.SAFETY).getOutcome()).isEqualTo(COMMITTED);
+        assertThat(run("get a/store (_); get a/store (_)", Urgency.NORMAL).getOutcome())
+                .isEqualTo(COMMITTED);
+        assertThat(run("put a/store " + LARGE, Urgency.NORMAL).getOutcome()).isEqualTo(COMMITTED);
+    }
+
+    @Test
+    void aBuildingKeepsItsPartWhenAnotherHasTakenAll() {
+        share(new Heap(small, ample, ample));
+        fill("a");
+        fill("b");
+
+        assertThat(campus.tuples("b/store")).hasSize(5);
+    }
+
+    @Test
+    void largeAnswersHoldBackNewKeysUntilTheyExpire() {
+        share(new Heap(ample, small, ample));
+        for (int count = 0; count < 25; count++) {
+            run("put a/store " + LARGE, Urgency.NORMAL);
+        }
+
+        assertThat(campus.submit("put a/store (1)").get(0).getUnavailable()).contains("too busy");
+        campus.pass(12 * 60_000);
+        campus.tuples("a/store");
+        assertThat(run("put a/store (1)", Urgency.NORMAL).getOutcome()).isEqualTo(COMMITTED);
+    }
+
+    @Test
+    void aWatcherIsToldOfLargeOutcomesThatCouldNotBeKept() {
+        share(new Heap(ample, ample, small));
+        for (int count = 0; count < 40; count++) {
+            run("put a/store " + LARGE, Urgency.NORMAL);
+        }
+
+        Watch.Builder fromTheStart = Watch.newBuilder().setCursor(0);
+        Decisions kept = campus.ask("a", ShardRequest.newBuilder().setWatch(fromTheStart))
+                .get(0)
+                .getDecisions();
+        assertThat(kept.getDecisionsCount()).isBetween(24, 25);
+        assertThat(kept.getMissed()).isEqualTo(40 - kept.getDecisionsCount());
+    }
+
+    private void share(Heap heap) {
+        campus.heap = heap;
+        List.of("a", "b").forEach(building -> campus.log(building).electAnother());
+        campus.pass(500);
+    }
+
+    private void fill(String building) {
+        Decision last = Decision.getDefaultInstance();
+        for (int count = 0; count < 20; count++) {
+            last = run("put " + building + "/store " + LARGE, Urgency.NORMAL);
+        }
+        assertThat(last.getOutcome()).isEqualTo(ABORTED);
+    }
+
+    private Decision run(String lines, Urgency urgency) {
+        List<ShardReply> reply = campus.submit("heap-" + ++keys, lines, urgency);
+        campus.pass(50);
+        return TestCampus.decision(reply);
+    }
+}
