@@ -9,11 +9,16 @@ import shutil
 import signal
 import time
 
+from .node import wait_until
+from .workload import sense
+
+HARDWARE_LAG_S = 0.3
 LEADERS_PATIENCE_S = 30
 
 
 class Faults:
-    def __init__(self, cluster, device_logs, record, say):
+    def __init__(self, campus, cluster, device_logs, record, say):
+        self._campus = campus
         self._cluster, self._device_logs, self._record, self._say = cluster, device_logs, record, say
         self._minority = len(cluster.coordinators) // 2
 
@@ -146,6 +151,21 @@ class Faults:
             self._record.note("devices killed", cells=cells)
             time.sleep(random.uniform(0, 2))
             self._cluster.start([self._cluster.racks[n]])
+            self._wait_for_hardware(random.choice([room for room in self._campus.rooms if room.cell in cells]))
+
+    def _wait_for_hardware(self, room):
+        """A process that boots thousands of devices runs seconds behind at first, and its radios with it.
+
+        The hardware itself prints a `sample`, so no fault of the protocol can lengthen this wait.
+        """
+
+        def keeps_time():
+            value = -self._record.stamp()
+            sense(room, "co2", "ppm", value, self._cluster, self._record)
+            time.sleep(HARDWARE_LAG_S)
+            return self._device_logs.has_sampled("ppm", value)
+
+        wait_until("the simulated hardware to catch up", keeps_time, 60)
 
     def _pause_devices(self, random):
         n = random.randrange(len(self._cluster.racks))

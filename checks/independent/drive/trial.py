@@ -34,7 +34,7 @@ class Trial:
         self._campus = Campus(options.buildings, options.cells, options.rooms)
         self._cluster = Cluster(self._campus, options.coordinators, folder, record)
         self._device_logs = DeviceLogs(self._cluster.racks, record)
-        self._faults = Faults(self._cluster, self._device_logs, record, say)
+        self._faults = Faults(self._campus, self._cluster, self._device_logs, record, say)
         self._backlog = Backlog(record.entries)
         self._stop_faults, self._stop_load, self._stop_watching = (threading.Event() for _ in range(3))
 

@@ -17,6 +17,7 @@ class DeviceLogs:
         self._unfinished = [b""] * len(racks)
         self._record = record
         self._drained_from = 0
+        self._samples = set()
         self._lock = threading.Lock()
 
     def drain(self):
@@ -28,15 +29,19 @@ class DeviceLogs:
             since, self._drained_from = self._drained_from, time.time()
             for n, file in enumerate(self._files):
                 text, _, self._unfinished[n] = (self._unfinished[n] + file.read()).rpartition(b"\n")
-                now = time.time()
+                now, lines = time.time(), json.loads(b"[" + text.replace(b"\n", b",") + b"]")
+                self._samples.update(line["tuple"] for line in lines if line.get("event") == "sample")
                 self._record.entries.extend([
                     {
                         "kind": "device", "t": now, "since": since, "device": sys.intern(line["device"]),
                         "event": sys.intern(line["event"]), "tuple": _pair(line["tuple"]),
                     }
-                    for line in json.loads(b"[" + text.replace(b"\n", b",") + b"]")
+                    for line in lines
                     if line.get("event", "sample") != "sample"
                 ])
+
+    def has_sampled(self, point, value):
+        return f'("{point}", {value})' in self._samples
 
     def close(self):
         self.drain()

@@ -148,8 +148,12 @@ def stir(zones, sensors, firings_a_second, ramp_s, cluster, random, record, stop
     while not stop.wait(max(0, due - time.monotonic())):
         zone, (kind, point), stamp = random.choice(zones), random.choice(sensors), record.stamp()
         value = -stamp if point == "ppm" and random.random() < 0.3 else stamp
-        sent = time.time()
-        if cluster.racks[cluster.rack_of(zone.cell)].type_line(f"{zone.name}/{kind} {point} {value}"):
-            record.note("stimulus", sent=sent, device=f"{zone.name}/{kind}", tuple=[point, value])
+        sense(zone, kind, point, value, cluster, record)
         if value > 0:
             due += random.expovariate(firings_a_second * min(1, 0.1 + (due - began) / ramp_s))
+
+
+def sense(zone, kind, point, value, cluster, record):
+    sent = time.time()
+    if cluster.racks[cluster.rack_of(zone.cell)].type_line(f"{zone.name}/{kind} {point} {value}"):
+        record.note("stimulus", sent=sent, device=f"{zone.name}/{kind}", tuple=[point, value])
