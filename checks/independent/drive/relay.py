@@ -2,13 +2,16 @@
 
 It is a process of its own. Its arguments are the coordinator's port and then one port to listen on for each caller.
 Each line on standard input is the JSON list of all that is now held: [port, "in" or "out"]. It answers with a line.
-Held bytes arrive when the cut ends, as they do when TCP resends them.
+Held bytes arrive when the cut ends, as they do when TCP resends them. While the coordinator refuses connections,
+so does the relay, since nodes take that as a sign of a crash.
 """
 
 import json
 import selectors
 import socket
 import sys
+
+POLL_S = 0.02
 
 
 class Flow:
@@ -22,16 +25,17 @@ class Flow:
 
 class Relay:
     def __init__(self, target, ports):
-        self._target = target
+        self._target, self._ports = target, ports
         self._selector = selectors.DefaultSelector()
-        self._flows, self._held = set(), set()
-        for port in ports:
-            self._selector.register(socket.create_server(("127.0.0.1", port), backlog=512), selectors.EVENT_READ, port)
+        self._listeners, self._flows, self._held = [], set(), set()
         self._selector.register(sys.stdin, selectors.EVENT_READ)
+        self._follow_target()
 
     def serve(self):
         while True:
-            for key, events in self._selector.select():
+            if not self._listeners:
+                self._follow_target()
+            for key, events in self._selector.select(None if self._listeners else POLL_S):
                 if isinstance(key.data, Flow):
                     self._carry(key.data, events)
                 elif key.data:
@@ -44,11 +48,31 @@ class Relay:
                 else:
                     return
 
-    def _accept(self, listener, port):
-        caller, _ = listener.accept()
+    def _dial(self):
+        """A connection to the coordinator, or None. The relay then listens or not, as the coordinator does."""
         try:
-            callee = socket.create_connection(("127.0.0.1", self._target), timeout=0.05)
+            callee = socket.create_connection(("127.0.0.1", self._target), timeout=POLL_S)
+        except TimeoutError:  # It is paused, with a full backlog.
+            return None
         except OSError:
+            while self._listeners:
+                self._selector.unregister(self._listeners[-1])
+                self._listeners.pop().close()
+            return None
+        for port in self._ports[len(self._listeners) :]:
+            self._listeners.append(socket.create_server(("127.0.0.1", port), backlog=512))
+            self._selector.register(self._listeners[-1], selectors.EVENT_READ, port)
+        return callee
+
+    def _follow_target(self):
+        if callee := self._dial():
+            callee.close()
+
+    def _accept(self, listener, port):
+        if listener not in self._listeners:
+            return
+        caller, _ = listener.accept()
+        if not (callee := self._dial()):
             caller.close()
             return
         inward, outward = Flow(caller, callee, (port, "in")), Flow(callee, caller, (port, "out"))
@@ -70,6 +94,8 @@ class Relay:
                     raise ConnectionError
                 self._send(flow, data)
         except OSError:
+            if flow.way[1] == "out":
+                self._follow_target()
             for each in (flow, flow.back):
                 self._flows.remove(each)
                 self._watch(each)
@@ -96,4 +122,4 @@ class Relay:
 
 
 if __name__ == "__main__":
-    Relay(int(sys.argv[1]), map(int, sys.argv[2:])).serve()
+    Relay(int(sys.argv[1]), list(map(int, sys.argv[2:]))).serve()

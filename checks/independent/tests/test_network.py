@@ -11,9 +11,11 @@ class Cuts(unittest.TestCase):
     def setUp(self):
         self.network = Network(["coordinator"], ["gateway"], free_ports())
         self.addCleanup(self.network.close)
-        self.network.start()
+        self.address = "127.0.0.1", self.network.port("gateway", "coordinator")
         with socket.create_server(("127.0.0.1", self.network.port("coordinator", "coordinator"))) as server:
-            self.gateway = socket.create_connection(("127.0.0.1", self.network.port("gateway", "coordinator")), 10)
+            self.network.start()
+            server.accept()[0].close()  # The relay's look at whether it is there.
+            self.gateway = socket.create_connection(self.address, 10)
             self.coordinator, _ = server.accept()
         self.coordinator.settimeout(10)
         self.addCleanup(self.gateway.close)
@@ -38,3 +40,4 @@ class Cuts(unittest.TestCase):
     def test_a_death_is_passed_on(self):
         self.coordinator.close()
         self.assertEqual(b"", self.gateway.recv(1))
+        self.assertRaises(ConnectionRefusedError, socket.create_connection, self.address)
