@@ -25,7 +25,7 @@ accepts more it asked two things: was the old check wrong, and does the new one 
 | One assertion of `aMemberThatForgotDoesNotHelpAPausedDeposedLeader` | It was changed before its only commit, so I could judge only the result. The deposed leader must apply nothing in 3 s under load and step down, the other member must stay `REJOINING`, and all must then agree. That is the whole property. |
 | `priority-array` takes a hold logged within 2 ms of a boot for one that outlived it (b72d347) | Sound: no frame can arrive that soon. Its test rejects 2.5 ms. |
 | The soak counts 30% loss on the wired network as an outage | A real excuse, and I did not test it. It is fair only if no leader lasts in such loss. At 10% the bounds still apply. |
-| `checks/independent` | Its judges have not changed since they were added. |
+| `checks/independent` | Its judges had not changed by then. [Three later changes](independent-check.md#changes-that-accept-more) accept more. |
 
 ## Blind spots that came with new features
 

@@ -11,11 +11,14 @@ clients were told. So `checks/independent` was written from the documentation an
 | Is there a serial order? | A cycle search over put, read, take and real time. An actuator's order comes from its own log. | Searching orders is exponential, and unique values make it needless. Not tried. |
 | Did `applied` come before the act? | Read the devices' output to its end, and only then note the answer. | Comparing times needs a slack that would hide the fault. |
 | What excuses a time bound? | Only all coordinators, all gateways or the cell's devices being away. | Excusing every fault would leave nothing to judge. Even outages restart many bounds, so a run ends with nodes dead for good. |
+| How is a link cut? | A relay before each coordinator, and a cluster file for each node. It costs 0.5 to 0.8 of a core at the peak. | Packet filters cost nothing, but need root. Not tried. |
+| In which order did a device take its holds? | Each such commit also puts a unique mark on that device. | A `release` line names neither its commit nor its priority. |
+| Which commits must a backup have? | Those that its tuples, or their absence, prove; and all that those took from. | Counting tokens alone misses a command saved without its token. |
 | Do the devices agree with the mirror? | A last transaction reads every tuple of a room, so the devices must vote. | A plain read shows only the mirror. |
 
 ## What it found
 
-No safety violation, in nine runs with three and five coordinators.
+No safety violation in any run. The first nine, of up to 28 cells, found two faults of progress:
 
 - The last transaction, meant for safety, found a liveness fault. Healthy devices without a wake-up receiver were "not met in their
   window" for 30 s: 16 of 48 in the first run. After the gateway's scheduler changed it showed only when 19 in one cell were wanted
@@ -25,12 +28,33 @@ No safety violation, in nine runs with three and five coordinators.
 
 ## Can it fail?
 
-Besides its unit tests, it was run once with all three disks rolled back at the same time, which no promise covers. 14 of its 20
-promises failed, each with its evidence.
+Each promise has a bad history in the unit tests. When it had 20 promises, it was also run once with all three disks rolled back at the same time, which no promise covers. 14 of them
+failed, each with its evidence.
 
 ## A wrong guess
 
 In the first run a device process "exited by itself with 129". That was the check's own doing: the process was paused when the shell
 that had started the check exited, and was sent SIGHUP. Nodes now get sessions of their own.
 
-`--peak` has not been run; `rouse check` accepts its site. The largest run had 14 buildings, 3,724 devices and 186 firings a second.
+## At the peak
+
+One run a row, on 16 virtual cores of an AMD EPYC whose other 16 were busy. The cluster and the check use nearly all 16.
+
+| seed | product | setup | result |
+|---|---|---|---|
+| 101 | 7586db9 | Every cell spans buildings; full load from the first second; 2 GiB and G1; devices without the optimising compiler | An election storm: terms of 20 to 45 within 90 s, and 3 to 30 aborts for each commit. Stopped by hand. |
+| 102 | 97ad93f | A tenth of the cells span; the load rises for 15 s; blackouts | The full rate until all gateways and then all coordinators were killed. Then the same storm: no moment with all 14 leaders in 30 s, and 816 parts past their bound. Stopped by hand. |
+| 103 | ded6e78 | No blackouts | No violation, but the check stopped at its last step, as the backup's format had changed. |
+| 104 | 4a5d6a5 | | 29 of 30. `action-bound` was the check's fault; see below. |
+| 105 | 9ea55d5 | | 32 of 32, at 2,015 firings a second. |
+
+In the storm, thread dumps showed a new leader beginning its whole backlog of firings in one turn, on a thread that other shards
+share. It then misses its heartbeats, and the next leader inherits a larger backlog.
+
+## Changes that accept more
+
+| change | why the old check was wrong | what still fails |
+|---|---|---|
+| After a kill, devices are away until their process prints a typed sample within 0.3 s. | In run 104 a restarted process of 6,650 devices ran up to 12 s behind, for 14 s after it said that it had started. Five actions came as soon as it had caught up, and were called late. | Any late action once the hardware keeps time. The hardware prints the sample, so the protocol cannot stretch the excuse. |
+| A `missed` event in the stream is no failure, and the gap is filled from history. | The promise is only for a reader at most 4,096 outcomes behind, and in run 102 readers fell further. | More commits lacking than the events counted. |
+| `--peak` has no blackouts under load unless asked. | It was not wrong. With them, run 102 could not end in five minutes. | `--peak --blackouts`, and every smaller run. Each run still ends with a power cut of all coordinators. |
