@@ -1,6 +1,8 @@
 package org.rouse.replication;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.rouse.replication.proto.Envelope;
@@ -44,6 +46,10 @@ final class Election {
 
     private final TreeMap<String, Long> answeredUs = new TreeMap<>();
     private @Nullable VoteAsk ask;
+    /** Who has answered the current ask, and when it was last sent, which is never until it is synced. */
+    private final Set<String> answerers = new HashSet<>();
+
+    private long askedUs = NEVER;
     private long dueUs;
     private long recoverableSinceUs = NEVER;
     private int lastLedTerm;
@@ -84,6 +90,10 @@ final class Election {
     void tick() {
         forsakeLeaderIfGone();
         if (seat.nowUs() < dueUs || !store.isSynced()) {
+            // A recovery needs every answer of two rounds, so one lost message must not cost it a whole term.
+            if (ask != null && askedUs <= seat.nowUs() - RETRY_US / 2) {
+                askTheSilent(ask);
+            }
             return;
         }
         if (raft.isCandidate() || raft.leader() != null) {
@@ -149,6 +159,9 @@ final class Election {
     void answered(String voter, Envelope message) {
         VoteAnswer answer = message.getVoteAnswer();
         answeredUs.put(voter, seat.nowUs());
+        if (ask != null && answer.getTrial() == ask.getTrial() && answer.getTerm() == ask.getTerm()) {
+            answerers.add(voter);
+        }
         if (!answer.getGranted()) {
             recoverableSinceUs = NEVER;
         } else if (ask != null
@@ -200,21 +213,28 @@ final class Election {
         VoteAsk begun = builder.setLast(raft.last()).build();
         ask = begun;
         grants.clear();
+        answerers.clear();
+        askedUs = NEVER;
         store.afterSync(() -> {
             if (!begun.equals(ask)) {
                 return;
             }
-            for (String voter : raft.voters()) {
-                if (!voter.equals(seat.self())) {
-                    outbox.send(voter, Envelope.newBuilder().setVoteAsk(begun));
-                }
-            }
+            askTheSilent(begun);
             if (!begun.getTrial()) {
                 waitFor(2 * RETRY_US);
             }
             grants.put(seat.self(), boot.hasRejoined());
             tally(begun);
         });
+    }
+
+    private void askTheSilent(VoteAsk current) {
+        askedUs = seat.nowUs();
+        for (String voter : raft.voters()) {
+            if (!voter.equals(seat.self()) && !answerers.contains(voter)) {
+                outbox.send(voter, Envelope.newBuilder().setVoteAsk(current));
+            }
+        }
     }
 
     private void tally(VoteAsk current) {

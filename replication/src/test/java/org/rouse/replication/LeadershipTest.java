@@ -176,6 +176,21 @@ class LeadershipTest {
         assertThat(cluster.leader().member().members()).containsExactly("coordinator-1");
     }
 
+    @Test
+    void aRecoveryEndsSoonThoughThreeMessagesInTenAreLost() {
+        for (int seed = 0; seed < 60; seed++) {
+            Cluster cluster = Cluster.running(3, seed, Cluster.SMALL);
+            cluster.hosts.forEach(Host::kill);
+            cluster.loss = 0.3;
+            cluster.hosts.forEach(Host::start);
+
+            long tookUs = cluster.await(
+                    "a leader", 120_000 * MS, () -> cluster.findLeader().isPresent());
+
+            assertThat(tookUs).as("seed %d", seed).isLessThan(30_000 * MS);
+        }
+    }
+
     private static void move(Cluster cluster, List<String> voters) {
         for (int round = 0; round < 30; round++) {
             cluster.findLeader().ifPresent(leader -> leader.member().changeMembers(voters));
