@@ -40,5 +40,13 @@ They ran shortly before 86adc08. These failed on the unchanged checks too: 4306 
 through `then` starves its device), 6643 (`no-match-forgotten`) and 17685 (a device without a wake-up receiver, on a perfect
 link, stays unreachable for 110 s). 17685 passes since the search for sleepers was rewritten, which may only have moved it.
 
-Seed 18129, at 386228e, is a false alarm of `one-result`. A device offered a number that no log saw, and was wiped. A minute
-later that number went to a transaction, and the merge gave it the old lock too. The merge needs to know when a number was given.
+## False alarms that were traced
+
+The model that traced these also changed the checks (e6b46fe), so they await a second reader.
+
+| seed | why the check was wrong | now |
+|---|---|---|
+| 18129, at 386228e | A device offered number 12 at 2.5 s, no log saw it, and the device was wiped. At 61 s the number went to a transaction that was still within its deadline at the end. `one-result` dated it by the old lock. | For a wiped lock only, a transaction is no older than those of its term with lower ids. Its test rejects the same history without the wipe, and with an old predecessor. |
+| 1054224, at 7ef5a96 | The samples 3, 9, 4, 8 and 6 came while a lock held them back. With a deadband of 2 the device rightly dropped the 6, but `fresh-votes` compared it with the readings published around that time, 0 and 3. | It compares with the one reading taken before it, which is stricter than the two that it tried. |
+
+`match-timing` was tightened (a7b105e): `at most every` is measured from commit to commit, not from the first firing's start less 100 ms.

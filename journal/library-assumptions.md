@@ -34,6 +34,27 @@ depth that fits depends on the compiler of the moment.
   streams heed `writeQueueFull`.
 - **Radio input.** 5,000 authentic frames of extreme numbers stop neither gateway protocol (`LyingDeviceTest`).
 
+## A second reading
+
+Another model read the sources of the HiveMQ MQTT client (1.4.0, the newest at hand; Rouse uses 1.4.2) and of MicroRaft 0.9's
+node, log, state and handlers. Netty and Vert.x were again judged by their known behaviour, not their sources.
+
+| assumed | in fact | fix | test |
+|---|---|---|---|
+| A connect that we gave up on has failed | The MQTT client waits 60 s for the broker's answer, and the bridge 15 s. A session that opened in between showed `online` with no subscription. | It is closed, and the bridge starts over. | `BrokerTest` |
+| The read timeout bounds a request | Nothing bounds a write, and with TLS even closing waits for it. | Another thread writes large bodies, and is left behind. | `FailoverTest` |
+| Counts bound the heap | 2,000,000 tuples, 1,024 pages of answers and 4,096 outcomes a shard, and 20,000 waiting requests, can each be gigabytes. | Each is bounded in bytes. | `HeapTest`, `AccessTest` |
+| A written file is on disk | `rouse init` synced nothing, and deleted a key before writing its successor. | Write aside, sync, rename, sync the folder. | none: it takes a power cut |
+
+For the heap, a fixed size for each building fits neither 2 GiB with 40 buildings nor one large building. An equal share would
+give each of those 40 only 6 MiB, and one pool would let a flood in one building stop the rules of all. So a shard may use what
+the others leave, and can always have its share. I did not measure the heap under a flood; the weight of a tuple is an estimate.
+
+These hold. The MQTT client checks the broker's host name, completes every publish when a session ends (so the bridge's 256
+permits come back), never blocks a publisher, and drops a subscription with its session. MicroRaft takes up only the first
+uncommitted change of members in an append, and the leader never has two. Host names were said to be resolved once, but the
+cluster file is read, and its names looked up, every 2 s.
+
 ## Keeping out, line by line
 
 | demand | found |
@@ -46,12 +67,12 @@ depth that fits depends on the compiler of the moment.
 
 ## Left open
 
-- A gateway, or the keys of three devices, can halt its buildings' shards by claiming numbers that their logs lack.
-- Bags are limited in tuples, not bytes. An operator's token can fill a coordinator's heap.
+- A gateway, or the keys of three devices, can halt its buildings' shards by claiming numbers that their logs lack. Demanding
+  a second gateway's word would blind a building with one cell to a log that has lost its end.
+- The last 4,096 changes of a bag that another building follows are bounded in number only.
 - Any operator may use the priority `manual`.
-- A cluster that starts from nothing with old secrets repeats nonces. The docs forbid it, and nothing enforces it.
-- Host names are resolved once, at the start.
-- `rouse init` does not sync its files, so a power cut just after it can leave them empty.
-- The client has no timeout for writing, so a large site sent to a frozen node can block it.
+- A cluster that starts from nothing with old secrets repeats nonces. The docs forbid it, and nothing enforces it. A mark in
+  the credentials fails where they are read-only or copied afresh. Starting counters from the clock would mend the downlink, but an
+  incarnation counts only hours.
 - Simulated flash is a sparse mapped file. On a full disk its process dies with the JVM's own error.
 - Opening one data folder twice in one process drops the first lock, as POSIX has it. No command does that.

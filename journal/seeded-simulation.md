@@ -49,15 +49,29 @@ The independent check had found that 19 window-only devices wanted at once were 
 within 25 s after a gateway's restart, and 29 of 60. With a steady search for the first minute, and no room kept for
 answers to blind frames, all did, in 7 s and 20 s.
 
-## Still open
+## The seeds that were left open, and those of the next sweep
 
-- **443059.** A coordinator that has been removed but still runs seems to hold a client's request until it times out. The
-  outcome came 15.2 s after a request with a 10 s deadline; the check allows 15 s.
-- **1001982 and 1025129.** A client had no outcome for 57 s and 19 s. Both have a spare coordinator, so it may be the same cause.
-- **1016352.** A rule with `at most every 300ms` committed again after 144 ms, amid failovers and clock jumps. Not traced.
-- **1054224.** `fresh-votes` objects to an exact `rd` of a sensor whose later sample lay inside its deadband. It looks like a false alarm.
-- **2031461.** A rule kept running out of time after the last fault. Not traced.
-- A device that has used up its overdraft is deaf, and its transactions end `unreachable`, not `budget`. The soak accepts this.
+Each was played again at the commit that found it. The journal had blamed a removed coordinator for holding clients' requests.
+That guess was wrong: a removal only supplied the change of leader, or of members.
+
+| seeds | seen as | cause | fix |
+|---|---|---|---|
+| 1016352 | `at most every 300ms` committed twice in 144 ms | The rest ran from the proposal. The decision committed a second later, under the next leader. | A second fact dates the rest once the commit is known. Starting every rest afresh at a failover needs no fact, but a rest may be a year. |
+| 1001982, 3027476 | A shard without a leader for good | A move was called off, but the leader kept its old wish and made the newcomer a voter just as that node deleted its replica. Reading showed a second way in: a move counted as done before it was committed. | The wish is always renewed, and only committed members count. |
+| 1025129, 3013985 | An outcome 19 s into a 10 s deadline | A waiting transaction is in no log, so after a hand-over it began again with the whole deadline. | The node that holds the request, and the Java client, pass on what is left. |
+| 2031461 | A rule starved behind one with `then` | Its place in the line for a promised point lapsed while it met a sleeper. It also went to the back at each new attempt. | It keeps its place, and the line is by the age of the match. |
+| 3004412 | Textbook only: a cell silent after its gateway's pause | A frame that "took" 58 s was read as 58 s of congestion. | At most 1 s. |
+| 3035100, 3068822 | No outcome for 35 s at 30% loss between coordinators | A recovery needs all eight messages of two rounds, and each failed term doubled the wait. | Silent voters are asked again every 50 ms. With 70 s of such loss forced on seeds 1 to 200, 8 failed before and none after. Excusing the loss would have been one line. |
+
+443059 (an outcome 15.2 s into a 10 s deadline) cannot be played again: its commit was rebased away, and the seed passes at both
+neighbours. It fits the restarted deadline, but that is not proved. 1054224 and 18129 were false alarms; see
+[changed checks](changed-checks.md#false-alarms-that-were-traced).
+
+A device past its overdraft still ends transactions `unreachable`. That is right: it is silent, so `budget` would be a guess
+from an old hint, and would tell an operator to wait when the device may be dead.
+
+One narrow race remains in a move. A new leader whose directory is two versions old could promote a node whose own directory is
+also old, and a second failure would have to follow before the leader hears of the newer one. No seed has shown it.
 
 ## False alarms
 
