@@ -129,7 +129,9 @@ public final class Shard implements Replica.Machine {
         Epoch before = ledger.state().epoch();
         LogEntry own = proposed.poll();
         ledger.apply(own != null ? own : Ledger.parse(LogEntry.parser(), entry));
-        host.beforeTelling();
+        if (leadingTerm != 0) {
+            host.beforeTelling();
+        }
         if (own != null) {
             office.tell(Leader::entryCommitted);
         }

@@ -17,7 +17,7 @@ public final class Overlay {
 
     /** The tuples that fit after {@code effects}, given those that fit before them. Both are oldest first. */
     public static Iterator<Entry> find(Iterator<Entry> before, String bag, Pattern pattern, List<Effect> effects) {
-        if (effects.stream().noneMatch(effect -> effect.writes() && effect.bag().equals(bag))) {
+        if (!writesTo(bag, effects)) {
             return before;
         }
         Set<Long> taken = new HashSet<>();
@@ -42,6 +42,15 @@ public final class Overlay {
                 entry -> !taken.contains(entry.id())
                         && (replaced.isEmpty()
                                 || !replaced.contains(entry.tuple().get(0))));
+    }
+
+    private static boolean writesTo(String bag, List<Effect> effects) {
+        for (Effect effect : effects) {
+            if (effect.writes() && effect.bag().equals(bag)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static final class Merged implements Iterator<Entry> {

@@ -99,6 +99,5 @@ public final class Deliveries {
                         .setStage(openStage(delivery.getTxn()))
                         .setCommit(true));
         tenure.log().afterCommit(() -> send.accept(delivery.getBuilding(), commit));
-        tenure.log().hurry();
     }
 }

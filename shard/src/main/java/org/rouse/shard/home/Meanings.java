@@ -9,7 +9,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Glob;
 import org.rouse.rules.Limits;
@@ -72,8 +71,9 @@ public final class Meanings {
         }
         Map<String, Meaning> meanings = new HashMap<>();
         Map<String, Set<String>> unknown = new LinkedHashMap<>();
-        for (Line line :
-                Stream.concat(program.when.stream(), program.actions.stream()).toList()) {
+        List<Line> lines = new ArrayList<>(program.when);
+        lines.addAll(program.actions);
+        for (Line line : lines) {
             String name = line.bag();
             if (name == null || meanings.containsKey(name)) {
                 continue;

@@ -1,10 +1,10 @@
 package org.rouse.shard.home;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.rouse.rules.Line;
@@ -12,6 +12,8 @@ import org.rouse.rules.Line;
 /** Sorts a transaction's actions into those bound before the devices are asked and those bound after they have voted. */
 final class Phases {
     private final List<Line> actions;
+    private final List<Line> early = new ArrayList<>();
+    private final List<Line> late = new ArrayList<>();
     private final Set<String> earlyBags = new HashSet<>();
     private final Set<String> earlyVariables = new HashSet<>();
 
@@ -29,20 +31,24 @@ final class Phases {
         // A line's choice of tuple and the lines that depend on it are searched together.
         Set<String> matched = Set.copyOf(earlyVariables);
         spread(actions, earlyBags, earlyVariables, matched, Line.Seek.class::isInstance);
+        for (Line line : actions) {
+            (isEarly(line) ? early : late).add(line);
+        }
     }
 
     List<Line> early() {
-        return actions.stream().filter(this::isEarly).toList();
+        return early;
     }
 
     /** The late lines that share no bag and no late variable, however indirectly, with a line in such a bag. */
     List<Line> lateAndClearOf(Predicate<String> isElsewhere) {
-        List<Line> late = lateApartFrom(List.of());
-        Set<String> bags = new HashSet<>(late.stream()
-                .map(Line::bag)
-                .filter(Objects::nonNull)
-                .filter(isElsewhere)
-                .toList());
+        Set<String> bags = new HashSet<>();
+        for (Line line : late) {
+            String bag = line.bag();
+            if (bag != null && isElsewhere.test(bag)) {
+                bags.add(bag);
+            }
+        }
         if (bags.isEmpty()) {
             return late;
         }
@@ -54,11 +60,12 @@ final class Phases {
     }
 
     List<Line> lateApartFrom(List<Line> others) {
+        if (others.size() == late.size()) {
+            return List.of();
+        }
         Set<Line> excluded = Collections.newSetFromMap(new IdentityHashMap<>());
         excluded.addAll(others);
-        return actions.stream()
-                .filter(line -> !isEarly(line) && !excluded.contains(line))
-                .toList();
+        return late.stream().filter(line -> !excluded.contains(line)).toList();
     }
 
     private boolean isEarly(Line line) {

@@ -46,7 +46,7 @@ final class Round {
     private final Transaction transaction;
     private final Script script;
     private final Map<String, Share> shares = new LinkedHashMap<>();
-    private final List<Integer> choices = new ArrayList<>();
+    private final List<Integer> stepsDone = new ArrayList<>();
     private final Runnable resume;
     private final int rehearsalsEnd;
     private List<Binding> bindings;
@@ -210,6 +210,9 @@ final class Round {
                     .build());
         }
         home.deliveries.deliver(transaction.id);
+        if (script.width() == 0 && !script.otherBuildings().isEmpty()) {
+            tenure.log().hurry();
+        }
     }
 
     private void done(Share share, Progress progress) {
@@ -219,16 +222,17 @@ final class Round {
                 bindings = progress.getBindingsList();
             }
             rehearsed = progress.getBindingsList();
-            if (script.steps().get(share.step).hasChoice() && !choices.contains(share.step)) {
-                choices.add(share.step);
+            if (!stepsDone.contains(share.step)) {
+                stepsDone.add(share.step);
             }
         }
         proceed();
     }
 
     private void stop(Progress why, int step) {
-        List<Integer> earlier = choices.stream()
-                .filter(choice -> choice < step && script.mayHelp(choice, step))
+        List<Integer> earlier = stepsDone.stream()
+                .filter(choice ->
+                        choice < step && script.steps().get(choice).hasChoice() && script.mayHelp(choice, step))
                 .sorted()
                 .toList();
         transaction.stopped(script, why, step, earlier);

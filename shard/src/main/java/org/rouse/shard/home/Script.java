@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.rouse.messages.proto.Op;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
@@ -61,13 +60,36 @@ record Script(
     }
 
     static Script of(String home, List<Line> when, List<Line> actions, Predicate<String> isDevice) {
-        List<Line> lines = Stream.concat(when.stream(), actions.stream()).toList();
-        List<String> bags = lines.stream()
-                .map(Line::bag)
-                .filter(Objects::nonNull)
-                .distinct()
-                .toList();
-        Set<String> devices = new HashSet<>(bags.stream().filter(isDevice).toList());
+        List<Line> lines = new ArrayList<>(when);
+        lines.addAll(actions);
+        Set<String> bags = new HashSet<>();
+        Set<String> devices = new HashSet<>();
+        List<String> homeBags = new ArrayList<>();
+        List<String> otherBuildings = new ArrayList<>(0);
+        Set<String> seen = new HashSet<>();
+        List<String> exact = new ArrayList<>();
+        boolean staged = false;
+        for (Line line : lines) {
+            staged |= line.stage() > 0;
+            for (String variable : line.variables()) {
+                if (!seen.add(variable) && !exact.contains(variable)) {
+                    exact.add(variable);
+                }
+            }
+            String bag = line.bag();
+            if (bag == null || !bags.add(bag)) {
+                continue;
+            }
+            if (isDevice.test(bag)) {
+                devices.add(bag);
+            }
+            String building = building(home, bag);
+            if (building.equals(home)) {
+                homeBags.add(bag);
+            } else if (!otherBuildings.contains(building)) {
+                otherBuildings.add(building);
+            }
+        }
         Phases phases = new Phases(when, actions, devices);
 
         List<Step> steps = new ArrayList<>();
@@ -75,30 +97,12 @@ record Script(
         cut(home, phases.early(), false, steps);
         int early = steps.size();
         // Other shards go first, so that a counter at home is never held while one of them is slow or leaderless.
-        List<Line> atHome = phases.lateAndClearOf(bag -> !building(home, bag).equals(home));
+        List<Line> atHome = phases.lateAndClearOf(
+                bag -> !otherBuildings.isEmpty() && !building(home, bag).equals(home));
         cut(home, phases.lateApartFrom(atHome), false, steps);
         cut(home, atHome, false, steps);
-
-        Set<String> seen = new HashSet<>();
-        List<String> exact = lines.stream()
-                .flatMap(line -> line.variables().stream())
-                .filter(name -> !seen.add(name))
-                .distinct()
-                .toList();
         return new Script(
-                lines,
-                steps,
-                early,
-                !atHome.isEmpty(),
-                exact,
-                devices.size(),
-                actions.stream().anyMatch(line -> line.stage() > 0),
-                bags.stream().filter(bag -> building(home, bag).equals(home)).toList(),
-                bags.stream()
-                        .map(bag -> building(home, bag))
-                        .filter(building -> !building.equals(home))
-                        .distinct()
-                        .toList());
+                lines, steps, early, !atHome.isEmpty(), exact, devices.size(), staged, homeBags, otherBuildings);
     }
 
     static String building(String home, String bag) {
@@ -130,7 +134,12 @@ record Script(
 
     /** Whether a step from this index on lies in the building. */
     boolean visits(String building, int from) {
-        return steps.subList(from, steps.size()).stream().anyMatch(step -> step.building.equals(building));
+        for (int index = from; index < steps.size(); index++) {
+            if (steps.get(index).building.equals(building)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The first late step that must see what an earlier one did, and so cannot be rehearsed; or the number of steps. */

@@ -2,12 +2,12 @@ package org.rouse.shard.participant;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
@@ -40,7 +40,8 @@ public final class Devices implements Cells.Listener {
     private final Consumer<TxnId> onApplied;
     private final Map<String, Map<Long, Sample>> earlySamples = new HashMap<>();
     private final SampleFilter filter = new SampleFilter();
-    private final Set<String> withEvents = new LinkedHashSet<>();
+    /** The devices that have events which can expire, and a time before which none does. */
+    private final Map<String, Long> withEvents = new LinkedHashMap<>();
 
     Devices(
             Tenure tenure,
@@ -59,7 +60,7 @@ public final class Devices implements Cells.Listener {
         this.onApplied = onApplied;
         for (String name : tenure.plan().devices().keySet()) {
             if (!tenure.state().device(name).expiries().isEmpty()) {
-                withEvents.add(name);
+                withEvents.put(name, Long.MIN_VALUE);
             }
         }
     }
@@ -122,9 +123,14 @@ public final class Devices implements Cells.Listener {
 
     /** Removes the events whose time is up. */
     public void tick() {
-        for (String name : withEvents.isEmpty() ? List.<String>of() : List.copyOf(withEvents)) {
-            expire(name);
-        }
+        long nowUs = tenure.steadyUs();
+        List<String> due = new ArrayList<>();
+        withEvents.forEach((name, firstUs) -> {
+            if (firstUs <= nowUs) {
+                due.add(name);
+            }
+        });
+        due.forEach(this::expire);
     }
 
     /** A prepared part may yet commit, and the snapshot has to include it, so the device waits for that and asks again. */
@@ -183,7 +189,6 @@ public final class Devices implements Cells.Listener {
             tenure.wakeups().signal(name);
         }
         if (!state.expiries().isEmpty()) {
-            withEvents.add(name);
             expire(name);
         }
         tenure.agenda().matchNow();
@@ -203,6 +208,8 @@ public final class Devices implements Cells.Listener {
         }
         if (expiries.isEmpty()) {
             withEvents.remove(name);
+        } else {
+            withEvents.put(name, Collections.min(expiries.values()));
         }
     }
 

@@ -132,11 +132,14 @@ final class Holds implements Bags {
             return new Effect.Put(bag, new Entry(tenure.uniqueId(), tuple), false);
         }
         // Only the branch that is binding can have an unsealed hold here.
-        Hold own = on(bag).stream().filter(hold -> !hold.sealed).findAny().orElse(null);
-        int index = (own == null ? 0 : own.effects.size())
-                + (int) earlier.stream()
-                        .filter(effect -> effect.bag().equals(bag))
-                        .count();
+        Hold own = null;
+        for (Hold hold : on(bag)) {
+            own = hold.sealed ? own : hold;
+        }
+        int index = own == null ? 0 : own.effects.size();
+        for (Effect effect : earlier) {
+            index += effect.bag().equals(bag) ? 1 : 0;
+        }
         long id = DeviceTupleIds.put(own == null ? nextNumber(bag) : own.number, index);
         return new Effect.Put(bag, new Entry(id, tuple), tenure.plan().role(bag, tuple) == PointSpec.Role.ACTUATOR);
     }

@@ -276,7 +276,9 @@ public final class Participant {
         if (branch.prepared) {
             done.addAllOps(branch.ops());
             tenure.log().afterCommit(() -> tell(done.build()));
-            tenure.log().hurry();
+            if (branch.request.getWidth() == 0 || !branch.successors.isEmpty()) {
+                tenure.log().hurry();
+            }
         } else {
             tell(done.build());
         }

@@ -27,10 +27,12 @@ public final class Timeline {
     static final class Part {
         final Timeline timeline;
         final String device;
+        final Usage usage;
         final long number;
         final TimelineRow.Part.Builder times = TimelineRow.Part.newBuilder();
 
-        Part(Timeline timeline, String device, long number) {
+        Part(Timeline timeline, String device, Usage usage, long number) {
+            this.usage = usage;
             this.timeline = timeline;
             this.device = device;
             this.number = number;

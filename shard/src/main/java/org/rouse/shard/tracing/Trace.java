@@ -55,7 +55,7 @@ public final class Trace {
         }
         Timeline timeline = timelines.computeIfAbsent(txn, Timeline::new);
         if (timeline.parts.size() < MOST_PARTS_OF_ONE) {
-            Timeline.Part part = new Timeline.Part(timeline, device, number);
+            Timeline.Part part = new Timeline.Part(timeline, device, usage, number);
             part.times.setCalledUs(loop.wallUs());
             timeline.parts.add(part);
             timeline.unfinished++;
@@ -124,7 +124,7 @@ public final class Trace {
             timeline.waitCounted = decision.hasFollows();
             String cause = payer(decision);
             for (Timeline.Part part : timeline.parts) {
-                usages.computeIfAbsent(part.device, any -> new Usage()).charge(cause);
+                part.usage.charge(cause);
             }
             if (!committed) {
                 waits.aborted(loop.wallUs());
@@ -190,7 +190,7 @@ public final class Trace {
     }
 
     private void finish(Timeline.Part part) {
-        usage(part.device).open.remove(part);
+        part.usage.open.remove(part);
         if (--part.timeline.unfinished == 0 && part.timeline.isCommitted()) {
             part.timeline.doneUs = loop.wallUs();
         }
