@@ -14,6 +14,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -34,7 +35,12 @@ public final class Network implements AutoCloseable {
     private final ExecutorService handshakes;
 
     public Network(int threadCount) {
-        threads = new PacedThreads(threadCount);
+        this(threadCount, ThreadLoop.SHORT_NAP);
+    }
+
+    /** Under a stream of messages each thread wakes once in each {@code nap}. */
+    public Network(int threadCount, Duration nap) {
+        threads = new PacedThreads(threadCount, nap);
         handshakes = Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("handshakes", true));
     }
 
@@ -84,14 +90,14 @@ public final class Network implements AutoCloseable {
     }
 
     private static final class PacedThreads extends MultiThreadIoEventLoopGroup {
-        PacedThreads(int count) {
-            super(count, new DefaultThreadFactory("network", true), NioIoHandler.newFactory());
+        PacedThreads(int count, Duration nap) {
+            super(count, new DefaultThreadFactory("network", true), NioIoHandler.newFactory(), nap);
         }
 
         @Override
-        protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... unused) {
+        protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... arguments) {
             return new SingleThreadIoEventLoop(this, executor, handlers) {
-                private final Pacer pacer = new Pacer();
+                private final Pacer pacer = new Pacer((Duration) arguments[0]);
 
                 @Override
                 protected int runIo() {

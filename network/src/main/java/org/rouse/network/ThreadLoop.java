@@ -2,6 +2,7 @@ package org.rouse.network;
 
 import java.io.IOException;
 import java.nio.channels.SelectableChannel;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,8 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     /** The exit code of a process whose loop failed. */
     public static final int FAILED = 70;
 
+    public static final Duration SHORT_NAP = Duration.ofNanos(200_000);
+
     private static final int TASKS_BETWEEN_TIMER_CHECKS = 64;
     /** A selector counts whole milliseconds, so less than one is slept in pieces, with a look at the sockets after each. */
     private static final long LONGEST_DEAF_US = 300;
@@ -32,7 +35,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final TimerHeap timers = new TimerHeap();
-    private final Pacer pacer = new Pacer();
+    private final Pacer pacer;
     private final Consumer<Throwable> onFailure;
     private final Thread thread;
     private volatile @Nullable Sockets sockets;
@@ -40,7 +43,8 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     private volatile boolean selecting;
     private volatile boolean closed;
 
-    private ThreadLoop(String name, Consumer<Throwable> onFailure) {
+    private ThreadLoop(String name, Duration nap, Consumer<Throwable> onFailure) {
+        pacer = new Pacer(nap);
         this.onFailure = onFailure;
         thread = new Thread(this::run, name);
         thread.setDaemon(true);
@@ -48,12 +52,21 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
     /** The thread is a daemon: it does not keep the process alive. */
     public static ThreadLoop start(String name) {
-        return start(name, failure -> halt(name, failure));
+        return start(name, SHORT_NAP);
+    }
+
+    /** Under a stream of tasks it wakes once in each {@code nap}. A longer one spares the processor, and delays the tasks. */
+    public static ThreadLoop start(String name, Duration nap) {
+        return start(name, nap, failure -> halt(name, failure));
     }
 
     /** A loop that stops at its first failure and reports it, leaving the process alive. */
     public static ThreadLoop start(String name, Consumer<Throwable> onFailure) {
-        ThreadLoop loop = new ThreadLoop(name, onFailure);
+        return start(name, SHORT_NAP, onFailure);
+    }
+
+    private static ThreadLoop start(String name, Duration nap, Consumer<Throwable> onFailure) {
+        ThreadLoop loop = new ThreadLoop(name, nap, onFailure);
         loop.thread.start();
         return loop;
     }

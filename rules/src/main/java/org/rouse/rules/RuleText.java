@@ -3,11 +3,19 @@ package org.rouse.rules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 import org.rouse.rules.grammar.RuleParser;
 import org.rouse.tuples.Pattern;
 
 /** Reads and writes the rule language, from any thread. Text that is wrong throws {@link SyntaxException}. */
 public final class RuleText {
+    private static final int LONGEST_RECENT_CHARS = 1_000;
+    /** The API reads a client's lines, and a moment later so does the leader, whose one thread has less time for it. */
+    private static final AtomicReferenceArray<@Nullable Parsed> RECENT = new AtomicReferenceArray<>(251);
+
+    private record Parsed(String text, List<Line> lines) {}
+
     private RuleText() {}
 
     /** One rule with no template or glob in it, as {@link #print(Rule)} writes it. */
@@ -30,9 +38,17 @@ public final class RuleText {
     /** A client's lines, of which there is at least one. The glob of a {@code put} or {@code rd all} is left as it is. */
     public static List<Line> parseLines(String text) {
         requireShort(text);
+        int slot = Math.floorMod(text.hashCode(), RECENT.length());
+        Parsed recent = RECENT.get(slot);
+        if (recent != null && recent.text.equals(text)) {
+            return recent.lines;
+        }
         List<Line> lines = parseLines(text, Set.of(), true);
         if (lines.isEmpty()) {
             throw new SyntaxException(1, "a transaction needs at least one rd, get, put or none");
+        }
+        if (text.length() <= LONGEST_RECENT_CHARS) {
+            RECENT.set(slot, new Parsed(text, lines));
         }
         return lines;
     }

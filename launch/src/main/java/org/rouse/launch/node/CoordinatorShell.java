@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -28,6 +29,9 @@ import org.slf4j.LoggerFactory;
 public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI api) {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorShell.class);
     private static final int MOST_LOOPS = 8;
+    private static final int FEW_CORES = 4;
+    // Waking threads is a third of what a small node does, and a millisecond is little beside the radio.
+    private static final Duration THRIFTY_NAP = Duration.ofMillis(1);
     // Long enough for a request that is passing through this node to finish its round on the radio.
     private static final long LAST_ANSWERS_MS = 500;
 
@@ -45,11 +49,12 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
         NodeCredentials credentials = NodeCredentials.load(settings.credentials());
         NodeSettings own = new NodeSettings(founders(settings), settings.replicas(), credentials.firstTokenHash());
         FileDisk disk = new FileDisk(settings.data());
-        TlsTransport transport = threads.network(Math.max(1, Math.min(4, Threads.cores() / 2)))
+        Duration nap = Threads.cores() <= FEW_CORES ? THRIFTY_NAP : ThreadLoop.SHORT_NAP;
+        TlsTransport transport = threads.network(Math.max(1, Math.min(4, Threads.cores() / 2)), nap)
                 .coordinator(credentials, settings.listen(), settings.coordinators());
         transport.isolateFrom(node -> settings.isolated());
         List<Loop> loops = IntStream.range(0, Math.max(2, Math.min(MOST_LOOPS, Threads.cores() / 2)))
-                .mapToObj(number -> threads.loop("shards-" + number))
+                .mapToObj(number -> threads.loop("shards-" + number, nap))
                 .toList();
         CoordinatorNode node = CoordinatorNode.start(
                 own,

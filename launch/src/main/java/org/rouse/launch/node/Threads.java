@@ -1,6 +1,7 @@
 package org.rouse.launch.node;
 
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -35,7 +36,11 @@ public final class Threads implements AutoCloseable {
     }
 
     public Loop loop(String name) {
-        ThreadLoop thread = ThreadLoop.start(name);
+        return loop(name, ThreadLoop.SHORT_NAP);
+    }
+
+    Loop loop(String name, Duration nap) {
+        ThreadLoop thread = ThreadLoop.start(name, nap);
         closers.add(thread::close);
         Loop loop = clock.apply(thread);
         threadsByLoop.put(loop, thread);
@@ -48,7 +53,11 @@ public final class Threads implements AutoCloseable {
     }
 
     Network network(int threadCount) {
-        Network network = new Network(threadCount);
+        return network(threadCount, ThreadLoop.SHORT_NAP);
+    }
+
+    Network network(int threadCount, Duration nap) {
+        Network network = new Network(threadCount, nap);
         closers.add(network::close);
         return network;
     }

@@ -18,6 +18,7 @@ public interface Disk {
     /**
      * Adds bytes to the end of a file, which is made if need be, and syncs them and the file's name. The changes of one
      * lane are made one at a time, in order. If the power fails first, any prefix of the bytes may be left.
+     * After a crash, the last file of the log's lane may also end in zeros.
      */
     void append(Lane lane, String file, List<ByteBuffer> bytes, Done done);
 

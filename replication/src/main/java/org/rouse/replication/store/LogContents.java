@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.rouse.replication.disk.Disk;
 import org.rouse.replication.proto.Batch;
 import org.rouse.replication.proto.Change;
@@ -42,7 +43,7 @@ final class LogContents {
         byte[] bytes = disk.read(file);
         Frames frames = Frames.read(file, bytes);
         List<ByteBuffer> payloads = frames.payloads();
-        if (frames.soundBytes() < bytes.length) {
+        if (IntStream.range(frames.soundBytes(), bytes.length).anyMatch(at -> bytes[at] != 0)) {
             LOG.warn(
                     "{} in {} ends in a torn write. Its last {} bytes are ignored; other members supply what is missing.",
                     file,

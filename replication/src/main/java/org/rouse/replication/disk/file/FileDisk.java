@@ -1,6 +1,5 @@
 package org.rouse.replication.disk.file;
 
-import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -25,12 +24,15 @@ import org.rouse.replication.disk.Disk;
 public final class FileDisk implements Disk, Closeable {
     private static final String LOCK_FILE = "lock";
     private static final int STAGING_BYTES = 1 << 20;
+    /** The log writes this many zeros ahead of itself. A sync that need not record a new length takes half as long. */
+    private static final int LOG_ROOM_BYTES = 256 << 10;
+
     private static final int CLOSE_WAIT_S = 10;
 
     private final Path folder;
     private final FileChannel lock;
-    private final Writer log = new Writer("log");
-    private final Writer bulk = new Writer("bulk");
+    private final Writer log = new Writer("log", LOG_ROOM_BYTES);
+    private final Writer bulk = new Writer("bulk", 0);
 
     /** Opens the folder, and makes it if need be. */
     public FileDisk(Path folder) throws IOException {
@@ -115,10 +117,14 @@ public final class FileDisk implements Disk, Closeable {
     private final class Writer {
         private final ExecutorService thread;
         private final ByteBuffer staging = ByteBuffer.allocateDirect(STAGING_BYTES);
+        private final ByteBuffer zeros;
+        private long end;
+        private long length;
         private String openName = "";
         private @Nullable FileChannel open;
 
-        Writer(String lane) {
+        Writer(String lane, int roomBytes) {
+            zeros = ByteBuffer.allocateDirect(roomBytes);
             thread = Executors.newSingleThreadExecutor(task -> {
                 Thread made = new Thread(task, "disk-" + lane);
                 made.setDaemon(true);
@@ -147,7 +153,9 @@ public final class FileDisk implements Disk, Closeable {
             FileChannel channel = open;
             if (channel == null || !openName.equals(file)) {
                 closeFile();
-                channel = FileChannel.open(folder.resolve(file), CREATE, WRITE, APPEND);
+                channel = FileChannel.open(folder.resolve(file), CREATE, WRITE);
+                end = channel.size();
+                length = end;
                 open = channel;
                 openName = file;
                 syncFolder(folder);
@@ -159,9 +167,9 @@ public final class FileDisk implements Disk, Closeable {
                     if (!staging.hasRemaining()) {
                         sync(channel);
                     }
-                    int length = Math.min(staging.remaining(), piece.limit() - at);
-                    staging.put(piece.slice(at, length));
-                    at += length;
+                    int taken = Math.min(staging.remaining(), piece.limit() - at);
+                    staging.put(piece.slice(at, taken));
+                    at += taken;
                 }
             }
             sync(channel);
@@ -170,9 +178,16 @@ public final class FileDisk implements Disk, Closeable {
         private void sync(FileChannel channel) throws IOException {
             staging.flip();
             while (staging.hasRemaining()) {
-                channel.write(staging);
+                end += channel.write(staging, end);
             }
             staging.clear();
+            if (end > length) {
+                length = end;
+                // A file that stays small is not worth it.
+                for (zeros.clear(); end >= zeros.capacity() && zeros.hasRemaining(); ) {
+                    length += channel.write(zeros, length);
+                }
+            }
             channel.force(false);
         }
 
@@ -186,7 +201,9 @@ public final class FileDisk implements Disk, Closeable {
 
         private void closeFile() throws IOException {
             if (open != null) {
-                open.close();
+                try (FileChannel closing = open) {
+                    closing.truncate(end);
+                }
                 open = null;
             }
         }

@@ -42,6 +42,19 @@ class FileDiskTest {
     }
 
     @Test
+    void aLargeLogHasOnlyZerosAfterItsEndAndNoneOnceItIsClosed(@TempDir Path folder) throws IOException {
+        String start = "x".repeat(300_000);
+        try (FileDisk disk = new FileDisk(folder)) {
+            for (String part : List.of(start, "one", "two")) {
+                assertThat(await(done -> disk.append(Lane.LOG, "a", text(part), done)))
+                        .isEmpty();
+            }
+            assertThat(disk.read("a")).asString(UTF_8).isEqualTo(start + "onetwo" + "\0".repeat((256 << 10) - 6));
+        }
+        assertThat(folder.resolve("a")).hasContent(start + "onetwo");
+    }
+
+    @Test
     void aFailedWriteIsReportedWithItsPath(@TempDir Path folder) throws IOException {
         Path obstacle = Files.createDirectory(folder.resolve("a"));
         try (FileDisk disk = new FileDisk(folder)) {
