@@ -46,6 +46,21 @@ class OfferTest {
     }
 
     @Test
+    void anOfferIsAskedForAgainIfItMayHaveWaitedLongForALeaderThatIsBehind() {
+        gateway.mute.add("a/co2");
+        campus.log("a").stalled = true;
+        gateway.sample("a/reader", 5);
+        campus.pass(1_400);
+        campus.log("a").stalled = false;
+        campus.pass(10);
+        gateway.offer("a/co2", 11, 500);
+        campus.pass(100);
+
+        assertThat(campus.outcomes("high")).isEmpty();
+        assertThat(gateway.told).contains("prepare a/co2");
+    }
+
+    @Test
     void anOfferThatLapsesNoLongerCounts() {
         gateway.mute.addAll(List.of("a/co2", "a/fan"));
         gateway.offer("a/co2", 11, 100);

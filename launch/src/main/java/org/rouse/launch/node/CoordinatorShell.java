@@ -30,8 +30,9 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorShell.class);
     private static final int MOST_LOOPS = 8;
     private static final int FEW_CORES = 4;
-    // Waking threads is a third of what a small node does, and a millisecond is little beside the radio.
-    private static final Duration THRIFTY_NAP = Duration.ofMillis(1);
+    // Waking threads and syncing are a third of what a small node does, and a millisecond is little beside the radio.
+    private static final Duration THRIFTY_NAP = Duration.ofNanos(700_000);
+    private static final Duration THRIFTY_SYNCS = Duration.ofMillis(2);
     // Long enough for a request that is passing through this node to finish its round on the radio.
     private static final long LAST_ANSWERS_MS = 500;
 
@@ -48,8 +49,9 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
     public static CoordinatorShell start(Settings settings, Threads threads, NodeListener listener) throws IOException {
         NodeCredentials credentials = NodeCredentials.load(settings.credentials());
         NodeSettings own = new NodeSettings(founders(settings), settings.replicas(), credentials.firstTokenHash());
-        FileDisk disk = new FileDisk(settings.data());
-        Duration nap = Threads.cores() <= FEW_CORES ? THRIFTY_NAP : ThreadLoop.SHORT_NAP;
+        boolean thrifty = Threads.cores() <= FEW_CORES;
+        FileDisk disk = new FileDisk(settings.data(), thrifty ? THRIFTY_SYNCS : Duration.ZERO);
+        Duration nap = thrifty ? THRIFTY_NAP : ThreadLoop.SHORT_NAP;
         TlsTransport transport = threads.network(Math.max(1, Math.min(4, Threads.cores() / 2)), nap)
                 .coordinator(credentials, settings.listen(), settings.coordinators());
         transport.isolateFrom(node -> settings.isolated());

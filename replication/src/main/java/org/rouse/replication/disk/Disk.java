@@ -22,6 +22,11 @@ public interface Disk {
      */
     void append(Lane lane, String file, List<ByteBuffer> bytes, Done done);
 
+    /** Runs the task when the log's lane is ready for its next append, so that the append can take all that has gathered. */
+    default void whenReady(Runnable task) {
+        task.run();
+    }
+
     /** Removes a file, if it is there, and syncs the folder. */
     void delete(Lane lane, String file, Done done);
 

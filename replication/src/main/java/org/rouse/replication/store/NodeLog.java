@@ -123,15 +123,21 @@ public final class NodeLog {
     }
 
     private void startSync() {
-        Sync sync;
-        List<ByteBuffer> bytes = new ArrayList<>();
-        long segment;
-        long offset;
         synchronized (this) {
             if (syncing || next.bytes == 0 || halt.isHalted()) {
                 return;
             }
             syncing = true;
+        }
+        disk.whenReady(this::sync);
+    }
+
+    private void sync() {
+        Sync sync;
+        List<ByteBuffer> bytes = new ArrayList<>();
+        long segment;
+        long offset;
+        synchronized (this) {
             sync = next;
             next = new Sync();
             offset = contents.end.getPreviousBytes();

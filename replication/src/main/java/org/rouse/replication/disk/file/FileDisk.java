@@ -11,11 +11,13 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.replication.disk.Disk;
@@ -30,12 +32,20 @@ public final class FileDisk implements Disk, Closeable {
     private static final int CLOSE_WAIT_S = 10;
 
     private final Path folder;
+    private final long spacingNs;
     private final FileChannel lock;
     private final Writer log = new Writer("log", LOG_ROOM_BYTES);
     private final Writer bulk = new Writer("bulk", 0);
+    private long readyNs = System.nanoTime();
 
     /** Opens the folder, and makes it if need be. */
     public FileDisk(Path folder) throws IOException {
+        this(folder, Duration.ZERO);
+    }
+
+    /** The log's syncs begin at least {@code spacing} apart, which makes them fewer and later. */
+    public FileDisk(Path folder, Duration spacing) throws IOException {
+        spacingNs = spacing.toNanos();
         this.folder = Files.createDirectories(folder).toAbsolutePath();
         Path parent = this.folder.getParent();
         if (parent != null) {
@@ -79,6 +89,15 @@ public final class FileDisk implements Disk, Closeable {
     public void append(Lane lane, String file, List<ByteBuffer> bytes, Done done) {
         Writer writer = writer(lane);
         writer.submit(file, () -> writer.append(file, bytes), done);
+    }
+
+    @Override
+    public void whenReady(Runnable task) {
+        log.execute(() -> {
+            LockSupport.parkNanos(readyNs - System.nanoTime());
+            readyNs = System.nanoTime() + spacingNs;
+            task.run();
+        });
     }
 
     @Override
@@ -133,8 +152,12 @@ public final class FileDisk implements Disk, Closeable {
         }
 
         void submit(String file, Change change, Done done) {
+            execute(() -> done.finished(attempt(file, change)));
+        }
+
+        void execute(Runnable task) {
             try {
-                thread.execute(() -> done.finished(attempt(file, change)));
+                thread.execute(task);
             } catch (RejectedExecutionException closed) {
                 // Like a crash: the change is not made, and nobody is told that it was.
             }
