@@ -45,6 +45,7 @@ final class BackupFiles {
                         delete(file);
                     }
                 });
+        call.keepAlive();
         call.await(written, done -> call.begin(200, "application/gzip")
                 .sendFile(file.toString())
                 .onComplete(sent -> delete(file)));
@@ -67,6 +68,7 @@ final class BackupFiles {
                 .toCompletableFuture()
                 .thenComposeAsync(received -> load(file, token))
                 .whenComplete((done, failure) -> delete(file));
+        call.keepAlive();
         Mending.answer(call, restored);
     }
 

@@ -8,6 +8,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.http.HttpVersion;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +28,7 @@ final class Call {
     private static final CharSequence NO_STORE = HttpHeaders.createOptimized("no-store");
     private static final int MOST_PARAMETERS = 32;
     private static final long LINGER_MS = 1_000;
+    private static final long KEEP_ALIVE_MS = 10_000;
 
     private final RoutingContext routing;
     private final Context thread;
@@ -97,6 +99,17 @@ final class Call {
         }));
         request.exceptionHandler(broken -> reject(Rejection.invalid("the body was cut short")));
         request.endHandler(end -> attempt(() -> then.accept(body)));
+    }
+
+    /** Until the answer, sends an interim response now and then, so that neither end takes long work for silence. */
+    void keepAlive() {
+        routing.vertx().setPeriodic(KEEP_ALIVE_MS, timer -> {
+            if (answered || routing.response().closed()) {
+                routing.vertx().cancelTimer(timer);
+            } else if (request().isEnded() && request().version() != HttpVersion.HTTP_1_0) {
+                routing.response().writeContinue();
+            }
+        });
     }
 
     /** A callback that any thread may call. */
