@@ -1,10 +1,12 @@
 """A cluster that is started by the commands of the archive's systemd units, and mended as an engineer would."""
 
+import http.server
 import json
 import shutil
 import socket
 import subprocess
 import tempfile
+import threading
 import unittest
 from pathlib import Path
 
@@ -21,6 +23,19 @@ SITE = {
                   + "".join(f"{name},level,actuator,number,0,\n" for name in LAMPS),
     "rules/notes.rules": "bag b1/notes\n",
 }
+
+
+class Webhook(http.server.HTTPServer):
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.server.opened += json.loads(self.rfile.read(int(self.headers["content-length"])))["opened"]
+            self.send_response_only(204)
+            self.end_headers()
+
+    def __init__(self):
+        super().__init__(("127.0.0.1", 0), self.Handler)
+        self.opened = []
+        threading.Thread(target=self.serve_forever).start()
 
 
 class InstalledTest(unittest.TestCase):
@@ -61,7 +76,7 @@ class InstalledTest(unittest.TestCase):
         for written, here in {"/opt/rouse": self.home, f"/etc/rouse/{kind}": "credentials/" + credentials,
                               "/etc/rouse/": "", "/var/lib/rouse": data, "$ROUSE_OPTIONS": options}.items():
             line = line.replace(written, str(here))
-        return self.start(Path(credentials).name, *line.split())
+        return self.start(f"{kind}-{Path(credentials).name}", *line.split())
 
     def start_coordinators(self, disks):
         return [self.start_unit("coordinator", f"coordinator-{number}", f"--api {api}", f"{disks}-{number}")
@@ -106,13 +121,17 @@ class InstalledTest(unittest.TestCase):
         self.assertNotIn('("release", 7)', self.devices.text())
         self.assertCountEqual(self.tuples("b1/door"), [["release", 0], ["mode", 5]])
 
-    def test_a_dead_gateway_is_one_alarm_which_the_bridge_passes_on(self):
+    def test_a_dead_gateway_is_one_alarm_which_the_bridge_and_a_webhook_are_told(self):
         self.start_cluster()
         port = str(free_port())
         (self.work / "broker.conf").write_text(f"listener {port} 127.0.0.1\nallow_anonymous true\n")
         self.start("broker", MOSQUITTO, "-c", "broker.conf").printed("running")
         self.start_unit("mqtt", "client", f"mqtt://127.0.0.1:{port}")
         heard = self.start("heard", shutil.which("mosquitto_sub"), "-h", "127.0.0.1", "-p", port, "-t", "rouse/alarms")
+        hook = Webhook()
+        self.addCleanup(hook.server_close)
+        self.addCleanup(hook.shutdown)
+        self.start_unit("alarms", "client", f"--webhook http://127.0.0.1:{hook.server_port}/")
 
         self.gateway.process.kill()
         self.assertNotEqual(self.rouse("txn", *(f'put {lamp} ("level", 1)' for lamp in LAMPS))["outcome"], "committed")
@@ -120,6 +139,8 @@ class InstalledTest(unittest.TestCase):
         until("health to follow", lambda: len(self.rouse("rd", "health", '(_, "unreachable")')["entries"]) > len(LAMPS))
         self.assertEqual([(alarm["kind"], alarm["subject"]) for alarm in self.rouse("alarms")["alarms"]],
                          [("unserved", "b1/gw")])
+        until("the webhook", lambda: hook.opened)
+        self.assertEqual([alarm["kind"] for alarm in hook.opened], ["unserved"])
         self.assertNotRegex(heard.text(), r'"total":([2-9]|\d\d)')
 
         self.start_gateway()
@@ -149,4 +170,4 @@ class InstalledTest(unittest.TestCase):
             units.append(self.scratch / unit.name)
             units[-1].write_text(unit.read_text().replace("/opt/rouse", str(self.home)))
         done = subprocess.run(["systemd-analyze", "verify", *units], capture_output=True, text=True)
-        self.assertEqual((len(units), done.returncode, done.stderr), (3, 0, ""))
+        self.assertEqual((len(units), done.returncode, done.stderr), (4, 0, ""))
