@@ -53,8 +53,11 @@ final class PlanCommand implements Callable<Integer> {
         describe(lines, "device", plan.difference.devices());
         describe(lines, "bag", plan.difference.bags());
         describe(lines, "rule", plan.difference.rules());
+        if (plan.difference.timeZone() != null) {
+            lines.add("Moves the clock that rules read to the time zone " + plan.difference.timeZone() + ".");
+        }
         if (lines.isEmpty()) {
-            return "No gateway, device, bag or rule differs from version " + plan.base + ".";
+            return "Nothing differs from version " + plan.base + ".";
         }
         if (!plan.difference.bags().removed().isEmpty()) {
             lines.add("The tuples of a removed bag are lost.");

@@ -96,6 +96,8 @@ class DailyWorkTest {
                 """);
 
         assertThat(rouse("plan", site).out()).contains("Adds: 2 rules", "Fires at once: 1 rule\n  now\n", "--base 1");
+        Files.writeString(site.resolve("site.yaml"), "time_zone: Asia/Tokyo\n");
+        assertThat(rouse("plan", site).out()).contains("time zone Asia/Tokyo");
         assertThat(rouse("apply", site, "--base", 7).err()).contains("version 1 is in force");
         assertThat(rouse("apply", site, "--base", 1, "--why", "a trial").code()).isZero();
         while (!rouse("alarms").out().contains("look at the fan")) {

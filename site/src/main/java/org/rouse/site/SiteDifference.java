@@ -9,14 +9,15 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
 
-/** What applying one site in place of another would add, change and remove, by name. */
-public record SiteDifference(Changes gateways, Changes devices, Changes bags, Changes rules) {
+/** What applying one site in place of another would add, change and remove, by name. {@code timeZone} is the new one, if it differs. */
+public record SiteDifference(
+        Changes gateways,
+        Changes devices,
+        Changes bags,
+        Changes rules,
+        @Nullable String timeZone) {
     /** The names of one kind of thing. */
-    public record Changes(List<String> added, List<String> changed, List<String> removed) {
-        public boolean any() {
-            return !added.isEmpty() || !changed.isEmpty() || !removed.isEmpty();
-        }
-    }
+    public record Changes(List<String> added, List<String> changed, List<String> removed) {}
 
     /** {@code before} is null for a cluster that has no site yet. A bag that stays keeps its tuples, so it never counts as changed. */
     public static SiteDifference of(@Nullable Site before, Site after) {
@@ -24,7 +25,10 @@ public record SiteDifference(Changes gateways, Changes devices, Changes bags, Ch
                 changes(before, after, Site::gateways, Gateway::name, gateway -> gateway),
                 changes(before, after, Site::devices, Device::name, device -> device),
                 changes(before, after, Site::bags, StoreBag::name, StoreBag::name),
-                changes(before, after, Site::rules, Rule::name, RuleText::print));
+                changes(before, after, Site::rules, Rule::name, RuleText::print),
+                before == null || before.timeZone().equals(after.timeZone())
+                        ? null
+                        : after.timeZone().getId());
     }
 
     private static <T> Changes changes(
