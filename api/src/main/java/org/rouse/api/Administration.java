@@ -13,8 +13,6 @@ import org.rouse.site.SiteFiles;
 
 /** Changes to the catalog: the site, tokens and coordinators. The catalog checks the names. */
 final class Administration {
-    private static final int WHY_CHARS = 1_000;
-
     private final Coordinator coordinator;
 
     Administration(Coordinator coordinator) {
@@ -95,10 +93,7 @@ final class Administration {
 
     private CompletableFuture<AppliedSite> apply(Buffer body, Token token) {
         Fields fields = Fields.ofBody(body, List.of("files", "why", "base"));
-        String why = Objects.requireNonNullElse(fields.optionalText("why"), "");
-        if (why.length() > WHY_CHARS) {
-            throw Rejection.invalid("why may have at most " + WHY_CHARS + " characters");
-        }
+        String why = Fields.why(Objects.requireNonNullElse(fields.optionalText("why"), ""));
         return coordinator.apply(
                 SiteFiles.of(fields.texts("files")), token.name(), why, fields.number("base", 0, Long.MAX_VALUE));
     }

@@ -19,11 +19,7 @@ final class Bags {
     }
 
     void read(Call call) {
-        String bag = call.path("bag");
-        String flaw = Names.flaw(bag);
-        if (flaw != null) {
-            throw Rejection.invalid("the name " + Names.quoted(bag) + " " + flaw);
-        }
+        String bag = Fields.name(call.path("bag"));
         Fields query = call.query(List.of("pattern", "limit"));
         ReadBag.Builder read = ReadBag.newBuilder().setBag(bag).setLimit((int)
                 query.number("limit", ApiLimits.DEFAULT_TUPLES, ApiLimits.TUPLES));
@@ -31,7 +27,7 @@ final class Bags {
         if (pattern != null) {
             read.addAllPattern(Protos.data(RuleText.parsePattern(pattern)));
         }
-        List<String> buildings = Transactions.buildings(coordinator);
+        List<String> buildings = Buildings.all(coordinator);
         if (bag.equals(Names.HEALTH)) {
             readHealth(
                     call, read.build(), buildings, BagContents.Bag.newBuilder().setName(bag));

@@ -124,7 +124,7 @@ final class Explanations {
 
     private void askAll(Call call, ShardRequest.Builder request, Consumer<List<ShardReply>> then) {
         List<CompletableFuture<ShardReply>> replies = new ArrayList<>();
-        for (String building : Transactions.buildings(coordinator)) {
+        for (String building : Buildings.all(coordinator)) {
             CompletableFuture<ShardReply> reply = new CompletableFuture<>();
             coordinator.request(building, request.build(), reply::complete);
             replies.add(reply);

@@ -18,6 +18,7 @@ import org.rouse.rules.Names;
 
 /** The named values of a JSON body or a query. A name that is not known is a mistake: it may be a misspelt one. */
 final class Fields {
+    private static final int WHY_CHARS = 1_000;
     private static final ObjectReader READER =
             new ObjectMapper(Json.FACTORY).reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
@@ -69,6 +70,23 @@ final class Fields {
     @Nullable
     String optionalText(String name) {
         return values.hasNonNull(name) ? textOf(name, values.get(name)) : null;
+    }
+
+    /** The name of a bag or a device. */
+    static String name(String name) {
+        String flaw = Names.flaw(name);
+        if (flaw != null) {
+            throw Rejection.invalid("the name " + Names.quoted(name) + " " + flaw);
+        }
+        return name;
+    }
+
+    /** A person's reason for a change. */
+    static String why(String text) {
+        if (text.length() > WHY_CHARS) {
+            throw Rejection.invalid("why may have at most " + WHY_CHARS + " characters");
+        }
+        return text;
     }
 
     Map<String, String> texts(String name) {

@@ -24,7 +24,6 @@ import org.rouse.messages.proto.RuleRow;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.TimelineRow;
-import org.rouse.rules.Names;
 
 /**
  * The lists that the console shows. Each leader sends its own first page, and the first rows of them all are the answer.
@@ -133,14 +132,9 @@ final class Inspections {
     }
 
     private void gather(Call call, Fields query, Inspect.Builder inspect, Consumer<Gathered> then) {
-        List<String> buildings = Transactions.buildings(coordinator);
-        String only = query.optionalText("building");
-        if (only != null && !buildings.contains(only)) {
-            throw new Rejection(Kind.NOT_FOUND, "the site has no building " + Names.quoted(only));
-        }
         ShardRequest request = ShardRequest.newBuilder().setInspect(inspect).build();
         Map<String, CompletableFuture<ShardReply>> replies = new LinkedHashMap<>();
-        for (String building : only == null ? buildings : List.of(only)) {
+        for (String building : Buildings.chosen(coordinator, query.optionalText("building"))) {
             CompletableFuture<ShardReply> reply = new CompletableFuture<>();
             coordinator.request(building, request, reply::complete);
             replies.put(

@@ -1,7 +1,5 @@
 package org.rouse.api;
 
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -11,11 +9,9 @@ import org.rouse.coordinator.mending.Repairs;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Mended;
 import org.rouse.messages.proto.Pause;
-import org.rouse.rules.Names;
 
 /** Pauses, comparisons and replaced devices. */
 final class Mending {
-    private static final int WHY_CHARS = 1_000;
     private static final int MOST_UNITS = 10_000;
 
     private final Coordinator coordinator;
@@ -29,10 +25,7 @@ final class Mending {
     void pause(Call call, Token token) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
             Fields fields = Fields.ofBody(body, List.of("building", "why"));
-            if (fields.text("why").length() > WHY_CHARS) {
-                throw Rejection.invalid("why may have at most " + WHY_CHARS + " characters");
-            }
-            answer(call, repairs.pause(List.of(fields.text("building")), token.name(), fields.text("why")));
+            answer(call, repairs.pause(List.of(fields.text("building")), token.name(), Fields.why(fields.text("why"))));
         });
     }
 
@@ -40,7 +33,7 @@ final class Mending {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
             Fields fields = Fields.ofBody(body, List.of("building", "afresh"));
             String building = fields.optionalText("building");
-            List<String> buildings = building == null ? Transactions.buildings(coordinator) : List.of(building);
+            List<String> buildings = building == null ? Buildings.all(coordinator) : List.of(building);
             answer(call, repairs.compare(buildings, fields.truth("afresh")));
         });
     }
@@ -76,12 +69,7 @@ final class Mending {
     }
 
     private static String device(Fields fields) {
-        String name = fields.text("device");
-        String flaw = Names.flaw(name);
-        if (flaw != null) {
-            throw Rejection.invalid("the name " + Names.quoted(name) + " " + flaw);
-        }
-        return name;
+        return Fields.name(fields.text("device"));
     }
 
     /** Lists the buildings that are paused. */
@@ -98,11 +86,7 @@ final class Mending {
                         json.writeNumberField("epoch", pause.getEpoch());
                         json.writeStringField("by", pause.getBy());
                         json.writeStringField("why", pause.getWhy());
-                        json.writeStringField(
-                                "since",
-                                Instant.EPOCH
-                                        .plus(pause.getSinceWallUs(), ChronoUnit.MICROS)
-                                        .toString());
+                        Views.time(json, "since", pause.getSinceWallUs());
                         json.writeNumberField("agreeing", answer.getValue().getAgreeing());
                         json.writeNumberField("waiting", answer.getValue().getWaiting());
                         Json.objects(json, "findings", answer.getValue().getFindingsList(), finding -> {

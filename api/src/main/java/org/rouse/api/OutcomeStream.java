@@ -18,7 +18,6 @@ import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Watch;
-import org.rouse.rules.Names;
 
 /**
  * Outcomes as server-sent events. A building is asked for more only while the client keeps up, so a slow reader costs
@@ -49,10 +48,7 @@ final class OutcomeStream {
 
     static void open(Coordinator coordinator, Gate gate, Semaphore streams, Call call) {
         String only = call.query(List.of("building")).optionalText("building");
-        List<String> buildings = Transactions.buildings(coordinator);
-        if (only != null && !buildings.contains(only)) {
-            throw new Rejection(Kind.NOT_FOUND, "the site has no building " + Names.quoted(only));
-        }
+        List<String> buildings = Buildings.chosen(coordinator, only);
         Map<String, Long> cursors = cursors(call.request().getHeader("last-event-id"));
         cursors.keySet().retainAll(buildings);
         if (!streams.tryAcquire()) {

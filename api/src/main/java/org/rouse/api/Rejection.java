@@ -1,7 +1,6 @@
 package org.rouse.api;
 
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.MistakeException;
@@ -66,7 +65,7 @@ final class Rejection extends RuntimeException {
 
     Json.Content content() {
         return json -> {
-            json.writeStringField("error", kind.name().toLowerCase(Locale.ROOT));
+            json.writeStringField("error", Json.word(kind));
             json.writeStringField("message", getMessage());
             if (!mistakes.isEmpty()) {
                 Json.strings(json, "mistakes", mistakes);

@@ -50,7 +50,7 @@ final class Transactions {
         Fields query = call.query(List.of("key", "building"));
         String key = key(query);
         String named = query.optionalText("building");
-        List<String> buildings = buildings(coordinator);
+        List<String> buildings = Buildings.all(coordinator);
         List<String> asked = named == null ? buildings : List.of(named);
         ShardRequest request = ShardRequest.newBuilder().setLookUp(key).build();
         SortedMap<String, ShardReply> replies = new TreeMap<>();
@@ -62,17 +62,6 @@ final class Transactions {
                 }
             }));
         }
-    }
-
-    /** A node that has just started may not know the site yet, and must not say that a building is missing. */
-    static List<String> buildings(Coordinator coordinator) {
-        List<String> buildings = coordinator.buildings();
-        if (buildings.isEmpty()) {
-            throw new Rejection(
-                    Kind.UNAVAILABLE,
-                    coordinator.name() + " knows of no site yet; if there is none, use 'rouse apply'");
-        }
-        return buildings;
     }
 
     private void submit(Call call, Token token, Fields fields, String lines) {
@@ -92,7 +81,7 @@ final class Transactions {
         if (building == null) {
             throw Rejection.invalid("the lines must name a bag other than the clock, so that a building can run them");
         }
-        buildings(coordinator);
+        Buildings.all(coordinator);
         coordinator.request(
                 building, ShardRequest.newBuilder().setSubmit(submit).build(), call.resume(reply -> {
                     if (reply.hasAnswer()) {

@@ -129,7 +129,7 @@ final class Views {
         json.writeEndArray();
     }
 
-    private static void time(JsonGenerator json, String field, long wallUs) throws IOException {
+    static void time(JsonGenerator json, String field, long wallUs) throws IOException {
         json.writeStringField(
                 field,
                 wallUs == 0

@@ -2,6 +2,7 @@ package org.rouse.cli;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import org.rouse.client.Answer;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
@@ -12,6 +13,14 @@ final class Answers {
 
     static String tuple(List<Object> fields) {
         return new Tuple(fields.stream().map(Answers::value).toList()).toString();
+    }
+
+    /** Its rule, its key or the commit that it follows. */
+    static String cause(Answer answer) {
+        if (answer.follows() != null) {
+            return "then of " + answer.follows();
+        }
+        return Objects.requireNonNullElse(answer.rule(), "key " + answer.key());
     }
 
     static String verdict(Answer answer) {

@@ -8,7 +8,6 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -87,7 +86,7 @@ final class HistoryCommand implements Callable<Integer> {
         return answers.isEmpty()
                 ? "Nothing was decided in that time."
                 : answers.stream()
-                        .map(answer -> answer.decided() + "  " + cause(answer) + "  " + Answers.inFull(answer))
+                        .map(answer -> answer.decided() + "  " + Answers.cause(answer) + "  " + Answers.inFull(answer))
                         .collect(Collectors.joining("\n"));
     }
 
@@ -101,13 +100,6 @@ final class HistoryCommand implements Callable<Integer> {
         }
     }
 
-    private static String cause(Answer answer) {
-        if (answer.follows() != null) {
-            return "then of " + answer.follows();
-        }
-        return Objects.requireNonNullElse(answer.rule(), Objects.requireNonNullElse(answer.key(), ""));
-    }
-
     private static String csv(List<Answer> answers) {
         StringWriter text = new StringWriter();
         try (CSVPrinter rows = new CSVPrinter(
@@ -118,7 +110,7 @@ final class HistoryCommand implements Callable<Integer> {
                 rows.printRecord(Stream.of(
                                 answer.decided(),
                                 answer.txn(),
-                                answer.follows() != null ? cause(answer) : answer.rule(),
+                                answer.follows() != null ? Answers.cause(answer) : answer.rule(),
                                 answer.key(),
                                 answer.outcome(),
                                 answer.reason(),

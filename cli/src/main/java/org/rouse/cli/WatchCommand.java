@@ -60,12 +60,9 @@ final class WatchCommand implements Callable<Integer>, RouseClient.Watcher {
                 ? ""
                 : DateTimeFormatter.ofPattern("HH:mm:ss.SSS  ")
                         .format(Instant.parse(decided).atZone(ZoneId.systemDefault()));
-        String cause = answer.follows() != null
-                ? "then of " + answer.follows()
-                : answer.rule() == null ? "key " + answer.key() : answer.rule();
         String ops = answer.ops().stream().limit(OPS_SHOWN).map(Answers::op).collect(Collectors.joining("; "));
         int more = answer.ops().size() - OPS_SHOWN;
-        return (time + cause + "  " + Answers.verdict(answer) + "  " + ops
+        return (time + Answers.cause(answer) + "  " + Answers.verdict(answer) + "  " + ops
                         + (more > 0 ? "; and " + more + " more" : ""))
                 .strip();
     }

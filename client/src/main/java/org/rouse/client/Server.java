@@ -4,23 +4,17 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
-import java.net.InetAddress;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URL;
-import java.net.UnknownHostException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocketFactory;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /** One coordinator's API. The token goes to it alone: through no proxy or redirect, and in the clear only on loopback. */
@@ -36,7 +30,7 @@ final class Server {
         if (address.getHost() == null || !(secure || "http".equals(address.getScheme()))) {
             throw new IllegalArgumentException(address + " is not an address such as https://host:7400");
         }
-        if (!secure && !isLoopback(address.getHost())) {
+        if (!secure && !Trust.isLoopback(address.getHost())) {
             throw new IllegalArgumentException(address + " would carry the token in the clear; use https");
         }
         if (!token.matches("[!-~]+")) {
@@ -93,27 +87,10 @@ final class Server {
         }
     }
 
-    /** Only a literal address or localhost counts: what another name resolves to can change. */
-    private static boolean isLoopback(String host) {
-        try {
-            return host.equals("localhost")
-                    || (host.matches("127(\\.[0-9]{1,3}){3}|\\[.*]")
-                            && InetAddress.getByName(host).isLoopbackAddress());
-        } catch (UnknownHostException malformed) {
-            return false;
-        }
-    }
-
     private static SSLSocketFactory trusting(Path authority) {
-        try (InputStream pem = Files.newInputStream(authority)) {
-            KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-            trusted.load(null, null);
-            trusted.setCertificateEntry(
-                    "rouse", CertificateFactory.getInstance("X.509").generateCertificate(pem));
-            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trust.init(trusted);
+        try {
             SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, trust.getTrustManagers(), null);
+            context.init(null, Trust.in(authority).getTrustManagers(), null);
             return context.getSocketFactory();
         } catch (IOException | GeneralSecurityException unreadable) {
             throw new IllegalArgumentException("cannot read the cluster's certificate from " + authority, unreadable);

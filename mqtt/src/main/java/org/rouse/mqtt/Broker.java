@@ -11,13 +11,8 @@ import com.hivemq.client.mqtt.mqtt5.message.auth.Mqtt5SimpleAuth;
 import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
 import com.hivemq.client.mqtt.mqtt5.message.subscribe.Mqtt5RetainHandling;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -27,7 +22,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import javax.net.ssl.TrustManagerFactory;
+import org.rouse.client.Trust;
 
 /**
  * The connection to the broker, which any thread may publish on. Topics are given without the prefix.
@@ -68,7 +63,7 @@ final class Broker {
         if (settings.isTls()) {
             Path authority = settings.authority();
             builder = builder.sslConfig(MqttClientSslConfig.builder()
-                    .trustManagerFactory(authority == null ? null : trusting(authority))
+                    .trustManagerFactory(authority == null ? null : Trust.in(authority))
                     .build());
         }
         if (settings.user() != null) {
@@ -154,22 +149,6 @@ final class Broker {
             throw new IOException("the broker: " + cause.getMessage(), failure);
         } catch (TimeoutException late) {
             throw new IOException("the broker does not answer", late);
-        }
-    }
-
-    private static TrustManagerFactory trusting(Path authority) throws IOException {
-        try (InputStream pem = Files.newInputStream(authority)) {
-            KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-            store.load(null, null);
-            for (Certificate certificate :
-                    CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
-                store.setCertificateEntry("authority-" + store.size(), certificate);
-            }
-            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trust.init(store);
-            return trust;
-        } catch (GeneralSecurityException unreadable) {
-            throw new IOException(authority + " is not a PEM file of certificates", unreadable);
         }
     }
 }

@@ -3,6 +3,7 @@ package org.rouse.mqtt;
 import java.net.URI;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.rouse.client.Trust;
 
 /**
  * How to reach a broker. As with the API, there is no way to speak to one beyond loopback without TLS.
@@ -26,7 +27,7 @@ public record BrokerSettings(
             throw new IllegalArgumentException(
                     "a broker is mqtts://HOST[:PORT] or mqtt://HOST[:PORT], with no user in it");
         }
-        if (url.getScheme().equals("mqtt") && !isLoopback(url.getHost())) {
+        if (url.getScheme().equals("mqtt") && !Trust.isLoopback(url.getHost())) {
             throw new IllegalArgumentException(
                     "mqtt:// is only for a broker on this machine; use mqtts://" + url.getHost());
         }
@@ -44,9 +45,5 @@ public record BrokerSettings(
 
     int port() {
         return url.getPort() >= 0 ? url.getPort() : isTls() ? TLS_PORT : PLAIN_PORT;
-    }
-
-    private static boolean isLoopback(String host) {
-        return host.matches("localhost|127(\\.\\d{1,3}){3}|\\[::1]");
     }
 }

@@ -67,7 +67,7 @@ final class LineReader {
         RuleParser.IfLineContext test = (RuleParser.IfLineContext) line;
         List<Expression> sides = sums(test.sum());
         Relation relation = relation(test.RELATION());
-        if (orders(relation)) {
+        if (relation.orders()) {
             sides.forEach(side -> requireNumber(side, relation));
         }
         return new Line.If(sides.get(0), relation, sides.get(1));
@@ -91,8 +91,7 @@ final class LineReader {
             throw new SyntaxException(number, "any and all stand between rd and a name with a * in it");
         }
         if (!quantified && Glob.isGlob(bag)) {
-            throw new SyntaxException(
-                    number, Names.quoted(bag) + " holds a *, which only put, for, rd any and rd all can expand");
+            throw Scope.misplacedGlob(bag, number);
         }
         onClock = bag.equals(Names.CLOCK);
         List<Line.Field> fields = fields(seek.pattern());
@@ -104,9 +103,7 @@ final class LineReader {
 
     /** The share of the bag {@code health} that has the device, whose name may still hold placeholders. */
     private String healthOf(Line.Field device) {
-        if (device.condition() instanceof Condition.Compare compare
-                && compare.relation() == Relation.EQUAL
-                && compare.operand() instanceof Value.Text name) {
+        if (device.condition().only() instanceof Value.Text name) {
             return Names.health(Names.building(name.text()));
         }
         throw new SyntaxException(
@@ -146,7 +143,7 @@ final class LineReader {
         }
         Relation relation = relation(test.RELATION());
         Value operand = Literals.value(test.literal());
-        if (orders(relation)) {
+        if (relation.orders()) {
             requireNumber(new Expression.Literal(operand), relation);
         }
         return new Condition.Compare(relation, operand);
@@ -227,10 +224,6 @@ final class LineReader {
             throw new SyntaxException(number, "a variable's name has at most " + Limits.NAME_CHARS + " characters");
         }
         return name;
-    }
-
-    private static boolean orders(Relation relation) {
-        return relation != Relation.EQUAL && relation != Relation.NOT_EQUAL;
     }
 
     private static Relation relation(TerminalNode symbol) {

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 import java.util.List;
 import java.util.Locale;
 import org.rouse.tuples.Condition;
-import org.rouse.tuples.Relation;
 
 /**
  * The canonical text of rules and lines. A rule's identity is this text, so printing an existing rule differently
@@ -20,7 +19,7 @@ final class Printer {
 
     static String rule(Rule rule) {
         return "rule " + rule.name() + "\n"
-                + "  priority " + rule.priority().name().toLowerCase(Locale.ROOT) + "\n"
+                + "  priority " + rule.priority().word() + "\n"
                 + "  deadline " + Durations.print(rule.deadline()) + "\n"
                 + (rule.rest().isZero() ? "" : "  at most every " + Durations.print(rule.rest()) + "\n")
                 + (rule.dwell().isZero() ? "when\n" : "when for " + Durations.print(rule.dwell()) + "\n")
@@ -70,8 +69,7 @@ final class Printer {
         if (condition instanceof Condition.Any) {
             return "?" + field.variable();
         }
-        boolean equality = condition instanceof Condition.Compare compare && compare.relation() == Relation.EQUAL;
-        return "?" + field.variable() + (equality ? " = " : " ") + condition;
+        return "?" + field.variable() + (condition.only() != null ? " = " : " ") + condition;
     }
 
     private static String list(List<Expression> expressions) {

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
@@ -63,14 +62,10 @@ final class RuleDraft {
 
     void priority(Token word) {
         requireOption("priority", priority, word.getLine());
-        for (Priority candidate : Priority.values()) {
-            if (candidate.name().toLowerCase(Locale.ROOT).equals(word.getText())) {
-                priority = candidate;
-                return;
-            }
-        }
-        throw new SyntaxException(
-                word.getLine(), "a priority is safety, manual, normal or comfort, not " + Names.quoted(word.getText()));
+        priority = Priority.of(word.getText())
+                .orElseThrow(() -> new SyntaxException(
+                        word.getLine(),
+                        "a priority is safety, manual, normal or comfort, not " + Names.quoted(word.getText())));
     }
 
     void deadline(Token time) {

@@ -72,13 +72,17 @@ final class Scope {
                     return "x";
                 });
         if (!mayBeGlob && Glob.isGlob(name)) {
-            throw new SyntaxException(
-                    number, Names.quoted(name) + " holds a *, which only put, for, rd any and rd all can expand");
+            throw misplacedGlob(name, number);
         }
         String flaw = Names.flaw(sample.replace('*', 'x'));
         if (flaw != null) {
             throw new SyntaxException(number, "the name " + Names.quoted(name) + " " + flaw);
         }
+    }
+
+    static SyntaxException misplacedGlob(String name, int number) {
+        return new SyntaxException(
+                number, Names.quoted(name) + " holds a *, which only put, for, rd any and rd all can expand");
     }
 
     private static void checkBuiltIn(Line line, String bag, int number) {

@@ -7,10 +7,8 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Consumer;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Priority;
@@ -48,7 +46,7 @@ final class RequestsFile {
                 .put("at_ms", new BigDecimal(ScenarioTables.millis(request.atUs())))
                 .put("key", request.key())
                 .put("deadline_ms", request.deadline().toMillis())
-                .put("priority", word(request.priority()))
+                .put("priority", request.priority().word())
                 .put("ops", request.ops())
                 .toString();
     }
@@ -70,13 +68,6 @@ final class RequestsFile {
     }
 
     private static Priority priority(String text) {
-        return Arrays.stream(Priority.values())
-                .filter(priority -> word(priority).equals(text))
-                .findFirst()
-                .orElseThrow(() -> new BadCell("is not safety, manual, normal or comfort"));
-    }
-
-    private static String word(Priority priority) {
-        return priority.name().toLowerCase(Locale.ROOT);
+        return Priority.of(text).orElseThrow(() -> new BadCell("is not safety, manual, normal or comfort"));
     }
 }

@@ -37,15 +37,6 @@ public record Scenario(
         return matching(site, glob);
     }
 
-    /** How many firings {@code expects} names after the warm-up. */
-    public long expectedFirings() {
-        long warmupUs = Fields.toMicros(settings.warmup());
-        return stimuli.stream()
-                .filter(stimulus -> stimulus.atUs() >= warmupUs)
-                .mapToLong(stimulus -> stimulus.expects().size())
-                .sum();
-    }
-
     /** Whether a rule or a request may read the bag {@code clock}. */
     public boolean readsClock() {
         return requests.stream().anyMatch(request -> request.ops().contains(Names.CLOCK))

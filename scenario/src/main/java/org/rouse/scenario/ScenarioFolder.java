@@ -112,7 +112,7 @@ public final class ScenarioFolder {
         } catch (NoSuchFileException e) {
             mistakes.add(new Mistake(SettingsFile.NAME, 0, "this file is missing; it needs at least a duration"));
         } catch (IOException e) {
-            mistakes.add(unreadable(SettingsFile.NAME, e));
+            mistakes.add(SiteFiles.unreadable(SettingsFile.NAME, e));
         }
         return null;
     }
@@ -122,13 +122,9 @@ public final class ScenarioFolder {
         try {
             return Files.exists(file) ? RequestsFile.parse(Files.readString(file), mistakes::add) : List.of();
         } catch (IOException e) {
-            mistakes.add(unreadable(RequestsFile.NAME, e));
+            mistakes.add(SiteFiles.unreadable(RequestsFile.NAME, e));
             return List.of();
         }
-    }
-
-    private static Mistake unreadable(String file, IOException failure) {
-        return new Mistake(file, 0, "it cannot be read as UTF-8 text: " + failure);
     }
 
     private static Mistake inSite(Mistake mistake, Path folder) {

@@ -35,7 +35,6 @@ public record Settings(
         public static final Radio DEFAULT = new Radio(Duration.ZERO, Duration.ofMillis(12), 0, 0);
     }
 
-    /** Three coordinators, the default radio and no faults. */
     /** Reads a length of time as scenario.yaml writes it, such as 150ms or 8h. */
     public static Duration duration(String text) {
         try {
@@ -45,6 +44,7 @@ public record Settings(
         }
     }
 
+    /** Three coordinators, the default radio and no faults. */
     public static Settings of(long seed, Duration warmup, Duration duration) {
         return new Settings(seed, warmup, duration, 3, 3, DEFAULT_START, Radio.DEFAULT, List.of());
     }

@@ -1,7 +1,6 @@
 package org.rouse.site;
 
 import java.util.HashMap;
-import java.util.Locale;
 import java.util.Map;
 import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
@@ -17,7 +16,7 @@ final class ContestedPoints {
     private record Writer(String rule, Priority priority) {
         @Override
         public String toString() {
-            return rule + " (" + priority.name().toLowerCase(Locale.ROOT) + ")";
+            return rule + " (" + priority.word() + ")";
         }
     }
 

@@ -9,7 +9,6 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Placeholders;
 import org.rouse.tuples.Condition;
-import org.rouse.tuples.Relation;
 import org.rouse.tuples.Value;
 
 /** Expands and checks the lines that read the bag {@code health}. */
@@ -53,10 +52,6 @@ final class HealthLines {
     }
 
     private static @Nullable String device(Line.Seek line) {
-        return line.fields().get(0).condition() instanceof Condition.Compare compare
-                        && compare.relation() == Relation.EQUAL
-                        && compare.operand() instanceof Value.Text name
-                ? name.text()
-                : null;
+        return line.fields().get(0).condition().only() instanceof Value.Text name ? name.text() : null;
     }
 }

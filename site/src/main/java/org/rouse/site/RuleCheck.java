@@ -11,7 +11,6 @@ import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.tuples.Condition;
-import org.rouse.tuples.Relation;
 import org.rouse.tuples.Value;
 
 /** Checks the lines of one expanded rule, in order, against the points that they name. */
@@ -155,9 +154,7 @@ final class RuleCheck {
         } else if (line instanceof Line.If test) {
             expressions = List.of(test.left(), test.right());
         }
-        boolean ordered = line instanceof Line.If test
-                && test.relation() != Relation.EQUAL
-                && test.relation() != Relation.NOT_EQUAL;
+        boolean ordered = line instanceof Line.If test && test.relation().orders();
         for (Expression expression : expressions) {
             if (ordered || expression instanceof Expression.Operation) {
                 for (String variable : expression.variables()) {
@@ -179,10 +176,8 @@ final class RuleCheck {
             first = literal.value();
         } else if (line instanceof Line.Seek seek
                 && seek.fields().size() == 2
-                && seek.fields().get(0).variable() == null
-                && seek.fields().get(0).condition() instanceof Condition.Compare compare
-                && compare.relation() == Relation.EQUAL) {
-            first = compare.operand();
+                && seek.fields().get(0).variable() == null) {
+            first = seek.fields().get(0).condition().only();
         }
         return first instanceof Value.Text text ? text.text() : null;
     }

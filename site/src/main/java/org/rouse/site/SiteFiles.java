@@ -57,7 +57,7 @@ public record SiteFiles(SortedMap<String, String> files) {
         return name.startsWith("rules/") && name.endsWith(".rules");
     }
 
-    static Mistake unreadable(String file, IOException failure) {
+    public static Mistake unreadable(String file, IOException failure) {
         return new Mistake(
                 file,
                 0,

@@ -1,6 +1,7 @@
 package org.rouse.tuples;
 
 import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 
 /** What a pattern asks of one field. {@code toString} gives it as the rule language writes it. */
 public sealed interface Condition {
@@ -8,11 +9,20 @@ public sealed interface Condition {
 
     boolean accepts(Value value);
 
+    /** The one value that it accepts, if it names one. */
+    @Nullable
+    Value only();
+
     /** Accepts every value. */
     record Any() implements Condition {
         @Override
         public boolean accepts(Value value) {
             return true;
+        }
+
+        @Override
+        public @Nullable Value only() {
+            return null;
         }
 
         @Override
@@ -26,6 +36,11 @@ public sealed interface Condition {
         @Override
         public boolean accepts(Value value) {
             return relation.holds(value, operand);
+        }
+
+        @Override
+        public @Nullable Value only() {
+            return relation == Relation.EQUAL ? operand : null;
         }
 
         @Override
@@ -48,6 +63,11 @@ public sealed interface Condition {
 
         public boolean wraps() {
             return low.compareTo(high) > 0;
+        }
+
+        @Override
+        public @Nullable Value only() {
+            return null;
         }
 
         @Override

@@ -21,7 +21,7 @@ final class Index {
             List<Shape> shapes = new ArrayList<>(1);
             for (int position = 0; position < size; position++) {
                 Condition condition = pattern.conditions().get(position);
-                if (condition instanceof Condition.Compare compare && compare.relation() == Relation.EQUAL) {
+                if (condition.only() != null) {
                     given.add(position);
                 } else if (!(condition instanceof Condition.Any)) {
                     shapes.add(new Shape(size, given, position));

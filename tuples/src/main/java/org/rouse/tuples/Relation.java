@@ -16,7 +16,7 @@ public enum Relation {
     }
 
     public boolean holds(Value left, Value right) {
-        if (this == EQUAL || this == NOT_EQUAL) {
+        if (!orders()) {
             return left.equals(right) == (this == EQUAL);
         }
         if (!(left instanceof Value.Decimal a && right instanceof Value.Decimal b)) {
@@ -29,6 +29,11 @@ public enum Relation {
             case GREATER -> order > 0;
             default -> order >= 0;
         };
+    }
+
+    /** Whether it asks for numbers. */
+    public boolean orders() {
+        return this != EQUAL && this != NOT_EQUAL;
     }
 
     /** Of two numbers, exactly one of a relation and its opposite holds. */

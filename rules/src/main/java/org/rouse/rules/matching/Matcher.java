@@ -226,7 +226,7 @@ public final class Matcher {
             if (seek.verb() == Line.Verb.GET) {
                 return effects.add(new Effect.Take(seek.bag(), entry));
             }
-            if (bindsNothing(seek)) {
+            if (!seek.verb().binds()) {
                 spent = true;
                 unbind();
                 return seek.verb() == Line.Verb.DROP && effects.add(new Effect.Take(seek.bag(), entry));
@@ -238,11 +238,7 @@ public final class Matcher {
 
         private boolean findNothing(Line.Seek seek, Pattern sought) {
             spent = true;
-            return bindsNothing(seek) && effects.add(new Effect.Absent(seek.bag(), sought));
-        }
-
-        private boolean bindsNothing(Line.Seek seek) {
-            return seek.verb() == Line.Verb.NONE || seek.verb() == Line.Verb.DROP;
+            return !seek.verb().binds() && effects.add(new Effect.Absent(seek.bag(), sought));
         }
 
         private void unbind() {

@@ -17,7 +17,11 @@ class GeneratorTest {
 
         assertThat(scenario.site().devices()).hasSize(4000);
         assertThat(scenario.site().rules()).hasSize(601);
-        assertThat(scenario.expectedFirings()).isBetween(23_000L, 25_000L);
+        assertThat(scenario.stimuli().stream()
+                        .filter(stimulus -> stimulus.atUs() >= Recipe.WARMUP_MS * 1000)
+                        .mapToLong(stimulus -> stimulus.expects().size())
+                        .sum())
+                .isBetween(23_000L, 25_000L);
     }
 
     @Test

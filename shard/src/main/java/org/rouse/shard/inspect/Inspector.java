@@ -1,7 +1,6 @@
 package org.rouse.shard.inspect;
 
 import java.util.Comparator;
-import java.util.Locale;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -137,7 +136,7 @@ public final class Inspector {
             return RuleRow.newBuilder()
                     .setName(rule.name())
                     .setBuilding(tenure.building())
-                    .setPriority(rule.priority().name().toLowerCase(Locale.ROOT))
+                    .setPriority(rule.priority().word())
                     .setState(state.apply(rule))
                     .setCommitted(attempts.committed())
                     .setAborted(attempts.aborted())

@@ -1,0 +1,33 @@
+package org.rouse.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rouse.api.Rejection.Kind;
+import org.rouse.coordinator.Coordinator;
+import org.rouse.rules.Names;
+
+/** The buildings that a request is put to. */
+final class Buildings {
+    private Buildings() {}
+
+    /** A node that has just started may not know the site yet, and must not say that a building is missing. */
+    static List<String> all(Coordinator coordinator) {
+        List<String> buildings = coordinator.buildings();
+        if (buildings.isEmpty()) {
+            throw new Rejection(
+                    Kind.UNAVAILABLE,
+                    coordinator.name() + " knows of no site yet; if there is none, use 'rouse apply'");
+        }
+        return buildings;
+    }
+
+    /** The one that is named, or else all. */
+    static List<String> chosen(Coordinator coordinator, @Nullable String only) {
+        List<String> all = all(coordinator);
+        if (only != null && !all.contains(only)) {
+            throw new Rejection(
+                    Kind.NOT_FOUND, "the site has no building " + Names.quoted(only) + Names.suggestion(only, all));
+        }
+        return only == null ? all : List.of(only);
+    }
+}
