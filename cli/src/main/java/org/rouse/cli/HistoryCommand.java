@@ -1,8 +1,6 @@
 package org.rouse.cli;
 
 import java.io.IOException;
-import java.io.StringWriter;
-import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
@@ -10,9 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVPrinter;
 import org.jspecify.annotations.Nullable;
 import org.rouse.client.Answer;
 import org.rouse.client.RouseClient;
@@ -78,7 +73,7 @@ final class HistoryCommand implements Callable<Integer> {
                 .forEach((building, missed) -> output.progress("The leader of " + building + " does not have "
                         + Output.count(missed, "earlier decision") + "."));
         List<Answer> shown = recalled.decisions();
-        output.result(Map.of("decisions", shown), () -> csv ? csv(shown) : text(shown));
+        output.result(Map.of("decisions", shown), () -> csv ? AuditTable.of(shown) : text(shown));
         return Exit.FINE;
     }
 
@@ -98,36 +93,5 @@ final class HistoryCommand implements Callable<Integer> {
         } catch (DateTimeParseException unreadable) {
             throw Exit.badInput(Names.quoted(when) + " is not a time; write one such as 2027-01-05T03:00:00+01:00");
         }
-    }
-
-    private static String csv(List<Answer> answers) {
-        StringWriter text = new StringWriter();
-        try (CSVPrinter rows = new CSVPrinter(
-                text, CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get())) {
-            rows.printRecord("decided", "txn", "rule", "key", "outcome", "reason", "bag", "detail", "ops");
-            for (Answer answer : answers) {
-                String ops = answer.ops().stream().map(Answers::op).collect(Collectors.joining("; "));
-                rows.printRecord(Stream.of(
-                                answer.decided(),
-                                answer.txn(),
-                                answer.follows() != null ? Answers.cause(answer) : answer.rule(),
-                                answer.key(),
-                                answer.outcome(),
-                                answer.reason(),
-                                answer.bag(),
-                                answer.detail(),
-                                ops)
-                        .map(HistoryCommand::asText)
-                        .toList());
-            }
-        } catch (IOException impossible) {
-            throw new UncheckedIOException(impossible);
-        }
-        return text.toString().stripTrailing();
-    }
-
-    /** A spreadsheet would run a cell that starts like a formula. */
-    private static String asText(@Nullable String cell) {
-        return cell == null ? "" : cell.matches("(?s)\\s*[=+@-].*") ? "'" + cell : cell;
     }
 }

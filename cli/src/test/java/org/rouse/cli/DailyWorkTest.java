@@ -117,7 +117,7 @@ class DailyWorkTest {
                 .contains("=1+1  committed", "(\"speed\", 42)")
                 .doesNotContain("b01/");
         assertThat(rouse("history", "b02/c02/lab-2/fan", "--csv").out())
-                .startsWith("decided,txn")
+                .startsWith("\uFEFFdecided,txn")
                 .contains(",'=1+1,committed");
     }
 
