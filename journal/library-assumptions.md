@@ -36,8 +36,9 @@ depth that fits depends on the compiler of the moment.
 
 ## A second reading
 
-Another model read the sources of the HiveMQ MQTT client (1.4.0, the newest at hand; Rouse uses 1.4.2) and of MicroRaft 0.9's
-node, log, state and handlers. Netty and Vert.x were again judged by their known behaviour, not their sources.
+Another model read the sources of the HiveMQ MQTT client's connect, publish and session handlers, and of MicroRaft 0.9's node,
+log, state and request handlers. Of Vert.x it read the HTTP/1 connection, request and response, and of Netty the TLS handshake,
+both from snapshots a little older than the releases in use (5.2.0 and 4.2.8).
 
 | assumed | in fact | fix | test |
 |---|---|---|---|
@@ -52,7 +53,9 @@ the others leave, and can always have its share. I did not measure the heap unde
 
 These hold. The MQTT client checks the broker's host name, completes every publish when a session ends (so the bridge's 256
 permits come back), never blocks a publisher, and drops a subscription with its session. MicroRaft takes up only the first
-uncommitted change of members in an append, and the leader never has two. Host names were said to be resolved once, but the
+uncommitted change of members in an append, and the leader never has two. Vert.x tells a request of a
+connection that closes mid-body, so its permits come back, and fails rather than throws when a file is sent to a closed one.
+Netty reports a handshake before any data that follows it. Host names were said to be resolved once, but the
 cluster file is read, and its names looked up, every 2 s.
 
 ## Keeping out, line by line
@@ -70,6 +73,8 @@ cluster file is read, and its names looked up, every 2 s.
 - A gateway, or the keys of three devices, can halt its buildings' shards by claiming numbers that their logs lack. Demanding
   a second gateway's word would blind a building with one cell to a log that has lost its end.
 - The last 4,096 changes of a bag that another building follows are bounded in number only.
+- Vert.x serves pipelined requests whether or not the client reads, so such a client makes replies queue without bound. I read this
+  and did not try it.
 - Any operator may use the priority `manual`.
 - A cluster that starts from nothing with old secrets repeats nonces. The docs forbid it, and nothing enforces it. A mark in
   the credentials fails where they are read-only or copied afresh. Starting counters from the clock would mend the downlink, but an
