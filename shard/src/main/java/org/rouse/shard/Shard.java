@@ -19,6 +19,7 @@ import org.rouse.platform.Transport;
 import org.rouse.replication.Replica;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.clients.Replies;
+import org.rouse.shard.leading.Peers;
 import org.rouse.shard.mending.Overhaul;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.state.Capture;
@@ -70,7 +71,9 @@ public final class Shard implements Replica.Machine {
     /** Starts listening. */
     public void attach(Replica member) {
         replica = member;
-        office.listen((gateway, message) -> office.handBack(() -> redirect(gateway, message)));
+        office.listen(
+                (gateway, message) -> office.handBack(() -> redirect(gateway, message)),
+                batch -> office.handBack(() -> relay(batch)));
     }
 
     public boolean isLeading() {
@@ -219,6 +222,13 @@ public final class Shard implements Replica.Machine {
             requireNonNull(replica).propose(term, order.entry(term, steadyUs, loop.wallUs()));
         } else {
             order.reply().accept(office.notLeading());
+        }
+    }
+
+    private void relay(byte[] batch) {
+        String believed = requireNonNull(replica).leader();
+        if (believed != null && !believed.equals(transport.self())) {
+            transport.send(believed, Peers.relayedMailbox(building), batch);
         }
     }
 

@@ -32,6 +32,7 @@ class TellingTest {
     private final TestCampus campus = new TestCampus();
     private final TestGateway gateway = campus.gateway("a");
     private final List<PeerBatch> toC = listen("c", "shard/c", PeerBatch.parser());
+    private long batches;
 
     @Test
     void aPrepareWaitsForItsNumber() {
@@ -159,7 +160,8 @@ class TellingTest {
     }
 
     private void say(PeerMessage.Builder message) {
-        PeerBatch.Builder batch = PeerBatch.newBuilder().setBuilding("c").addMessages(message);
+        PeerBatch.Builder batch =
+                PeerBatch.newBuilder().setBuilding("c").setNumber(++batches).addMessages(message);
         campus.transport("c").send("a", "shard/a", batch.build().toByteArray());
         campus.pass(10);
     }

@@ -12,7 +12,10 @@ import org.rouse.shard.proto.Describe;
 import org.rouse.shard.proto.PeerBatch;
 import org.rouse.shard.proto.PeerMessage;
 
-/** Sends to other shards' leaders, and to this one, in ordered batches. It finds a leader by asking all the members. */
+/**
+ * Sends to other shards' leaders, and to this one, in ordered batches. It finds a leader by asking all the members. They
+ * pass the batch on, so two leaders that are cut off only from each other still end their transactions.
+ */
 public final class Peers {
     private static final long SEEK_EVERY_US = 50_000;
 
@@ -29,6 +32,8 @@ public final class Peers {
         String leader;
 
         long term;
+        long sent;
+        long received;
         boolean suspect;
         long nextSeekUs = Long.MIN_VALUE;
     }
@@ -46,6 +51,11 @@ public final class Peers {
 
     public static String mailbox(String building) {
         return "shard/" + building;
+    }
+
+    /** For what a follower passes on, which goes no further. */
+    public static String relayedMailbox(String building) {
+        return "relayed/" + building;
     }
 
     public boolean exists(String building) {
@@ -71,11 +81,13 @@ public final class Peers {
         send(building, message);
     }
 
-    public void receive(String node, PeerBatch batch) {
+    /** {@code node} is null if the batch was passed on, and then the answer goes through the members too. */
+    public void receive(@Nullable String node, PeerBatch batch) {
         Peer peer = peer(batch.getBuilding());
-        if (batch.getTerm() < peer.term) {
+        if (batch.getTerm() < peer.term || (batch.getTerm() == peer.term && batch.getNumber() <= peer.received)) {
             return;
         }
+        peer.received = batch.getNumber();
         peer.term = batch.getTerm();
         peer.leader = node;
         if (peer.suspect) {
@@ -110,6 +122,7 @@ public final class Peers {
         byte[] batch = PeerBatch.newBuilder()
                 .setBuilding(tenure.building())
                 .setTerm(tenure.term())
+                .setNumber(++peer.sent)
                 .addAllMessages(peer.outbox)
                 .build()
                 .toByteArray();
