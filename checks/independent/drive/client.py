@@ -72,11 +72,11 @@ class Client:
         return self._exchange("last look" if is_last else "look", request, "GET", path)
 
     def _exchange(self, how, request, method, path, payload=None):
-        sent = time.time()
+        sent, node = time.time(), self._node + 1
         code, body = self._call(method, path, payload)
         if body.get("parts"):
             self._device_logs.drain()
-        self._record.note("answer", how=how, key=request["key"], sent=sent, status=code, body=body)
+        self._record.note("answer", how=how, key=request["key"], sent=sent, coordinator=node, status=code, body=body)
         return code, body
 
     def _call(self, method, path, payload=None):
