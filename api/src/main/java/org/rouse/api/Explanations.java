@@ -4,6 +4,8 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -135,11 +137,12 @@ final class Explanations {
                         replies.stream().map(CompletableFuture::join).toList()));
     }
 
-    /** "Not found" is said only if every building has said it. */
+    /** "Not found" is said only if every building has said it, in the words of the one with the most to add. */
     private static Rejection worst(List<ShardReply> replies) {
         return Rejection.of(replies.stream()
                 .filter(reply -> !reply.hasNotFound() && !reply.hasExplanation())
                 .findFirst()
-                .orElse(replies.get(0)));
+                .orElse(Collections.max(replies, Comparator.comparingInt(reply -> reply.getNotFound()
+                        .length()))));
     }
 }

@@ -61,15 +61,31 @@ class DailyWorkTest {
     @Test
     void whyNamesTheLineThatIsNotMetAndWhoLastWrote() {
         assertThat(rouse("why", "purge:b01/c01/lab-2").out())
-                .contains("It does not match", "co2", "not met", "by the device");
+                .contains("It does not match", "co2", "not met", "by the device", "\nthen put b01/c01/lab-2/damper-a");
 
         String txn = rouse("put", "b01/c02/lab-2/fan", "(\"speed\", 41)", "--key", "by-hand", "--json")
                 .out()
                 .replaceAll("(?s).*\"txn\":\"([^\"]+)\".*", "$1");
         assertThat(rouse("why", "b01/c02/lab-2/fan").out())
-                .contains("(\"speed\", 41)", "by by-hand " + txn, "purge:b01/c02/lab-2");
+                .contains("(\"speed\", 41)", "by by-hand in " + txn, "purge:b01/c02/lab-2");
         assertThat(rouse("why", txn).out()).contains(txn + " committed", "put b01/c02/lab-2/fan");
         assertThat(rouse("why", "nothing").code()).isNotZero();
+        assertThat(rouse("why", "purge", "--json").out()).contains("such as purge:b0");
+        assertThat(rouse("why", "b02/c01/lab-2/fna", "--json").out()).contains("did you mean b02/c01/lab-2/fan?");
+    }
+
+    @Test
+    void whyShowsTheHoldsThatABagHidesUntilTheyAreReleased() {
+        String damper = "b02/c01/lab-2/damper-b";
+        rouse("txn", "hold " + damper + " (\"position\", 70)");
+        rouse("txn", "--priority", "manual", "hold " + damper + " (\"position\", 90) for 1h");
+        assertThat(rouse("why", damper).out())
+                .contains(
+                        "Its health is ok", "70) is held at the priority normal", "90) is held at the priority manual");
+
+        rouse("txn", "release " + damper + " (\"position\")");
+        rouse("txn", "--priority", "manual", "release " + damper + " (\"position\")");
+        assertThat(rouse("why", damper).out()).doesNotContain("is held");
     }
 
     @Test

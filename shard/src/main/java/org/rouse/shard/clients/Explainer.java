@@ -17,6 +17,7 @@ import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Line;
+import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
 import org.rouse.rules.matching.Matcher;
@@ -25,7 +26,6 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Participant;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Mark;
-import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.Notes;
 import org.rouse.tuples.Bag;
 import org.rouse.tuples.Entry;
@@ -50,9 +50,23 @@ public final class Explainer {
     public void explain(String name, Consumer<ShardReply> reply) {
         Explanation.Builder explanation = explanation(name);
         ShardReply.Builder answer = explanation == null
-                ? ShardReply.newBuilder().setNotFound("no rule, bag or recent transaction has this name")
+                ? ShardReply.newBuilder().setNotFound("no rule, bag or recent transaction has this name" + hint(name))
                 : ShardReply.newBuilder().setExplanation(explanation);
         tenure.log().afterBarrier(() -> reply.accept(answer.build()));
+    }
+
+    private String hint(String name) {
+        List<String> rules =
+                tenure.plan().rules().values().stream().map(Rule::name).toList();
+        return rules.stream()
+                .filter(rule -> Notes.names(name, rule))
+                .findFirst()
+                .map(rule -> "; it is a template, so name one of its rules, such as " + rule)
+                .orElseGet(() -> name.contains(":")
+                        ? Names.suggestion(name, rules)
+                        : Names.building(name).equals(tenure.building())
+                                ? tenure.plan().suggestion(name)
+                                : "");
     }
 
     private Explanation.@Nullable Builder explanation(String name) {
@@ -99,6 +113,14 @@ public final class Explainer {
             explanation.addFacts(disabled.getBy() + " has disabled it for another "
                     + seconds(disabled.getUntilSteadyUs() - tenure.steadyUs()) + ".");
         }
+        if (tenure.halted() != null) {
+            explanation.addFacts("No rule of " + tenure.building() + " fires: " + tenure.halted() + ".");
+        }
+        Long restingSinceUs = tenure.state().restingSinceUs(id);
+        long restUs = restingSinceUs == null ? 0 : restingSinceUs + rule.rest().toMillis() * 1000 - tenure.steadyUs();
+        if (restUs > 0) {
+            explanation.addFacts("Its at most every keeps it from firing for another " + seconds(restUs) + ".");
+        }
         Matcher.Result result =
                 Matcher.solve(rule.when(), Map.of(), tenure.state().shelves());
         int unmet = result instanceof Matcher.Unmet stop
@@ -138,15 +160,7 @@ public final class Explainer {
                 .setKind(device == null ? "bag" : "device")
                 .addItems(item(name, name));
         if (device != null) {
-            DeviceState state = tenure.state().device(name);
-            explanation.addFacts("It is in the cell " + device.getCell() + ", and "
-                    + (state.incarnation() == 0
-                            ? "has never joined."
-                            : "last reported " + seconds(tenure.steadyUs() - state.sampledUs()) + " ago."));
-            state.pending()
-                    .values()
-                    .forEach(part -> explanation.addFacts("Its part of " + Protos.text(part.getTxn())
-                            + " has been pending for " + seconds(tenure.steadyUs() - part.getSinceSteadyUs()) + "."));
+            explanation.addAllFacts(DeviceStory.of(device, tenure, recent));
         }
         List<String> users = tenure.plan().rules().values().stream()
                 .filter(rule -> rule.lines().stream().anyMatch(line -> name.equals(line.bag())))
@@ -173,7 +187,10 @@ public final class Explainer {
         Notes.Change change = tenure.state().notes().lastChange(name);
         if (change != null) {
             TxnId txn = change.txn();
-            item.setChangedBy(txn == null ? "the device" : (change.cause() + " " + Protos.text(txn)).strip());
+            item.setChangedBy(
+                    txn == null
+                            ? "the device"
+                            : change.cause().isEmpty() ? Protos.text(txn) : change.cause() + " in " + Protos.text(txn));
             item.setAgeMs(Math.max(0, tenure.steadyUs() - change.steadyUs()) / 1000);
         }
         return item.addAllHeldBy(
@@ -190,14 +207,16 @@ public final class Explainer {
     }
 
     private static String text(Line line) {
-        return RuleText.print(List.of(line)).strip();
+        return line instanceof Line.Put put && put.stage() > 0
+                ? "then " + text(put.inStage(0))
+                : RuleText.print(List.of(line)).strip();
     }
 
-    private static String word(Enum<?> constant) {
+    static String word(Enum<?> constant) {
         return constant.name().toLowerCase(Locale.ROOT);
     }
 
-    private static String seconds(long us) {
+    static String seconds(long us) {
         return Math.max(0, us) / 1_000_000 + " s";
     }
 }

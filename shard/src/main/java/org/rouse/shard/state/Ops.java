@@ -41,7 +41,7 @@ public final class Ops {
     }
 
     /** Whether two writes to one actuator's bag are to the same place: a point's base value, or its hold of one priority. */
-    static boolean replaces(Op later, Op earlier) {
+    public static boolean replaces(Op later, Op earlier) {
         return (later.getVerb() == Verb.PUT) == (earlier.getVerb() == Verb.PUT)
                 && later.getPriority() == earlier.getPriority()
                 && later.getEntry()
