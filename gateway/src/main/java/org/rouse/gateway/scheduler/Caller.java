@@ -55,6 +55,8 @@ final class Caller {
         long aheadUs = Math.max(0, backlog.clearUs() - nowUs);
         boolean hurried = false;
         for (Job job : jobs) {
+            // A search for a window fills every frame, so a device that was woken for spare work would listen in vain.
+            hurried |= job.kind() == Kind.ERRAND && job.contact().isSought(nowUs) && job.dueUs() <= nowUs + HORIZON_US;
             Contact contact = job.contact();
             boolean spare = job.rank() == Rank.SPARE;
             // The call that a silent device would need can be made while its answer may still come.

@@ -56,4 +56,30 @@ class WindowsTest {
                 .as("two wake periods and a second to meet, and then the deadline")
                 .isLessThan(13_100_000));
     }
+
+    @Test
+    void aSearchForAWindowDoesNotKeepOtherDevicesAwake() {
+        for (int index = 0; index < 6; index++) {
+            stage.path(1, 0.2).device("a/co2-" + index, "sensor", "0");
+        }
+        stage.withoutWakeReceiver()
+                .path(3, 0.2)
+                .wakePeriodS(1)
+                .actuators("a/valve")
+                .fault("at: 1s, do: kill, target: gateway " + Stage.CELL + ", for: 1s")
+                .request(5_000, "sought", 25_000, "put a/valve (\"v\", 1)");
+        for (int index = 0; index < 6; index++) {
+            stage.request(5_000 + 100 * index, "k" + index, 5_000, "none a/co2-" + index + " (\"v\", 9)");
+        }
+
+        Played played = stage.play(8);
+
+        assertThat(played.result("sought").decidedUs())
+                .as("the end of the search")
+                .isGreaterThan(5_500_000);
+        for (int index = 0; index < 6; index++) {
+            assertThat(played.result("k" + index).committed()).isTrue();
+            assertThat(played.totalEnergy("a/co2-" + index).wakeCalls()).isLessThan(15);
+        }
+    }
 }
