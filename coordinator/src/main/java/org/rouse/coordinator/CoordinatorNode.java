@@ -155,7 +155,16 @@ public final class CoordinatorNode implements Coordinator {
 
     @Override
     public Optional<Token> token(String secret) {
-        return Optional.ofNullable(hosting.token(Token.hash(secret))).map(CoordinatorNode::token);
+        String hash = Token.hash(secret);
+        StoredToken known = hosting.token(hash);
+        if (known == null) {
+            if (hosting.mayBeBehind()) {
+                throw new UnavailableException("this node has yet to catch up with the cluster's tokens; ask again");
+            }
+            // It may have caught up only just now.
+            known = hosting.token(hash);
+        }
+        return Optional.ofNullable(known).map(CoordinatorNode::token);
     }
 
     @Override

@@ -46,6 +46,7 @@ import org.rouse.shard.state.Heap;
  * the heartbeats; what it knows may be read from any thread.
  */
 final class Hosting implements Peers.Node, CatalogHost, ShardHost {
+    private static final long FINDING_OTHERS_US = 15_000_000;
     private static final long INSTALL_LIMIT_US = 30_000_000;
     /** Each is about 1 MiB. */
     private static final int HISTORY_FILES = 256;
@@ -59,6 +60,7 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
     private final GuardedTransport transport;
     private final Peers peers;
     private final Heap heap;
+    private final long startedUs;
     private final Group.Node shared;
     private final GatewayDesk desk;
     private final DirectoryFile file;
@@ -78,6 +80,7 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
         this.listener = listener;
         heap = Heap.of(resources.heapBytes());
         loop = resources.loops().get(0);
+        startedUs = loop.nowUs();
         loadByLoop = new long[resources.loops().size()];
         random = new SplittableRandom(resources.random().nextLong());
         transport = new GuardedTransport(resources.transport(), this::isCoordinator);
@@ -136,6 +139,21 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
     @Nullable
     StoredToken token(String hash) {
         return tokensByHash.get(hash);
+    }
+
+    /** Whether the directory is older than another node's, or this node has not had the time to find out. */
+    boolean mayBeBehind() {
+        Directory own = directory;
+        List<Heartbeat> others = own.getCoordinatorsList().stream()
+                .map(Seat::getNode)
+                .filter(node -> !node.equals(self()))
+                .map(peers::heartbeat)
+                .filter(Objects::nonNull)
+                .toList();
+        boolean unheard = others.isEmpty() && own.getCoordinatorsCount() > 1;
+        return own.getVersion() == 0
+                || (unheard && loop.nowUs() - startedUs < FINDING_OTHERS_US)
+                || others.stream().anyMatch(beat -> beat.getDirectoryVersion() > own.getVersion());
     }
 
     /** Only on the loop. */

@@ -143,6 +143,22 @@ class CatalogTest {
     }
 
     @Test
+    void aNodeThatIsCatchingUpDoesNotDenyAToken() {
+        Token nurse = new Token("nurse", Token.Role.OPERATOR, false);
+        cluster.kill(3);
+        cluster.await(cluster.node(1).createToken(nurse, "her secret"));
+        cluster.loses = mailbox -> true;
+        cluster.start(3);
+        cluster.clock.advance(SECOND_US / 10);
+
+        assertThatThrownBy(() -> cluster.node(3).token("her secret")).isInstanceOf(UnavailableException.class);
+        cluster.loses = mailbox -> false;
+        cluster.clock.advance(SECOND_US);
+        assertThat(cluster.node(3).token("her secret")).contains(nurse);
+        assertThat(cluster.node(3).token("a guess")).isEmpty();
+    }
+
+    @Test
     void aGatewayIsToldOnlyOfItsOwnCellsAndOnlyWhatIsNew() throws IOException {
         apply(1, Sites.of(3, ""));
         TestCluster.Life gateway = cluster.connect("b2/gw");
