@@ -27,6 +27,17 @@ accepts more it asked two things: was the old check wrong, and does the new one 
 | The soak counts 30% loss on the wired network as an outage | A real excuse, and I did not test it. It is fair only if no leader lasts in such loss. At 10% the bounds still apply. |
 | `checks/independent` | Its judges had not changed by then. [Three later changes](independent-check.md#changes-that-accept-more) accept more. |
 
+## The console's timeline test
+
+7586db9 let it try again after any failure, if a term had changed meanwhile. Reviewed by a model that had not written it: that was
+**not as strict**. A timeline with a wrong device, or with steps out of order, was forgiven whenever a leader happened to
+move, and the browser's errors were thrown away with it. The reason for the change is sound, since timelines live in the
+leader. Since cfe44fa only a row that never comes is tried again, once, and only the browser's 404 and 503 for that timeline
+are excused. What is left: a timeline that is lost for another reason passes if a term also changed and the second try is right.
+
+Two tests changed with their features, and await a second reader. `MendingTest`'s refusal of 100,001 tuples became a restore
+and backup of 150,000 through a failover (7431506). `TableTest` demands a refusal of `5.000` between commas, where it read `1.234`.
+
 ## Blind spots that came with new features
 
 These were never checked, so nothing was loosened, but a clean report says less there.

@@ -54,3 +54,20 @@ a link stays in the browser's history. The page takes a pasted token or the toke
   lasts under a second may not be seen. The first pass over 40,000 devices took 10 s, the start of the JVM included.
 - Alarms are one retained message. With a topic each, one that cleared while the bridge was down would stay for ever.
 - Transactions are off unless asked for, because the token that a command finds by default is the admin's.
+
+## At the peak
+
+The first screenshots of 40,000 devices under load showed what no test of the demo had. Every age was a year, and the chart
+was empty, since the API compared a scenario's clock with the machine's. The newest fifty transactions were all undecided
+and nameless, and the health page never found a finished one to draw. Lists now carry the leaders' time, and an undecided
+transaction shows only once it is a second old.
+
+Pages were never the slow part. `history` was: it parsed every decision of each file that it opened, and asked each of 14
+buildings for the whole limit. 1,000 rows took 1.5 s at the median and 3.4 s at worst. An index of names in each block would
+be fastest to search, but every replica would pay for it on the path of every firing. A block now has only its numbers and
+times outside the packing, and is parsed only if its bytes hold the name. With a fair share asked of each building first,
+the same rows took 0.66 s, and 0.91 s on a fuller machine. A search for a rare name still unpacks the whole stretch.
+
+About 0.35 s of every command is the JVM, picocli and Jackson starting. Picocli's classes are too old a format for the class
+archive. `rouse check` on the campus was tried with a larger young heap (1.76 s against 1.64 s) and with the optimising
+compiler (3.5 s), and its profile is flat, so it stays over the second.

@@ -48,8 +48,27 @@ same reason a backup carries addresses, since an empty catalog would number the 
 - That a question could be sent again under its number when a session opened. The new roster's floor was above it, the
   gateway dropped it, and every device showed as unheard.
 - That a building's image could be 24 MiB. On the demo, 500,000 tuples (21 MB) did load, but neither that restore nor the
-  next backup was answered in time, and the shard went through some thirty elections. The limit is now 100,000 tuples,
-  where both succeed but a restore, a resume and two backups still cost eight terms. The cure is images in pages.
+  next backup was answered in time, and the shard went through some thirty elections. A limit of 100,000 tuples stood
+  in for a while, and still cost eight terms for a restore, a resume and two backups.
+
+## Store bags in pages
+
+A bag may hold 2,000,000 tuples, so that limit refused a backup of a store that the cluster had accepted.
+
+| option | why not |
+|---|---|
+| Lower the bag's limit to 100,000 | It takes a feature away, and many bags together pass any such limit. |
+| Copy the Raft snapshot | It is not cut at the gates' moment, lacks what `then` owes, and ties the file to the state's format. |
+| The client fetches the pages and writes the file | Four more paths in the API, and no check of the whole before a restore begins. |
+| **The leader freezes a list of its tuples with the image, and the answering node fetches 128 KiB pages into a temporary file** | Chosen. Tuples never change, so freezing copies only pointers, and the gates are closed no longer than before. |
+
+A restore logs the pages first and the rest last. The other order would have let the paused leader see empty bags, and so
+end the matches that the backup says have fired. The count of pages that are loaded is in the pause, so that half a restore
+can be neither resumed nor saved, through failovers and further pauses.
+
+With 2,000,000 tuples on three coordinators of a busy machine, three backups took 11 to 13 s and two restores 30 s each, with
+no election. A store four times the size would have passed the 120 s after which the server closes a silent connection, so
+it now sends an interim response every 10 s.
 
 ## Figures
 
