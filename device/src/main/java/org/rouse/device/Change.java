@@ -28,6 +28,12 @@ sealed interface Change {
     /** Ends an offer whose number the shard has given to a part of its own, and leaves the number unseen. */
     record Retracted(long number) implements Change {}
 
+    /** Takes a lock that is ready for any part which its cover covers. It is the device's only lock then. */
+    record Readied(long number, long sample, List<Op> ops) implements Change {}
+
+    /** Makes the ready lock an ordinary one, for the part that has turned out to have its number. */
+    record Narrowed(List<Op> ops) implements Change {}
+
     record Withdrew(long number) implements Change {}
 
     record Applied(long number) implements Change {}

@@ -30,6 +30,8 @@ final class ChangeCodec {
     private static final int HELD = 15;
     private static final int COUNTED = 16;
     private static final int UNLOGGED = 17;
+    private static final int READIED = 18;
+    private static final int NARROWED = 19;
     private static final int OFFERED = 30;
     private static final int RETRACTED = 31;
 
@@ -53,6 +55,10 @@ final class ChangeCodec {
             OpCodec.write(out, locked.ops());
         } else if (change instanceof Change.Offered offered) {
             out.u8(OFFERED).varint(offered.number());
+        } else if (change instanceof Change.Readied readied) {
+            OpCodec.write(out.u8(READIED).varint(readied.number()).varint(readied.sample()), readied.ops());
+        } else if (change instanceof Change.Narrowed narrowed) {
+            OpCodec.write(out.u8(NARROWED), narrowed.ops());
         } else if (change instanceof Change.Retracted retracted) {
             out.u8(RETRACTED).varint(retracted.number());
         } else if (change instanceof Change.Withdrew withdrew) {
@@ -120,6 +126,8 @@ final class ChangeCodec {
             case SAMPLED -> readSample(in);
             case LOCKED -> new Change.Locked(in.number(), in.natural(), in.number(), OpCodec.read(in));
             case OFFERED -> new Change.Offered(in.number());
+            case READIED -> new Change.Readied(in.number(), in.number(), OpCodec.read(in));
+            case NARROWED -> new Change.Narrowed(OpCodec.read(in));
             case RETRACTED -> new Change.Retracted(in.number());
             case WITHDREW -> new Change.Withdrew(in.number());
             case APPLIED -> new Change.Applied(in.number());

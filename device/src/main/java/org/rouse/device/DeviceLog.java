@@ -20,6 +20,9 @@ public interface DeviceLog {
 
     void lock(long number);
 
+    /** A lock that a wake call alone has caused, and that no transaction may ever use. */
+    void ready(long number);
+
     void unlock(long number);
 
     /** An output was driven: by a put, or to the tuple that a hold, a release or a lapse has left uppermost. */

@@ -44,6 +44,13 @@ sealed interface Effect {
         }
     }
 
+    record Readied(long number) implements Effect {
+        @Override
+        public void log(DeviceLog log) {
+            log.ready(number);
+        }
+    }
+
     record Unlocked(long number) implements Effect {
         @Override
         public void log(DeviceLog log) {

@@ -1,5 +1,6 @@
 package org.rouse.device;
 
+import org.rouse.wire.Cover;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -40,6 +41,9 @@ final class Memory {
     private int address;
     private int incarnation;
     private long floor;
+    /** The number of the lock that is ready for its part, or zero. */
+    private long ready;
+
     private Fitness fitness = Fitness.OK;
     private long reservedCount;
     private long spentMs;
@@ -62,6 +66,14 @@ final class Memory {
             effects.add(new Effect.Locked(locked.number()));
         } else if (change instanceof Change.Offered offer) {
             offered.add(offer.number());
+        } else if (change instanceof Change.Readied readied) {
+            ready = readied.number();
+            locks.put(ready, new Lock(ready, readied.ops(), 0, readied.sample(), false));
+            effects.add(new Effect.Readied(ready));
+        } else if (change instanceof Change.Narrowed narrowed) {
+            locks.computeIfPresent(ready, (n, lock) -> new Lock(n, narrowed.ops(), 0, lock.sample(), lock.withdrawn()));
+            ready = 0;
+            publishUnblocked(effects);
         } else if (change instanceof Change.Retracted retracted) {
             unlock(retracted.number(), effects);
         } else if (change instanceof Change.Withdrew withdrew) {
@@ -108,7 +120,7 @@ final class Memory {
             }
         }
         for (Lock lock : locks.values()) {
-            changes.add(new Change.Locked(lock.number(), lock.ask(), lock.sample(), lock.ops()));
+            changes.add(lock.number() == ready ? new Change.Readied(ready, lock.sample(), lock.ops()) : new Change.Locked(lock.number(), lock.ask(), lock.sample(), lock.ops()));
             if (lock.withdrawn()) {
                 changes.add(new Change.Withdrew(lock.number()));
             }
@@ -152,6 +164,13 @@ final class Memory {
 
     boolean isOffered(long number) {
         return offered.contains(number);
+    }
+
+    /** What this number is ready for, if its lock has yet to be narrowed. */
+    @Nullable
+    Cover cover(long number) {
+        Lock lock = number == ready ? locks.get(number) : null;
+        return lock == null ? null : Readiness.cover(points, lock.ops());
     }
 
     /** The number that the shard will give out next, unless this device has missed some. */
@@ -198,7 +217,7 @@ final class Memory {
     }
 
     int poolBytes() {
-        int bytes = bag.bytes() + holds.bytes();
+        int bytes = bag.bytes() + holds.bytes() + (ready == 0 ? 0 : Room.FOR_READY_VALUE_BYTES);
         for (Lock lock : locks.values()) {
             bytes += Lock.bytesFor(lock.ops());
         }
@@ -273,6 +292,7 @@ final class Memory {
         locks.keySet().forEach(number -> effects.add(new Effect.Unlocked(number)));
         locks.clear();
         offered.clear();
+        ready = 0;
         finished.clear();
         held.clear();
         holds = new Holds();
@@ -359,6 +379,7 @@ final class Memory {
 
     private void unlock(long number, List<Effect> effects) {
         offered.remove(number);
+        ready = ready == number ? 0 : ready;
         if (locks.remove(number) != null) {
             effects.add(new Effect.Unlocked(number));
             publishUnblocked(effects);

@@ -39,7 +39,7 @@ public final class Participant implements Firmware {
     private final Sampler sampler;
     private final Voter voter;
     private final Stamps stamps;
-
+    private final Readiness readiness;
     private final HoldTimers holdTimers;
     private final Fragments fragments = new Fragments();
 
@@ -69,7 +69,8 @@ public final class Participant implements Firmware {
         waiter = new Waiter(board, memory, outbox, account, stamps);
         attention = new Attention(board, account);
         sampler = new Sampler(board, memory, journal, waiter);
-        voter = new Voter(board, memory, journal, outbox, waiter, attention, account, sampler);
+        readiness = new Readiness(board, memory);
+        voter = new Voter(board, memory, journal, outbox, waiter, attention, account, sampler, readiness);
         holdTimers = new HoldTimers(board, memory, journal);
     }
 
@@ -115,6 +116,9 @@ public final class Participant implements Firmware {
         turn(() -> {
             attention.expect(Timing.AFTER_CALL_US);
             reporter.called();
+            if (joiner == null && stamps.answersCalls()) {
+                voter.called();
+            }
         });
     }
 
@@ -156,6 +160,7 @@ public final class Participant implements Firmware {
 
     private void turn(Runnable work) {
         account.settle(onTransactions);
+        readiness.tick();
         work.run();
         if (!memory.isBlank() && outbox.isOutOfCounts()) {
             forget();
@@ -291,7 +296,7 @@ public final class Participant implements Firmware {
             takePing(ping);
         } else if (item instanceof Downlink.Path path) {
             var own = new Downlink.Path(0, path.hops(), path.lossPercent(), path.reportCopies(), path.voteRetries());
-            stamps.set(path.clock());
+            stamps.set(path);
             if (!own.equals(memory.path())) {
                 journal.note(new Change.Tuned(own));
             }

@@ -1,5 +1,6 @@
 package org.rouse.device;
 
+import org.rouse.wire.Cover;
 /**
  * How a device's 8 KiB are shared out. The limits in bytes are on what a checkpoint would hold, so one always fits its
  * slot, and a lock counts the tuples that it will put, so applying it never needs more room.
@@ -19,6 +20,9 @@ final class Room {
     static final int POOL_FOR_READINGS_BYTES = 4864;
     /** A part this small that puts nothing may lock a device that is otherwise unlocked, however full. */
     static final int SMALL_PART_BYTES = 128;
+
+    /** A ready lock may grow by its value, which it will hold once as an op and once as a tuple. */
+    static final int FOR_READY_VALUE_BYTES = 2 * Cover.MOST_VALUE_BYTES;
 
     private Room() {}
 }

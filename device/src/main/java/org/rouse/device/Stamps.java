@@ -1,5 +1,8 @@
 package org.rouse.device;
 
+import org.rouse.wire.Downlink;
+import org.rouse.wire.Cover;
+import org.jspecify.annotations.Nullable;
 import org.rouse.wire.OfferClock;
 import org.rouse.wire.Uplink;
 
@@ -7,6 +10,7 @@ import org.rouse.wire.Uplink;
 final class Stamps {
     private final Board board;
     private boolean invited;
+    private boolean answersCalls;
     private int clock;
     private long heardUs;
 
@@ -15,10 +19,11 @@ final class Stamps {
     }
 
     /** Takes the clock of a path. A path without one ends the invitation, but not an offer that is already made. */
-    void set(int pathClock) {
-        invited = pathClock != 0;
+    void set(Downlink.Path path) {
+        invited = path.clock() != 0;
+        answersCalls = path.answersCalls();
         if (invited) {
-            clock = pathClock;
+            clock = path.clock();
             heardUs = board.uptimeUs();
         }
     }
@@ -33,8 +38,14 @@ final class Stamps {
         return invited;
     }
 
-    Uplink.Vote offer(Lock lock) {
+    boolean answersCalls() {
+        return invited && answersCalls;
+    }
+
+    /** The vote for a lock that nobody asked for. With a cover it says "ready". */
+    Uplink.Vote offer(Lock lock, @Nullable Cover cover) {
         int stamp = clock != 0 && !lock.withdrawn() ? OfferClock.after(clock - 1, board.uptimeUs() - heardUs) + 1 : 0;
-        return new Uplink.Vote(lock.number(), Uplink.Answer.OFFERED, stamp, lock.sample());
+        Uplink.Answer answer = cover == null ? Uplink.Answer.OFFERED : Uplink.Answer.READY;
+        return new Uplink.Vote(lock.number(), answer, stamp, lock.sample(), cover);
     }
 }

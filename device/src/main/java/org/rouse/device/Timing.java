@@ -38,6 +38,9 @@ final class Timing {
     static final long UNANSWERED_REPORT_GAP_US = SECOND;
     static final long COSTLY_REPORT_GAP_US = 2 * SECOND;
 
+    /** A sensor answers a wake call only if it has had nothing to report for this long. */
+    static final long STEADY_SENSOR_MS = 1_000;
+
     static final int MOST_PONG_COPIES = 3;
     static final int JOIN_TRIES_WHEN_SOUGHT = 5;
     static final long FIRST_JOIN_JITTER_US = 2 * SECOND;
@@ -45,7 +48,7 @@ final class Timing {
     static final long BLANK_EVENT_US = 10 * SECOND;
 
     /** A wake call just after a report is a sign that the gateway has it, and that its answer is on the way. */
-    static final long REPORT_AFTER_CALL_US = 40 * MS;
+    static final long REPORT_AFTER_CALL_US = 80 * MS;
 
     private static final long ANSWER_US = 19 * MS;
     private static final long ANSWER_A_HOP_US = 4 * MS;

@@ -1,5 +1,8 @@
 package org.rouse.device;
 
+import org.rouse.wire.Cover;
+import org.rouse.tuples.Value;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,10 +23,13 @@ import org.rouse.wire.Uplink.Answer;
  * locked --commit--> committed --no lower lock writes--> applied, acknowledged
  * unseen or locked --release, or a higher floor--> over;   over --commit--> acknowledged again
  * unseen --a new reading--> offered: locked as if prepared;   offered --prepare--> unseen, and judged afresh
+ * unseen --a wake call--> ready: locked for any part that its cover covers
+ * ready --a prepare or a commit that it covers--> locked;   ready --another prepare--> unseen, and judged afresh
  * </pre>
  *
  * An ok leaves after its lock is in flash, and an acknowledgement after its part is. No timer ends a lock. "Committed"
- * is in RAM alone, since a commit is repeated until it is acknowledged.
+ * is in RAM alone, since a commit is repeated until it is acknowledged. A number has one part, so a ready lock that the
+ * gateway could take for a vote is never given up.
  */
 final class Voter {
     private static final Hints OFFER_HINTS = new Hints(false, false, 1, 0, Pacing.AFTER_OFFER_MS);
@@ -39,6 +45,7 @@ final class Voter {
     private final Attention attention;
     private final Account account;
     private final Sampler sampler;
+    private final Readiness readiness;
     private final Checker checker;
 
     /** The commits that have come and are not applied yet. */
@@ -54,7 +61,8 @@ final class Voter {
             Waiter waiter,
             Attention attention,
             Account account,
-            Sampler sampler) {
+            Sampler sampler,
+            Readiness readiness) {
         this.board = board;
         this.memory = memory;
         this.journal = journal;
@@ -63,6 +71,7 @@ final class Voter {
         this.attention = attention;
         this.account = account;
         this.sampler = sampler;
+        this.readiness = readiness;
         this.checker = new Checker(memory);
     }
 
@@ -71,7 +80,10 @@ final class Voter {
         if (memory.isOver(prepare.number()) || !account.mayAnswer()) {
             return;
         }
-        if (memory.isOffered(prepare.number())) {
+        Cover cover = memory.cover(prepare.number());
+        if (cover != null && cover.covers(prepare.ops())) {
+            journal.write(new Change.Narrowed(prepare.ops()));
+        } else if (cover != null || memory.isOffered(prepare.number())) {
             journal.write(new Change.Retracted(prepare.number()));
         }
         Lock lock = memory.lock(prepare.number());
@@ -87,6 +99,7 @@ final class Voter {
         long sample = memory.backlog().newest();
         if (answer == Answer.OK) {
             journal.write(new Change.Locked(prepare.number(), prepare.ask(), sample, prepare.ops()));
+            readiness.prepared(prepare.ops());
             waiter.vote(new Lock(prepare.number(), prepare.ops(), prepare.ask(), sample, false), prepare.hints());
             return;
         }
@@ -116,6 +129,22 @@ final class Voter {
         }
     }
 
+    /** Takes a wake call for the prepare that is likely to follow it. */
+    void called() {
+        long number = memory.nextNumber();
+        long sample = memory.backlog().newest();
+        readiness
+                .guess(sampler.nowMs())
+                .filter(ops -> memory.locks().isEmpty()
+                        && memory.poolBytes() < Room.POOL_FOR_EVENTS_BYTES
+                        && account.affordsOffers()
+                        && judge(number, ops, false) == Answer.OK)
+                .ifPresent(ops -> {
+                    journal.write(new Change.Readied(number, sample, ops));
+                    waiter.vote(new Lock(number, ops, 0, sample, false), OFFER_HINTS);
+                });
+    }
+
     /** An offer rides on every report of its sample. */
     void offerWith(List<Uplink.Sample> report) {
         for (Lock lock : memory.locks()) {
@@ -132,7 +161,8 @@ final class Voter {
             outbox.acknowledge(commit.number(), commit.lazy());
             return true;
         }
-        if (memory.lock(commit.number()) == null) {
+        Cover cover = memory.cover(commit.number());
+        if (memory.lock(commit.number()) == null || (cover != null && !narrow(cover, commit.value()))) {
             return false;
         }
         committed.put(commit.number(), commit);
@@ -167,6 +197,15 @@ final class Voter {
             }
         }
         hasNewCommit = false;
+    }
+
+    private boolean narrow(Cover cover, @Nullable Value value) {
+        List<Op> ops = value == null ? List.of() : List.of(new Op.Put(cover.point(), value));
+        if (cover.covers(ops)) {
+            journal.write(new Change.Narrowed(ops));
+            return true;
+        }
+        return false;
     }
 
     private Answer judge(long number, List<Op> ops, boolean safety) {

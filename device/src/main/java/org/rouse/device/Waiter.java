@@ -1,5 +1,6 @@
 package org.rouse.device;
 
+import org.rouse.wire.Cover;
 import static org.rouse.device.Timing.MS;
 import static org.rouse.device.Timing.NEVER;
 
@@ -142,7 +143,8 @@ final class Waiter {
 
     private void say(Lock lock, Wait wait, int copies, Runnable listen) {
         wait.repeatAtUs = NEVER;
-        outbox.say(memory.isOffered(lock.number()) ? stamps.offer(lock) : lock.vote(), copies);
+        Cover cover = memory.cover(lock.number());
+        outbox.say(cover != null || memory.isOffered(lock.number()) ? stamps.offer(lock, cover) : lock.vote(), copies);
         outbox.whenSent(() -> {
             listen.run();
             scheduleRepeat(wait, lock.withdrawn());

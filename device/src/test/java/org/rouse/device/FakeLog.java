@@ -55,6 +55,11 @@ final class FakeLog implements DeviceLog {
     }
 
     @Override
+    public void ready(long number) {
+        add("ready " + number);
+    }
+
+    @Override
     public void unlock(long number) {
         add("unlock " + number);
     }

@@ -74,9 +74,18 @@ final class DebugPort implements DeviceLog {
 
     @Override
     public void lock(long number) {
-        write(DeviceLine.lock(agenda.wallUs(), device.name(), number));
-        locks.add(number);
-        bench.locks().lockChanged(device.name(), number, true);
+        locked(DeviceLine.lock(agenda.wallUs(), device.name(), number));
+    }
+
+    @Override
+    public void ready(long number) {
+        locked(DeviceLine.offer(agenda.wallUs(), device.name(), number));
+    }
+
+    private void locked(DeviceLine line) {
+        write(line);
+        locks.add(line.number());
+        bench.locks().lockChanged(device.name(), line.number(), true);
     }
 
     @Override

@@ -35,7 +35,7 @@ public record DeviceLine(
         PUBLISH,
         LOCK,
         UNLOCK,
-        /** A lock that came with a reading and that no transaction used. The merge tells these from the others. */
+        /** A lock that came with a reading or a wake call, and that no transaction used. The merge tells which were used. */
         OFFER,
         /** The end of such a lock. */
         RETRACT,
@@ -74,6 +74,10 @@ public record DeviceLine(
 
     public static DeviceLine lock(long atUs, String device, long number) {
         return bare(atUs, device, Event.LOCK, number);
+    }
+
+    public static DeviceLine offer(long atUs, String device, long number) {
+        return bare(atUs, device, Event.OFFER, number);
     }
 
     public static DeviceLine unlock(long atUs, String device, long number) {

@@ -8,7 +8,10 @@ import java.util.Objects;
 import java.util.Set;
 import org.rouse.record.DeviceLine.Event;
 
-/** Renames the locks that a device took together with a reading and that no transaction claimed. Any other lock needs one. */
+/**
+ * Tells apart the locks that a device took unasked, with a reading or at a wake call, by whether a transaction claimed
+ * them. Any other lock needs one.
+ */
 final class UnusedOffers {
     private record Part(String device, long number) {}
 
@@ -23,9 +26,12 @@ final class UnusedOffers {
             Long readingUs = publishedUs.remove(line.device());
             if (line.event() == Event.PUBLISH) {
                 publishedUs.put(line.device(), line.atUs());
-            } else if (line.txn() == null && line.event() == Event.LOCK && Objects.equals(readingUs, line.atUs())) {
+            } else if (line.event() == Event.OFFER && line.txn() != null) {
+                return DeviceLine.lock(line.atUs(), line.device(), line.number()).joined(0, line.txn());
+            } else if (line.event() == Event.OFFER
+                    || (line.txn() == null && line.event() == Event.LOCK && Objects.equals(readingUs, line.atUs()))) {
                 open.add(new Part(line.device(), line.number()));
-                return DeviceLine.bare(line.atUs(), line.device(), Event.OFFER, line.number());
+                return DeviceLine.offer(line.atUs(), line.device(), line.number());
             } else if (line.txn() == null
                     && line.event() == Event.UNLOCK
                     && open.remove(new Part(line.device(), line.number()))) {

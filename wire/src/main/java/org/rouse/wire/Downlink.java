@@ -1,5 +1,6 @@
 package org.rouse.wire;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import org.rouse.tuples.Value;
 
@@ -35,8 +36,13 @@ public sealed interface Downlink {
      * Apply a locked part. A number that is finished is acknowledged again.
      *
      * @param lazy the acknowledgement rides on the device's next frame, or goes alone as {@link Pacing} says
+     * @param value what the part puts, for a device that may only have said that it is {@link Uplink.Answer#READY}
      */
-    record Commit(int device, long number, boolean lazy) implements Downlink {}
+    record Commit(int device, long number, boolean lazy, @Nullable Value value) implements Downlink {
+        public Commit(int device, long number, boolean lazy) {
+            this(device, number, lazy, null);
+        }
+    }
 
     /** Unlock a part and change nothing. It is never acknowledged. */
     record Release(int device, long number) implements Downlink {}
@@ -74,11 +80,12 @@ public sealed interface Downlink {
      * @param voteRetries how often a vote is repeated in quick succession when the hinted listening has brought no
      *     outcome, at most 3
      * @param clock one more than the gateway's {@link OfferClock}, which invites offers; or zero
+     * @param answersCalls with a clock, invites the device to answer wake calls with {@link Uplink.Answer#READY}
      */
-    record Path(int device, int hops, int lossPercent, int reportCopies, int voteRetries, int clock)
+    record Path(int device, int hops, int lossPercent, int reportCopies, int voteRetries, int clock, boolean answersCalls)
             implements Downlink {
         public Path(int device, int hops, int lossPercent, int reportCopies, int voteRetries) {
-            this(device, hops, lossPercent, reportCopies, voteRetries, 0);
+            this(device, hops, lossPercent, reportCopies, voteRetries, 0, false);
         }
 
         public Path {

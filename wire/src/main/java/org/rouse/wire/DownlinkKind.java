@@ -23,10 +23,12 @@ final class DownlinkKind {
     static final int FRAGMENT = 0x78;
 
     static final int PATH_CLOCK = 1;
+    static final int PATH_ANSWERS_CALLS = 2;
     static final int PREPARE_FLOOR = 1;
     static final int PREPARE_ASK = 2;
     static final int PREPARE_HINTS = 4;
     static final int COMMIT_LAZY = 1;
+    static final int COMMIT_VALUE = 2;
     static final int ATTEND_SAFETY = 0x01;
 
     static final int HINT_SAFETY = 0x80;

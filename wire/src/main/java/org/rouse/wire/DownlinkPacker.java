@@ -1,5 +1,9 @@
 package org.rouse.wire;
 
+import static org.rouse.wire.DownlinkKind.COMMIT_VALUE;
+import static org.rouse.wire.DownlinkKind.PATH_ANSWERS_CALLS;
+import static org.rouse.wire.DownlinkKind.PATH_CLOCK;
+import org.rouse.tuples.Value;
 import static org.rouse.wire.DownlinkKind.ATTEND;
 import static org.rouse.wire.DownlinkKind.ATTEND_SAFETY;
 import static org.rouse.wire.DownlinkKind.CHALLENGE;
@@ -84,7 +88,7 @@ public final class DownlinkPacker {
         if (item instanceof Downlink.Prepare prepare) {
             writePrepare(prepare);
         } else if (item instanceof Downlink.Commit commit) {
-            numbered(COMMIT | (commit.lazy() ? COMMIT_LAZY : 0), item, commit.number());
+            writeCommit(commit);
         } else if (item instanceof Downlink.Release release) {
             numbered(RELEASE, item, release.number());
         } else if (item instanceof Downlink.Floor floor) {
@@ -105,7 +109,7 @@ public final class DownlinkPacker {
         } else if (item instanceof Downlink.Ping ping) {
             head(PING, item).varint(Integer.toUnsignedLong(ping.token()));
         } else if (item instanceof Downlink.Path path) {
-            head(PATH | (path.clock() != 0 ? DownlinkKind.PATH_CLOCK : 0), item)
+            head(PATH | (path.clock() != 0 ? PATH_CLOCK : 0) | (path.answersCalls() ? PATH_ANSWERS_CALLS : 0), item)
                     .u8((path.hops() - 1) << 4 | (path.reportCopies() - 1) << 2 | path.voteRetries());
             out.u8(path.lossPercent());
             if (path.clock() != 0) {
@@ -148,6 +152,14 @@ public final class DownlinkPacker {
             out.u8(Hints.step(hints.napMs()) << 4 | Hints.step(hints.listenMs()));
         }
         OpCodec.write(out, prepare.ops());
+    }
+
+    private void writeCommit(Downlink.Commit commit) {
+        Value value = commit.value();
+        numbered(COMMIT | (commit.lazy() ? COMMIT_LAZY : 0) | (value != null ? COMMIT_VALUE : 0), commit, commit.number());
+        if (value != null) {
+            ValueCodec.write(out, value);
+        }
     }
 
     private void writeWelcome(Downlink.Welcome welcome) {

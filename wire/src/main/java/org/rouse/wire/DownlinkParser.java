@@ -1,5 +1,8 @@
 package org.rouse.wire;
 
+import static org.rouse.wire.DownlinkKind.COMMIT_VALUE;
+import static org.rouse.wire.DownlinkKind.PATH_ANSWERS_CALLS;
+import static org.rouse.wire.DownlinkKind.PATH_CLOCK;
 import static org.rouse.wire.DownlinkKind.ATTEND;
 import static org.rouse.wire.DownlinkKind.ATTEND_SAFETY;
 import static org.rouse.wire.DownlinkKind.CHALLENGE;
@@ -58,7 +61,7 @@ final class DownlinkParser {
         in.require(device >= 0, "the first item names no device");
         return switch (head & KIND_MASK) {
             case PREPARE -> prepare(head);
-            case COMMIT -> new Downlink.Commit(device, number(), (head & COMMIT_LAZY) != 0);
+            case COMMIT -> new Downlink.Commit(device, number(), (head & COMMIT_LAZY) != 0, (head & COMMIT_VALUE) == 0 ? null : ValueCodec.read(in));
             case RELEASE -> new Downlink.Release(device, number());
             case FLOOR -> new Downlink.Floor(device, number());
             case LOGGED -> new Downlink.Logged(device, in.natural(), in.number());
@@ -71,8 +74,8 @@ final class DownlinkParser {
             case PATH -> {
                 int bits = in.u8();
                 int loss = in.u8();
-                int clock = (head & DownlinkKind.PATH_CLOCK) == 0 ? 0 : in.natural();
-                yield new Downlink.Path(device, (bits >> 4) + 1, loss, ((bits >> 2) & 3) + 1, bits & 3, clock);
+                int clock = (head & PATH_CLOCK) == 0 ? 0 : in.natural();
+                yield new Downlink.Path(device, (bits >> 4) + 1, loss, ((bits >> 2) & 3) + 1, bits & 3, clock, (head & PATH_ANSWERS_CALLS) != 0);
             }
             case GROUPS -> new Downlink.Groups(device, groups());
             case CHALLENGE -> new Downlink.Challenge(device, in.fixed(8), (int) in.fixed(4));

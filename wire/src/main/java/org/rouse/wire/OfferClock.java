@@ -10,6 +10,8 @@ public final class OfferClock {
     /** More than the two clocks can drift apart. */
     private static final long SLOWER_BY_ONE_IN = 5_000;
 
+    private static final long FRESH_MS = 1_000;
+
     private OfferClock() {}
 
     public static int at(long gatewayUs) {
@@ -19,6 +21,11 @@ public final class OfferClock {
     /** The least that the clock can show, this long after a device heard it. */
     public static int after(int heard, long deviceUs) {
         return Math.floorMod(heard + (deviceUs - deviceUs / SLOWER_BY_ONE_IN) / TICK_US, TICKS);
+    }
+
+    /** Whether a vote with this stamp, which is one more than the clock or else zero, is young enough to count. */
+    public static boolean isFresh(int stamp, long gatewayUs) {
+        return stamp != 0 && oldestMs(stamp - 1, gatewayUs) <= FRESH_MS;
     }
 
     /** At most how long ago a device's copy showed this. */

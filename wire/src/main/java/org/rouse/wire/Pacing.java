@@ -14,7 +14,21 @@ public final class Pacing {
     /** How long a device listens after an offer, unless its outcome comes sooner. */
     public static final int AFTER_OFFER_MS = 300;
 
+    /** An acknowledgement that has not come is polled for after this long. */
+    public static final long POLL_AFTER_US = 1_400_000;
+
+    private static final long POLLS_LAST_US = 300_000;
+    private static final long READY_AGAIN_US = 60_000;
+
     private Pacing() {}
+
+    /**
+     * Whether a device answers a call that comes this long after its last lock ended. It does not at the two times when
+     * the call is more likely to be about that lock: straight away, and when its acknowledgement may be polled for.
+     */
+    public static boolean answersCallAfter(long idleUs) {
+        return idleUs >= READY_AGAIN_US && (idleUs < POLL_AFTER_US - READY_AGAIN_US || idleUs > POLL_AFTER_US + POLLS_LAST_US);
+    }
 
     /** A device that is told to listen only briefly is not meant to hear its outcome then, so it does not ask. */
     public static boolean asksAfter(long listenUs) {

@@ -33,8 +33,13 @@ public sealed interface Uplink {
      *
      * @param ask the newest ask that the device had heard when it last checked its part
      * @param sample the number of the newest sample that it had taken then
+     * @param cover for {@link Answer#READY} alone
      */
-    record Vote(long number, Answer answer, int ask, long sample) implements Uplink {}
+    record Vote(long number, Answer answer, int ask, long sample, @Nullable Cover cover) implements Uplink {
+        public Vote(long number, Answer answer, int ask, long sample) {
+            this(number, answer, ask, sample, null);
+        }
+    }
 
     /** What a vote says. */
     enum Answer {
@@ -54,7 +59,17 @@ public sealed interface Uplink {
          * names as it stands, or the taking of that event. {@code ask} is one more than its {@link OfferClock}, or zero
          * if it no longer vouches for the part.
          */
-        OFFERED
+        OFFERED,
+        /**
+         * The answer to a wake call. Under the next number, the device has locked a point for any one part that its
+         * {@link Cover} covers. {@code ask} is as for an offer.
+         */
+        READY;
+
+        /** Whether the device chose the number itself. */
+        public boolean isUnasked() {
+            return this == OFFERED || this == READY;
+        }
     }
 
     /** The committed part with this number has been applied. */

@@ -30,7 +30,7 @@ final class UplinkCodec {
             Sample.Kind.OVERRIDDEN,
             Sample.Kind.LOW_BATTERY);
     private static final List<Answer> ANSWERS = List.of(
-            Answer.OK, Answer.NOK, Answer.REFUSED, Answer.WITHDRAWN, Answer.BUDGET, Answer.RETRY, Answer.OFFERED);
+            Answer.OK, Answer.NOK, Answer.REFUSED, Answer.WITHDRAWN, Answer.BUDGET, Answer.RETRY, Answer.OFFERED, Answer.READY);
 
     private long number = -1;
     private long sample = -1;
@@ -84,6 +84,10 @@ final class UplinkCodec {
         if (vote.sample() != sample) {
             sample = writeFrom(out, sample, vote.sample());
         }
+        Cover cover = vote.cover();
+        if (cover != null) {
+            CoverCodec.write(out, cover);
+        }
     }
 
     private Uplink read(ByteReader in) {
@@ -118,7 +122,7 @@ final class UplinkCodec {
             sample = readFrom(in, sample);
         }
         in.require(sample >= 0, "a vote has no sample number");
-        return new Uplink.Vote(number, answer, ask, sample);
+        return new Uplink.Vote(number, answer, ask, sample, answer == Answer.READY ? CoverCodec.read(in) : null);
     }
 
     private static long writeFrom(ByteWriter out, long previous, long next) {

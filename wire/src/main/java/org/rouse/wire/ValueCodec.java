@@ -99,7 +99,7 @@ public final class ValueCodec {
         }
     }
 
-    private static BigDecimal readNumber(ByteReader in) {
+    static BigDecimal readNumber(ByteReader in) {
         if (read(in) instanceof Value.Decimal decimal) {
             return decimal.number();
         }

@@ -89,7 +89,7 @@ public final class PlanCompiler {
     }
 
     private void addDevices() {
-        Map<String, List<Integer>> groups = wakeGroups();
+        Company company = new Company(site);
         for (Device device : site.devices()) {
             DeviceSpec.Builder spec = DeviceSpec.newBuilder()
                     .setName(device.name())
@@ -99,7 +99,8 @@ public final class PlanCompiler {
                     .setWakePeriodMs(Math.toIntExact(device.wakePeriod().toMillis()))
                     .setOnDemand(device.onDemand())
                     .setAllowanceUa(device.allowanceUa())
-                    .addAllGroups(groups.getOrDefault(device.name(), List.of()))
+                    .addAllGroups(company.wakeGroups(device))
+.setWidestRule(company.widestRule(device))
                     .putAllLabels(device.labels())
                     .setOutOfService(device.outOfService());
             device.points().forEach(point -> spec.addPoints(spec(point)));
@@ -126,27 +127,6 @@ public final class PlanCompiler {
             spec.setExpiresMs(Math.max(1, point.expiry().toMillis()));
         }
         return spec.build();
-    }
-
-    private Map<String, List<Integer>> wakeGroups() {
-        SortedMap<String, List<SortedSet<String>>> setsByCell = new TreeMap<>();
-        for (Rule rule : site.rules()) {
-            SortedMap<String, SortedSet<String>> devicesByCell = new TreeMap<>();
-            for (Line line : rule.lines()) {
-                String bag = line.bag();
-                Device device = bag == null ? null : site.device(bag);
-                if (device != null && device.onDemand()) {
-                    devicesByCell
-                            .computeIfAbsent(device.cell(), c -> new TreeSet<>())
-                            .add(device.name());
-                }
-            }
-            devicesByCell.forEach((cell, set) ->
-                    setsByCell.computeIfAbsent(cell, c -> new ArrayList<>()).add(set));
-        }
-        Map<String, List<Integer>> groups = new HashMap<>();
-        setsByCell.values().forEach(sets -> groups.putAll(WakeGroups.choose(sets)));
-        return groups;
     }
 
     private void addBags() {

@@ -15,8 +15,9 @@ import java.util.zip.CRC32;
 /**
  * Chooses one cell's wake groups, so that one address in a wake call rouses the devices that a rule needs together.
  *
- * <p>The largest sets go first, because they save the most addresses. A set joins a group if each set in it is still at
- * least three quarters of the whole, which bounds the devices woken in vain.
+ * <p>The largest sets go first, because they save the most addresses. A device that is woken in vain votes in vain, so
+ * each set has a group of its own while its devices have room. Otherwise it joins a group if each set in it is still at
+ * least three quarters of the whole.
  */
 final class WakeGroups {
     static final int MOST_A_DEVICE = 4;
@@ -39,12 +40,13 @@ final class WakeGroups {
     }
 
     private void cover(SortedSet<String> set) {
-        if (merge(set)) {
+        boolean hasOwn = groupsByDevice.getOrDefault(set.first(), List.of()).stream().anyMatch(group -> group.members.equals(set));
+        if (hasOwn || (!set.stream().allMatch(this::hasRoom) && merge(set))) {
             return;
         }
         SortedSet<String> free = new TreeSet<>(set);
         free.removeIf(device -> !hasRoom(device));
-        if (free.size() > 1 && groups.size() < HIGHEST_ID && !merge(free)) {
+        if (free.size() > 1 && groups.size() < HIGHEST_ID && (free.equals(set) || !merge(free))) {
             Group group = new Group();
             groups.add(group);
             add(free, group);

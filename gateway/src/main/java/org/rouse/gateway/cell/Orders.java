@@ -1,5 +1,6 @@
 package org.rouse.gateway.cell;
 
+import org.rouse.messages.Protos;
 import java.util.List;
 import org.rouse.gateway.cell.Part.Stage;
 import org.rouse.messages.proto.Commit;
@@ -16,7 +17,7 @@ import org.slf4j.LoggerFactory;
 final class Orders {
     private static final Logger LOG = LoggerFactory.getLogger(Orders.class);
     /** Far more than a device can lock. Beyond it prepares are refused; outcomes never are. */
-    private static final int MAX_PARTS_A_DEVICE = 1_024;
+    static final int MAX_PARTS_A_DEVICE = 1_024;
 
     private static final long PROBE_LASTS_US = 7_000_000;
     private static final long JUST_HEARD_US = 1_000_000;
@@ -87,6 +88,7 @@ final class Orders {
         if (peer.parts.size() < MAX_PARTS_A_DEVICE && load(peer, part, prepare)) {
             part.enter(Stage.ASKING, nowUs);
             peer.parts.put(number, part);
+            Offers.countIfCovered(peer, part, nowUs);
         } else {
             Vote.Builder refusal =
                     Vote.newBuilder().setNumber(number).setAsk(prepare.getAsk()).setAnswer(Vote.Answer.REFUSED);
@@ -107,15 +109,11 @@ final class Orders {
         Part part = peer.parts.computeIfAbsent(
                 commit.getNumber(), number -> new Part(peer.address(), number, Stage.VOTED, nowUs));
         part.setEffort(commit.getEffort());
+        if (commit.hasValue()) {
+            part.setValue(Protos.value(commit.getValue()));
+        }
         if (part.stage() != Stage.COMMITTING) {
             part.enter(Stage.COMMITTING, nowUs);
-        }
-    }
-
-    /** Not the shard's doing, but from here on a part like any that has voted. */
-    static void offered(Peer peer, long number, long nowUs) {
-        if (peer.parts.size() < MAX_PARTS_A_DEVICE) {
-            peer.parts.put(number, new Part(peer.address(), number, Stage.VOTED, nowUs));
         }
     }
 

@@ -1,5 +1,9 @@
 package org.rouse.gateway.cell;
 
+import org.rouse.wire.Uplink;
+import org.rouse.wire.Cover;
+import org.rouse.tuples.Value;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.function.Predicate;
 import org.rouse.messages.proto.Effort;
@@ -13,7 +17,7 @@ import org.rouse.wire.OpCodec;
  * One numbered part of one device.
  *
  * <pre>
- * ASKING --a vote--> VOTED --a higher ask--> ASKING
+ * ASKING --a vote, or a "ready" that covers it--> VOTED --a higher ask--> ASKING
  * either --the shard's commit--> COMMITTING --the acknowledgement--> gone
  * either --the shard's release, or its floor--> RELEASING --told often enough--> gone
  * </pre>
@@ -46,6 +50,12 @@ public final class Part {
     private int packed;
     private double missedChance;
     private boolean mayBeLocked = true;
+    /** Whether the device has shown that it has the part's ops. */
+    private boolean known;
+
+    private @Nullable Value value;
+    /** The newest word of a device that has answered a call under this number. */
+    Uplink.@Nullable Vote ready;
 
     Part(int device, long number, Stage stage, long nowUs) {
         this.device = device;
@@ -137,7 +147,7 @@ public final class Part {
         return switch (stage) {
             case ASKING -> isLarge() ? pieces : List.of(new Downlink.Prepare(device, number, floor, ask, ops, hints));
             case VOTED -> List.of();
-            case COMMITTING -> List.of(new Downlink.Commit(device, number, lazyAck && !effort.getAwaited()));
+            case COMMITTING -> List.of(new Downlink.Commit(device, number, lazyAck && !effort.getAwaited(), known ? null : value));
             case RELEASING -> List.of(new Downlink.Release(device, number));
         };
     }
@@ -152,6 +162,23 @@ public final class Part {
 
     void setMayBeLocked(boolean locked) {
         mayBeLocked = locked;
+    }
+
+    void setKnown() {
+        known = true;
+    }
+
+    void setValue(Value put) {
+        value = Cover.isSmall(put) ? put : null;
+    }
+
+    boolean isCoveredBy(Cover cover) {
+        return mayBeCovered() && cover.covers(ops);
+    }
+
+    /** Whether a device that answers a wake call could make its prepare needless. */
+    public boolean mayBeCovered() {
+        return stage == Stage.ASKING && ask == 0 && Cover.couldCover(ops);
     }
 
     void setEffort(Effort newEffort) {

@@ -41,7 +41,7 @@ final class Reports {
     /** A device that is ahead of the log is the shard's to judge. */
     static void passOn(Peer peer, int incarnation, List<Uplink> items) {
         for (Uplink item : items) {
-            if (item instanceof Uplink.Vote vote && vote.answer() != Answer.RETRY && vote.answer() != Answer.OFFERED) {
+            if (item instanceof Uplink.Vote vote && vote.answer() != Answer.RETRY && !vote.answer().isUnasked()) {
                 peer.tell(peer.item().setIncarnation(incarnation).setVote(Translation.vote(vote)));
             } else if (item instanceof Uplink.Pong) {
                 peer.tell(peer.item().setIncarnation(incarnation));
@@ -69,7 +69,7 @@ final class Reports {
     private static void vote(Peer peer, Uplink.Vote vote, long nowUs) {
         Part part = peer.parts.get(vote.number());
         boolean locked =
-                vote.answer() == Answer.OK || vote.answer() == Answer.WITHDRAWN || vote.answer() == Answer.OFFERED;
+                vote.answer() == Answer.OK || vote.answer() == Answer.WITHDRAWN || vote.answer().isUnasked();
         if (part != null && part.isOutcome()) {
             return;
         }
@@ -79,13 +79,8 @@ final class Reports {
             }
             return;
         }
-        if (vote.answer() == Answer.OFFERED) {
-            if (part == null) {
-                Orders.offered(peer, vote.number(), nowUs);
-            } else {
-                part.setMayBeLocked(true);
-            }
-            peer.tell(peer.item().setOffer(Translation.offer(vote, nowUs)));
+        if (vote.answer().isUnasked()) {
+            Offers.heard(peer, vote, nowUs);
             return;
         }
         if (vote.answer() == Answer.RETRY) {
@@ -99,6 +94,7 @@ final class Reports {
         }
         if (part != null && locked) {
             part.setMayBeLocked(true);
+            part.setKnown();
         }
         peer.tell(peer.item().setVote(Translation.vote(vote)));
     }

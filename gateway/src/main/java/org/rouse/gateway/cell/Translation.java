@@ -59,8 +59,8 @@ final class Translation {
                 .build();
     }
 
-    static Offer offer(Uplink.Vote vote, long nowUs) {
-        Offer.Builder offer = Offer.newBuilder().setNumber(vote.number()).setSample(vote.sample());
+    static Offer offer(Uplink.Vote vote, Offer.Kind kind, long nowUs) {
+        Offer.Builder offer = Offer.newBuilder().setNumber(vote.number()).setSample(vote.sample()).setKind(kind);
         return (vote.ask() == 0 ? offer : offer.setAgeMs(OfferClock.oldestMs(vote.ask() - 1, nowUs))).build();
     }
 

@@ -13,6 +13,8 @@ final class Backlog {
 
     private static final long AT_MOST_UNSEEN_US = 700;
 
+    private static final double INTRUDES = 1;
+
     private long clearUs;
     private double recentUs;
     private long recentAtUs;
@@ -39,6 +41,18 @@ final class Backlog {
     void sent(long nowUs, long waitedUs, long restUs) {
         long othersUs = Math.max(0, Math.max(clearUs - nowUs, (long) (waitedUs * REMAINS)));
         clearUs = nowUs + (waitedUs < NO_WAIT_US ? Math.min(othersUs, AT_MOST_UNSEEN_US) : othersUs) + restUs;
+    }
+
+    /** Answers that take this long will join the queue then. */
+    void expect(long atUs, long airtimeUs) {
+        clearUs = Math.max(clearUs, atUs) + airtimeUs;
+    }
+
+    /** A frame that nobody expected has arrived, and has held up whatever shared the channel with it. */
+    void intruded(long nowUs, long airtimeUs) {
+        if (clearUs > nowUs - airtimeUs) {
+            clearUs += (long) (INTRUDES * airtimeUs);
+        }
     }
 
     /** Every answer that was waited for has come. */

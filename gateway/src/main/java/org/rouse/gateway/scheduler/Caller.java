@@ -26,6 +26,13 @@ final class Caller {
 
     private static final long WIDE_HORIZON_US = 35_000;
     private static final long SPARE_HORIZON_US = 10_000;
+    private static final long ANSWERS_AFTER_US = 3_200;
+    private static final double ANSWERS_MARGIN = 1.1;
+    private static final double LONE_SHARE = 1.1;
+    private static final double WAITS_ABOVE = 0.72;
+    private static final long CALL_EARLY_US = 2_000;
+    private static final long ANSWER_HORIZON_US = 30_000;
+    private static final double ASLEEP_ANSWERING = 0.15;
     private static final int MAX_BYSTANDERS = 32;
 
     private final Loop loop;
@@ -64,6 +71,11 @@ final class Caller {
             if (job.kind() == Kind.REPLY || !contact.peer.hearsCalls() || (job.dueUs() > nowUs && !repeats)) {
                 continue;
             }
+            boolean answers = contact.answersCall(nowUs + callUs);
+            if (answers && (contact.callAgainUs > nowUs || aheadUs > ANSWER_HORIZON_US + callUs)) {
+                inUse.add(contact);
+                continue;
+            }
             long horizonUs = spare ? SPARE_HORIZON_US : contact.habits.servesWide() ? WIDE_HORIZON_US : HORIZON_US;
             if ((spare && hurried) || aheadUs > horizonUs + callUs) {
                 break;
@@ -71,7 +83,7 @@ final class Caller {
             if (inUse.add(contact) && job.kind() != Kind.TELL && job.dueUs() <= nowUs) {
                 aheadUs += contact.hops() * Round.ANSWER_HOP_US;
             }
-            if (1 - contact.awake(job.kind(), nowUs + callUs) > worthCalling(job, nowUs)) {
+            if (1 - contact.awake(job.kind(), nowUs + callUs) > (answers ? ASLEEP_ANSWERING : worthCalling(job, nowUs))) {
                 wanted.add(contact);
                 hurried |= !spare;
             }
@@ -102,12 +114,36 @@ final class Caller {
         return contact.hops() == 1 ? ASLEEP_NEAR : ASLEEP;
     }
 
+    private void called(Set<Contact> reached, long endUs) {
+        List<Contact> answering = new ArrayList<>();
+        long answersUs = 0;
+        for (Contact contact : reached) {
+            if (contact.answersCall(endUs)) {
+                answering.add(contact);
+                answersUs += contact.calledToAnswer(endUs);
+            } else {
+                contact.wakefulness.called(endUs, contact.delivery());
+            }
+        }
+        if (!answering.isEmpty()) {
+            backlog.expect(endUs + ANSWERS_AFTER_US, (long) (answersUs * ANSWERS_MARGIN));
+        }
+        for (Contact contact : answering) {
+            long aloneUs = endUs + ANSWERS_AFTER_US + (long) (contact.hops() * Round.ANSWER_HOP_US * LONE_SHARE);
+            boolean first = contact.wakefulness.wasAsleep();
+            if (first) {
+                contact.readyByUs = Math.max(backlog.clearUs(), aloneUs);
+            }
+            contact.callAgainUs = contact.delivery() > WAITS_ABOVE ? contact.readyByUs - CALL_EARLY_US : 0;
+        }
+    }
+
     private void wake(Groups.Cover cover, long handedUs) {
         calling = true;
         air.wake(cover.addresses(), left -> {
             long nowUs = loop.nowUs();
             if (left) {
-                cover.reached().forEach(contact -> contact.wakefulness.called(nowUs, contact.delivery()));
+                called(cover.reached(), nowUs);
                 callUs = cover.addresses().size() == 1 ? nowUs - handedUs : callUs;
             }
             if (bystanders.size() < MAX_BYSTANDERS) {

@@ -21,10 +21,19 @@ final class Contact {
     /** In a window that was aimed at from an old report, over a channel with a queue. */
     private static final double HITS_WINDOW = 0.5;
 
+    private static final long READY_HOP_US = 2_500;
+
     final Peer peer;
     final Wakefulness wakefulness = new Wakefulness();
     final Habits habits = new Habits();
     long errandDueUs;
+    /** Until then its answer to a call may yet come, and make its prepare needless. */
+    long readyByUs;
+
+    long callAgainUs;
+    long setOffUs;
+    long toldUs = Long.MIN_VALUE / 2;
+
     /** Nothing is due before this, unless something changes. */
     long idleUntilUs;
 
@@ -54,7 +63,8 @@ final class Contact {
         return (hops() - 1) * Air.hopUs(0);
     }
 
-    void expect(Effort effort, long nowUs) {
+    void expect(Effort effort, long nowUs, long setOffUs) {
+        this.setOffUs = setOffUs;
         habits.serves(effort);
         expected = effort;
         expectedUs = nowUs;
@@ -84,6 +94,30 @@ final class Contact {
         return Habits.isWide(part.effort())
                 || part.effort().getAwaited()
                 || (bursts.areLikely() && !habits.isHot(part.sinceUs()));
+    }
+
+    /** Whether a wake call that ends then should draw its vote, with no prepare. */
+    boolean answersCall(long atUs) {
+        if (!habits.answersCalls() || !Pacing.answersCallAfter(atUs - toldUs) || habits.awaitsLogged(atUs)) {
+            return false;
+        }
+        boolean wanted = isExpected(atUs);
+        for (Part part : peer.parts()) {
+            if (part.mayBeCovered() && !wanted) {
+                wanted = true;
+            } else if (!part.isOutcome() || part.tries() == 0) {
+                return false;
+            }
+        }
+        return wanted;
+    }
+
+    /** Returns the airtime that its answer is likely to take. */
+    long calledToAnswer(long endUs) {
+        double answers = (1 - wakefulness.chance(endUs, false)) * delivery();
+        listensAfterVoteUs = Pacing.listensAfterVoteUs(Pacing.AFTER_OFFER_MS * 1_000L, Habits.QUICK_ASKS);
+        wakefulness.calledToAnswer(endUs, delivery(), listensAfterVoteUs);
+        return (long) (answers * hops() * READY_HOP_US);
     }
 
     boolean isAsked() {
@@ -161,6 +195,7 @@ final class Contact {
             bursts.answered(peer.silence().tries(), delivery());
         }
         answerByUs = NEVER;
+        readyByUs = 0;
         boolean reports = false;
         for (Uplink item : items) {
             if (item instanceof Uplink.Vote vote) {

@@ -20,9 +20,9 @@ final class Framer {
     /** A repeat that is nearly due joins a frame that goes now, which keeps a room's devices in step. */
     private static final long RIDE_EARLY_US = 5_000;
     /** Above this load, the sensor that set a rule off waits for the frame that its actuators are being woken for. */
-    private static final double HOLD_LOAD = 0.5;
+    private static final double HOLD_LOAD = 0.3;
 
-    private static final long HOLD_US = 20_000;
+    private static final long HOLD_US = 35_000;
 
     private final Loop loop;
     private final Air air;
@@ -44,7 +44,7 @@ final class Framer {
         if (sending || jobs.isEmpty()) {
             return Contact.NEVER;
         }
-        Round round = new Round(backlog, nowUs);
+        Round round = new Round(backlog, (int) jobs.stream().filter(job -> job.kind() == Kind.ASK).count(), nowUs);
         List<Job> waiting = new ArrayList<>();
         long againUs = Contact.NEVER;
         for (Job job : jobs) {
@@ -82,6 +82,9 @@ final class Framer {
         if (job.dueUs() > nowUs) {
             return job.dueUs();
         }
+        if (job.kind() == Kind.ASK && contact.readyByUs > nowUs) {
+            return contact.readyByUs;
+        }
         if (contact.listens(job, nowUs) < LISTENS) {
             long wakesUs = contact.wakefulness.wakesUs() - contact.leadUs();
             return wakesUs > nowUs ? wakesUs : Contact.NEVER;
@@ -97,7 +100,7 @@ final class Framer {
                 };
         boolean reporter = job.kind() == Kind.REPLY || (job.kind() == Kind.ASK && contact.habits.awaitsLogged(nowUs));
         long heldUntilUs = contact.expectedUs() + HOLD_US;
-        return reporter && heldUntilUs > nowUs && backlog.load(nowUs) > HOLD_LOAD
+        return reporter && heldUntilUs > nowUs && backlog.load(nowUs) > HOLD_LOAD * (1 - contact.delivery())
                 ? Math.max(readyUs, heldUntilUs)
                 : readyUs;
     }
@@ -113,7 +116,7 @@ final class Framer {
         if (!job.kind().drawsAnswer()) {
             return true;
         }
-        boolean due = job.dueUs() <= nowUs + (job.kind() == Kind.ASK ? RIDE_EARLY_US : 0);
+        boolean due = Math.max(job.dueUs(), contact.readyByUs) <= nowUs + (job.kind() == Kind.ASK ? RIDE_EARLY_US : 0);
         return due && round.hasRoomFor(job) && (job.rank() != Rank.SPARE || round.reaches(contact));
     }
 }

@@ -16,6 +16,7 @@ final class Groups {
     private static final double WIDE_BYSTANDER_COST = 5;
     /** A device may have missed the news of its groups, so one that does not answer is called by name. */
     private static final int TRIES_BY_GROUP = 4;
+    private static final double REPORTER_GAIN = 0.5;
 
     private final Map<Integer, Set<Contact>> members = new HashMap<>();
     private final Map<Integer, List<Integer>> memberships = new HashMap<>();
@@ -67,7 +68,7 @@ final class Groups {
         double gain = -1;
         for (Contact member : members.getOrDefault(group, Set.of())) {
             if (!cover.reached().contains(member)) {
-                gain += wanted.contains(member) ? 1 : isBystander(member, inUse, nowUs) ? -cost(member) : 0;
+                gain += wanted.contains(member) ? 1 : member.habits.awaitsLogged(nowUs) ? REPORTER_GAIN : isBystander(member, inUse, nowUs) ? -cost(member) : 0;
             }
         }
         return gain;
@@ -85,7 +86,7 @@ final class Groups {
     }
 
     private static double cost(Contact bystander) {
-        return bystander.habits.servesWide() ? WIDE_BYSTANDER_COST : BYSTANDER_COST;
+        return bystander.habits.servesWide() || bystander.habits.answersCalls() ? WIDE_BYSTANDER_COST : BYSTANDER_COST;
     }
 
     private static boolean isBystander(Contact member, Set<Contact> inUse, long nowUs) {

@@ -38,8 +38,8 @@ final class Habits {
     /** Below this load for each hop past the first, reports go twice. */
     private static final double TWICE_BELOW_LOAD_A_HOP = 0.2;
 
-    private static final double VOTES_TWICE_BELOW_LOAD = 0.14;
-    private static final int VOTES_TWICE_FROM_TRY = 3;
+    private static final double TWICE_LOSS = 0.15;
+    private static final double TWICE_LOSS_A_LOAD = 0.8;
     private static final double HYSTERESIS = 1.3;
 
     private double recentParts;
@@ -49,6 +49,7 @@ final class Habits {
     private Downlink.@Nullable Path told;
     private boolean servesWide;
     private boolean invited;
+    private boolean answersCalls;
     private int timesTold;
     private long clockToldUs = Long.MIN_VALUE / 2;
     private long awaitsLoggedUntilUs;
@@ -72,6 +73,11 @@ final class Habits {
         return servesWide;
     }
 
+    /** Whether it has been invited to take a wake call for its prepare. */
+    boolean answersCalls() {
+        return answersCalls;
+    }
+
     void voted(long nowUs) {
         votedUs = nowUs;
     }
@@ -91,9 +97,9 @@ final class Habits {
         return isHot(nowUs) ? Math.max(part.sinceUs(), part.sentUs()) + 2 * BETWEEN_TURNS_US : nowUs;
     }
 
-    Hints hints(Peer peer, Part part, double load, long nowUs) {
+    Hints hints(Peer peer, Part part, double load, int asking, long nowUs) {
         int hops = peer.path().hops();
-        boolean twice = hops > 1 && part.tries() >= VOTES_TWICE_FROM_TRY && load < VOTES_TWICE_BELOW_LOAD;
+        boolean twice = !isWide(part.effort()) && (1 - peer.path().delivery()) / Math.max(1, asking) > TWICE_LOSS + TWICE_LOSS_A_LOAD * load;
         int listenMs = isWide(part.effort()) || isHot(nowUs)
                 ? BRIEFLY_MS
                 : (int) ((LISTEN_MS + LISTEN_A_HOP_MS * hops) * (1 + LISTEN_BY_LOAD * load));
@@ -134,6 +140,7 @@ final class Habits {
         boolean clockIsOld = invites && nowUs - clockToldUs > CLOCK_TOLD_EVERY_US;
         if (told == null || told.hops() != hops || told.reportCopies() != copies || clockIsOld || invites != invited) {
             invited = invites;
+            answersCalls = invites && peer.hearsCalls() && peer.spec().getWidestRule() < WIDE;
             clockToldUs = invites ? nowUs : clockToldUs;
             int lossPercent = (int) (100 * (1 - peer.path().delivery()));
             told = new Downlink.Path(peer.address(), hops, lossPercent, copies, QUICK_ASKS);
@@ -144,7 +151,7 @@ final class Habits {
         }
         timesTold++;
         int clock = invites ? OfferClock.at(nowUs) + 1 : 0;
-        return Optional.of(new Downlink.Path(told.device(), hops, told.lossPercent(), copies, QUICK_ASKS, clock));
+        return Optional.of(new Downlink.Path(told.device(), hops, told.lossPercent(), copies, QUICK_ASKS, clock, answersCalls));
     }
 
     private double decayed(long nowUs) {

@@ -25,12 +25,17 @@ final class Jobs {
     private static final double MISSED_SPARE = 0.0005;
     private static final double RELEASE_MISSED_URGENT = 0.5;
     private static final double RELEASE_MISSED_SPARE = 0.012;
-    private static final long POLL_AFTER_US = Pacing.LAZY_ACK_UNTIL_US + 100_000;
+    private static final double MISSED_CAN_WAIT = 0.01;
+    private static final long WAITS_FOR_RIDE_US = 30_000;
+    private static final long WAITS_UNTIL_AGE_US = 200_000;
+    private static final double RELEASE_CAN_WAIT = 0.2;
+    private static final long LATE_US = 150_000;
+    private static final double MISSED_URGENT_LATE = 0.2;
     private static final long POLL_URGENT_AFTER_US = 1_600_000;
     /** A device that has missed this many tries is probably gone, and must not hold up the others. */
     private static final int DOUBTFUL_TRIES = 32;
     /** The slowest firings are those on long paths, so these count as older. */
-    private static final long HEAD_START_A_HOP_US = 25_000;
+    static final long HEAD_START_A_HOP_US = 45_000;
     /** A wide transaction ages this many times more slowly, so that small ones pass it. */
     private static final int WIDE_AGEING = 16;
 
@@ -59,7 +64,7 @@ final class Jobs {
         addAsks(contact, asked, asked.size() < FILLS_A_FRAME ? turnUs : nowUs, nowUs, jobs);
         released.forEach(peer::released);
         if (contact.isExpected(nowUs) && peer.hearsCalls()) {
-            long sinceUs = orderUs(contact, contact.expected(), contact.expectedUs(), nowUs);
+            long sinceUs = orderUs(contact, contact.expected(), contact.setOffUs, nowUs);
             Rank rank = rank(contact, contact.expected());
             jobs.add(new Job(contact, Kind.EXPECT, null, rank, sinceUs, Math.max(turnUs, pacedUs)));
         }
@@ -78,7 +83,7 @@ final class Jobs {
         long sinceUs = nowUs;
         for (Part part : parts) {
             rank = Collections.min(List.of(rank, rank(contact, part.effort())));
-            sinceUs = Math.min(sinceUs, orderUs(contact, part.effort(), part.sinceUs(), nowUs));
+            sinceUs = Math.min(sinceUs, orderUs(contact, part.effort(), Math.min(part.sinceUs(), contact.setOffUs), nowUs));
         }
         long repeatUs = contact.peer.silence().nextTryUs();
         for (Part part : parts) {
@@ -101,8 +106,11 @@ final class Jobs {
         boolean waits = contact.wakefulness.isSure(nowUs, true);
         // A device that has fallen asleep on its lock will not ask for a second, so it is released more surely.
         if (part.missedChance() > (commits || !waits ? MISSED_SPARE : RELEASE_MISSED_SPARE)) {
-            boolean urgent = part.missedChance() > (commits ? MISSED_URGENT : RELEASE_MISSED_URGENT);
+            boolean urgent = part.missedChance() > (!commits ? RELEASE_MISSED_URGENT : nowUs - contact.setOffUs > LATE_US ? MISSED_URGENT_LATE : MISSED_URGENT);
             long dueUs = waits ? part.dueUs() : Math.max(part.dueUs(), contact.habits.worthACallUs(part, nowUs));
+            if (waits && dueUs != Contact.NEVER && part.missedChance() < (commits ? MISSED_CAN_WAIT : RELEASE_CAN_WAIT)) {
+                dueUs = Math.max(dueUs, Math.min(part.sentUs() + WAITS_FOR_RIDE_US, commits ? contact.setOffUs + WAITS_UNTIL_AGE_US : Contact.NEVER));
+            }
             dueUs = reachableUs(contact, Kind.TELL, dueUs, nowUs);
             jobs.add(new Job(contact, Kind.TELL, part, urgent ? Rank.FIRST : Rank.SPARE, part.sinceUs(), dueUs));
             return true;
@@ -111,7 +119,7 @@ final class Jobs {
         if (commits && !(ackWillRide && nowUs - part.sinceUs() < POLL_URGENT_AFTER_US)) {
             boolean late = nowUs - part.sinceUs() > POLL_URGENT_AFTER_US && !isDoubtful(contact);
             long pacedUs = Math.max(part.dueUs(), contact.peer.silence().nextTryUs());
-            long dueUs = Math.max(pacedUs, part.sinceUs() + POLL_AFTER_US);
+            long dueUs = Math.max(pacedUs, part.sinceUs() + Pacing.POLL_AFTER_US);
             jobs.add(poll(contact, part, late ? Rank.COMFORT : Rank.SPARE, dueUs, nowUs));
         }
         return commits;

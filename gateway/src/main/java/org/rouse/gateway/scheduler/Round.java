@@ -35,6 +35,7 @@ final class Round {
 
     private final Backlog backlog;
     private final long handedUs;
+    private final int asking;
     private final DownlinkPacker frame = new DownlinkPacker();
     private final Map<Contact, Share> shares = new LinkedHashMap<>();
     private long oldestUs = Long.MAX_VALUE;
@@ -59,7 +60,8 @@ final class Round {
         }
     }
 
-    Round(Backlog backlog, long nowUs) {
+    Round(Backlog backlog, int asking, long nowUs) {
+        this.asking = asking;
         this.backlog = backlog;
         this.handedUs = nowUs;
     }
@@ -193,6 +195,7 @@ final class Round {
             wakefulness.listensUntil(0);
         }
         if (told) {
+            contact.toldUs = share.jobs.stream().anyMatch(job -> job.part() != null && job.part().tries() == 1) ? handedUs : contact.toldUs;
             wakefulness.told(handedUs + contact.leadUs(), contact.delivery());
         }
     }
@@ -214,7 +217,7 @@ final class Round {
         if (contact.habits.awaitsLogged(handedUs) && !peer.hasUnloggedSamples() && !part.isLarge()) {
             packLogged(contact);
         }
-        Hints hints = contact.habits.hints(peer, part, backlog.load(handedUs), handedUs);
+        Hints hints = contact.habits.hints(peer, part, backlog.load(handedUs), asking, handedUs);
         if (!part.pack(part.items(peer.floor(), hints, job.kind() == Kind.TELL), item -> pack(contact, item))) {
             return false;
         }

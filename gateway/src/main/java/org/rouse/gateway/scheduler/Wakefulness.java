@@ -43,6 +43,10 @@ final class Wakefulness {
         return atUs < surelyUntilUs || (ifLocked && atUs < lockedUntilUs);
     }
 
+    boolean wasAsleep() {
+        return beforeWaking == 0;
+    }
+
     /** When the newest call takes effect. */
     long wakesUs() {
         return wakesUs;
@@ -54,6 +58,17 @@ final class Wakefulness {
         assumesLock = false;
         scale(1 - delivery);
         guess(wakesUs + Pacing.AFTER_CALL_US, delivery);
+    }
+
+    /** A call that it answers unless it has heard one before. From now on it is taken that no answer came. */
+    void calledToAnswer(long endUs, double delivery, long listensAfterUs) {
+        beforeWaking = guessed(endUs);
+        wakesUs = endUs + Air.WAKING_US;
+        assumesLock = false;
+        double asleep = 1 - beforeWaking;
+        double silent = 1 - asleep * delivery * delivery;
+        scale(1 / silent);
+        guess(wakesUs + listensAfterUs, asleep * delivery * (1 - delivery) / silent);
     }
 
     /** From now on it is taken that no answer came, since one that comes ends all guessing. */

@@ -1,5 +1,6 @@
 package org.rouse.shard.participant;
 
+import org.rouse.messages.proto.Vote;
 import java.util.HashMap;
 import java.util.Map;
 import org.rouse.messages.proto.DeviceSpec;
@@ -14,12 +15,14 @@ import org.rouse.shard.state.DeviceState;
 import org.rouse.tuples.DeviceTupleIds;
 
 /**
- * Votes that come with the report which sets a rule off, and so cost no frame.
+ * Votes that need no prepare: they come with the report which sets a rule off, or answer a wake call.
  *
  * <pre>
  * offered --in the same turn, a part with that number wants just what was locked--> that part's vote
  * offered --the number went to a part that wants something else--> replaced by that part's prepare
  * offered --otherwise--> the number is spent in the log, and released
+ * ready --the gateway finds that it covers its number's first prepare--> that part's vote
+ * ready --no part has its number--> the number is spent in the log, and released
  * </pre>
  *
  * <p>A number serves one part, so an offer serves at most one transaction, and from then on it is a vote like any other.
@@ -48,14 +51,19 @@ final class Offers {
     void offered(DeviceSpec device, Offer offer) {
         Key key = new Key(device.getName(), offer.getNumber());
         Hold hold = holds.numbered(key.device, key.number);
+        boolean withReport = offer.getKind() == Offer.Kind.WITH_REPORT;
         if (hold != null) {
-            if (hold.offer != null && !offer.hasAgeMs()) {
+            // A lapsed "ready" may have overtaken the one that would be counted, so it needs none before it.
+            if (!offer.hasAgeMs() && (hold.offer != null || !withReport)) {
                 ballots.offerLapsed(hold);
+            } else if (offer.getKind() == Offer.Kind.COVERS && hold.asked == 0 && hold.awaitsVote()) {
+                hold.offer = offer;
+                ballots.vote(device, Vote.newBuilder().setNumber(key.number).setSample(offer.getSample()).build());
             }
         } else if (key.number > holds.nextNumber(key.device) + FURTHEST_AHEAD) {
             ballots.showsMoreThanTheLog(device);
         } else {
-            if (key.number >= holds.nextNumber(key.device)) {
+            if (withReport && key.number >= holds.nextNumber(key.device)) {
                 thisTurn.put(key, offer);
             }
             tenure.agenda().atEnd(() -> declineIfUnused(device, key));

@@ -53,10 +53,12 @@ final class Orders {
     }
 
     void commit(DeviceSpec device, long number, Effort effort) {
-        afterCommit(
-                device,
-                ShardItem.newBuilder()
-                        .setCommit(Commit.newBuilder().setNumber(number).setEffort(effort)));
+        Commit.Builder commit = Commit.newBuilder().setNumber(number).setEffort(effort);
+        PendingPart part = tenure.state().device(device.getName()).pending().get(number);
+        if (part != null && part.hasValue()) {
+            commit.setValue(part.getValue());
+        }
+        afterCommit(device, ShardItem.newBuilder().setCommit(commit));
     }
 
     void commitAgain(DeviceSpec device, PendingPart part) {

@@ -140,21 +140,25 @@ final class TransactionFacts {
                 DeviceFacts.claim(state, op);
             }
             if (op.getNumber() > 0 && state.plan.devices().containsKey(op.getBag())) {
-                DeviceFacts.pend(
-                        state,
-                        op.getBag(),
-                        PendingPart.newBuilder()
-                                .setNumber(op.getNumber())
-                                .setTxn(txn)
-                                .setSinceSteadyUs(steadyUs)
-                                .setUrgency(urgency)
-                                .build());
+                DeviceFacts.pend(state, op.getBag(), pending(op, txn, urgency, steadyUs));
             }
             state.staged.written(op, txn, follows);
         }
         if (follows != null) {
             ops.forEach(op -> state.staged.sweep(op.getBag()));
         }
+    }
+
+    private static PendingPart pending(Op op, TxnId txn, Urgency urgency, long steadyUs) {
+        PendingPart.Builder part = PendingPart.newBuilder()
+                .setNumber(op.getNumber())
+                .setTxn(txn)
+                .setSinceSteadyUs(steadyUs)
+                .setUrgency(urgency);
+        if (op.getVerb() == Verb.PUT && !op.getEntry().getTuple().getFields(1).hasText()) {
+            part.setValue(op.getEntry().getTuple().getFields(1));
+        }
+        return part.build();
     }
 
     /** The log, not the scheduler, has the last word on store bags. */
