@@ -1,6 +1,5 @@
 package org.rouse.device;
 
-import org.rouse.wire.Cover;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Value;
+import org.rouse.wire.Cover;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Op;
 
@@ -120,7 +120,10 @@ final class Memory {
             }
         }
         for (Lock lock : locks.values()) {
-            changes.add(lock.number() == ready ? new Change.Readied(ready, lock.sample(), lock.ops()) : new Change.Locked(lock.number(), lock.ask(), lock.sample(), lock.ops()));
+            changes.add(
+                    lock.number() == ready
+                            ? new Change.Readied(ready, lock.sample(), lock.ops())
+                            : new Change.Locked(lock.number(), lock.ask(), lock.sample(), lock.ops()));
             if (lock.withdrawn()) {
                 changes.add(new Change.Withdrew(lock.number()));
             }
@@ -160,6 +163,15 @@ final class Memory {
 
     boolean isOver(long number) {
         return number < floor || finished.contains(number);
+    }
+
+    boolean hasOffer() {
+        return !offered.isEmpty();
+    }
+
+    /** Whether its lock is still an offer, or only ready. */
+    boolean isUnasked(long number) {
+        return cover(number) != null || isOffered(number);
     }
 
     boolean isOffered(long number) {

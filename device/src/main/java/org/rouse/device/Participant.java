@@ -114,7 +114,9 @@ public final class Participant implements Firmware {
     public void wakeCall() {
         onTransactions = true;
         turn(() -> {
-            attention.expect(Timing.AFTER_CALL_US);
+            if (readiness.heedsCall()) {
+                attention.expect(Timing.AFTER_CALL_US);
+            }
             reporter.called();
             if (joiner == null && stamps.answersCalls()) {
                 voter.called();
@@ -279,10 +281,6 @@ public final class Participant implements Firmware {
             voter.raiseFloor(floor.floor());
         } else if (item instanceof Downlink.Logged logged) {
             takeLogged(logged);
-        } else if (item instanceof Downlink.Heard heard) {
-            reporter.heard(heard.sample());
-        } else if (item instanceof Downlink.VoteHeard heard) {
-            waiter.voteHeard(heard.number());
         } else if (item instanceof Downlink.Linger linger) {
             attention.served();
             attention.linger(linger.ms());

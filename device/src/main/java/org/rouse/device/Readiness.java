@@ -55,6 +55,10 @@ final class Readiness {
         }
     }
 
+    boolean heedsCall() {
+        return !memory.locks().isEmpty() || Pacing.heedsCallAfter(board.uptimeUs() - lockedUs);
+    }
+
     /** The ops to lock now, if any. A put among them only stands in for the one that is to come. */
     Optional<List<Op>> guess(long nowMs) {
         if (point == NO_POINT || !Pacing.answersCallAfter(board.uptimeUs() - lockedUs)) {

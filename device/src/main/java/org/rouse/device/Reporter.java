@@ -10,7 +10,7 @@ import org.rouse.wire.Uplink;
  *
  * <pre>
  * idle --a sample--> due --> sending --> listening --no answer--> (asleep, once the quick tries are used) --> due
- * any --heard--> resting --5 s without "logged"--> due;   any --logged--> idle
+ * listening --a wake call--> listening for longer;   any --logged--> idle
  * </pre>
  *
  * Only "logged" drops a sample, so a gateway that loses everything costs time alone.
@@ -24,7 +24,6 @@ final class Reporter {
     /** The newest sample from before this boot. */
     private long cut;
 
-    private long heard;
     private long reported;
     private int tries;
     private int copies = 1;
@@ -32,7 +31,6 @@ final class Reporter {
     private long lastReportUs = Long.MIN_VALUE / 2;
     private long listenUntilUs;
     private long retryAtUs;
-    private long heardUntilUs = NEVER;
 
     Reporter(Board board, Memory memory, Outbox outbox, Account account) {
         this.board = board;
@@ -51,18 +49,8 @@ final class Reporter {
 
     /** Another gateway speaks, or one asks after the device: whatever is unlogged goes out afresh. */
     void startOver() {
-        heard = 0;
-        heardUntilUs = NEVER;
         tries = 0;
         retryAtUs = 0;
-    }
-
-    void heard(long sample) {
-        if (sample > answered() && sample <= memory.backlog().newest()) {
-            heard = sample;
-            heardUntilUs = Math.min(heardUntilUs, board.uptimeUs() + Timing.HEARD_HOLDS_US);
-            gatewayAnswers();
-        }
     }
 
     void called() {
@@ -74,14 +62,11 @@ final class Reporter {
 
     /** The backlog has shrunk. */
     void logged() {
-        heardUntilUs = heard > memory.backlog().logged() ? board.uptimeUs() + Timing.HEARD_HOLDS_US : NEVER;
-        gatewayAnswers();
+        tries = 0;
+        retryAtUs = Math.min(retryAtUs, listenUntilUs);
     }
 
     void tick() {
-        if (heardUntilUs <= board.uptimeUs()) {
-            startOver();
-        }
         if (dueUs() <= board.uptimeUs()) {
             int wanted = hasOnlyAHeartbeat()
                     ? Timing.heartbeatCopies(tries)
@@ -118,19 +103,14 @@ final class Reporter {
     }
 
     long nextUs() {
-        return Math.min(Math.min(dueUs(), heardUntilUs), !sending && listens() ? listenUntilUs : NEVER);
-    }
-
-    private void gatewayAnswers() {
-        tries = 0;
-        retryAtUs = Math.min(retryAtUs, listenUntilUs);
+        return Math.min(dueUs(), !sending && listens() ? listenUntilUs : NEVER);
     }
 
     private void sent() {
         sending = false;
         long tookUs = (board.uptimeUs() - lastReportUs) / copies;
-        listenUntilUs =
-                board.uptimeUs() + Timing.reportListenUs(memory.path(), hasOnlyAHeartbeat() ? 1 : tries, tookUs);
+        listenUntilUs = board.uptimeUs()
+                + Timing.reportListenUs(memory.path(), memory.hasOffer(), hasOnlyAHeartbeat() ? 1 : tries, tookUs);
         long pauseUs =
                 hasOnlyAHeartbeat() ? Timing.heartbeatPauseUs(tries) : Timing.reportPauseUs(memory.path(), tries);
         retryAtUs = listenUntilUs + pauseUs - Math.floorMod(board.random(), pauseUs / 4 + 1);
@@ -160,6 +140,6 @@ final class Reporter {
     }
 
     private long answered() {
-        return Math.max(heard, memory.backlog().logged());
+        return memory.backlog().logged();
     }
 }

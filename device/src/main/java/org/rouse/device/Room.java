@@ -1,6 +1,7 @@
 package org.rouse.device;
 
 import org.rouse.wire.Cover;
+
 /**
  * How a device's 8 KiB are shared out. The limits in bytes are on what a checkpoint would hold, so one always fits its
  * slot, and a lock counts the tuples that it will put, so applying it never needs more room.

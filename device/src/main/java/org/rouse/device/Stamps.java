@@ -1,8 +1,8 @@
 package org.rouse.device;
 
-import org.rouse.wire.Downlink;
-import org.rouse.wire.Cover;
 import org.jspecify.annotations.Nullable;
+import org.rouse.wire.Cover;
+import org.rouse.wire.Downlink;
 import org.rouse.wire.OfferClock;
 import org.rouse.wire.Uplink;
 

@@ -30,8 +30,6 @@ final class Timing {
     static final long ASK_LISTEN_US = Pacing.AFTER_ASKING_US;
     static final int WITHDRAWAL_RETRIES = 6;
 
-    /** How long the gateway's word that it has a sample stands in for the log's. */
-    static final long HEARD_HOLDS_US = 5 * SECOND;
     /** New samples are reported no oftener than this: normally, when nobody answers, and when they cost too much. */
     static final long REPORT_GAP_US = 10 * MS;
 
@@ -48,12 +46,17 @@ final class Timing {
     static final long BLANK_EVENT_US = 10 * SECOND;
 
     /** A wake call just after a report is a sign that the gateway has it, and that its answer is on the way. */
-    static final long REPORT_AFTER_CALL_US = 80 * MS;
+    static final long REPORT_AFTER_CALL_US = 100 * MS;
 
     private static final long ANSWER_US = 19 * MS;
     private static final long ANSWER_A_HOP_US = 4 * MS;
+    /** A firing waits for a report with an offer, so that is repeated about when its wake call should have come. */
+    private static final long OFFER_ANSWER_US = 13 * MS;
+
+    private static final long OFFER_ANSWER_A_HOP_US = 2 * MS;
     private static final long REPORT_BACKOFF_US = 3 * MS;
-    private static final double QUEUES_A_HOP = 2.5;
+    private static final double QUEUES_A_HOP = 2.1;
+    private static final double OFFER_QUEUES_A_HOP = 5;
     private static final long HOP_US = 3 * MS;
 
     private Timing() {}
@@ -70,11 +73,16 @@ final class Timing {
 
     /** How long to listen after the {@code tries}th unanswered report. It grows with the tries, and with the time
      * that the report took to leave, so that a busy channel can drain. */
-    static long reportListenUs(Downlink.Path path, int tries, long tookUs) {
+    static long reportListenUs(Downlink.Path path, boolean offers, int tries, long tookUs) {
         long queuedUs = Math.max(0, tookUs - HOP_US);
-        return answerUs(path)
+        return (offers ? OFFER_ANSWER_US + OFFER_ANSWER_A_HOP_US * path.hops() : answerUs(path))
                 + (long) (QUEUES_A_HOP * path.hops() * queuedUs)
                 + REPORT_BACKOFF_US * Math.min(Math.max(0, tries - 2), 8);
+    }
+
+    /** How much longer to listen after an unasked vote that took this long to leave. No hint has allowed for the queue. */
+    static long offerPatienceUs(Downlink.Path path, long tookUs) {
+        return Math.min((long) (OFFER_QUEUES_A_HOP * path.hops() * Math.max(0, tookUs - 2 * HOP_US)), SECOND);
     }
 
     /** How long to sleep after that. */

@@ -1,13 +1,13 @@
 package org.rouse.device;
 
-import org.rouse.wire.Cover;
-import org.rouse.tuples.Value;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.Value;
+import org.rouse.wire.Cover;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Hints;
 import org.rouse.wire.Op;
@@ -32,10 +32,10 @@ import org.rouse.wire.Uplink.Answer;
  * gateway could take for a vote is never given up.
  */
 final class Voter {
-    private static final Hints OFFER_HINTS = new Hints(false, false, 1, 0, Pacing.AFTER_OFFER_MS);
+    private static final Hints OFFER_HINTS = new Hints(false, 1, Pacing.AFTER_OFFER_MS);
 
     /** Reports repeat for as long as nobody answers, and listening after each could run into the overdraft. */
-    private static final Hints THRIFTY_OFFER_HINTS = new Hints(false, false, 1, 0, 0);
+    private static final Hints THRIFTY_OFFER_HINTS = new Hints(false, 1, 0);
 
     private final Board board;
     private final Memory memory;
@@ -83,14 +83,14 @@ final class Voter {
         Cover cover = memory.cover(prepare.number());
         if (cover != null && cover.covers(prepare.ops())) {
             journal.write(new Change.Narrowed(prepare.ops()));
-        } else if (cover != null || memory.isOffered(prepare.number())) {
+        } else if (memory.isUnasked(prepare.number())) {
             journal.write(new Change.Retracted(prepare.number()));
         }
         Lock lock = memory.lock(prepare.number());
         if (lock != null) {
             if (prepare.ask() > lock.ask()) {
                 waiter.vote(memory.recheck(lock, prepare.ask()), prepare.hints());
-            } else if (!prepare.hints().quiet() && !waiter.isSaying(lock.number())) {
+            } else if (!waiter.isSaying(lock.number())) {
                 waiter.vote(lock, prepare.hints());
             }
             return;

@@ -1,6 +1,5 @@
 package org.rouse.device;
 
-import org.rouse.wire.Cover;
 import static org.rouse.device.Timing.MS;
 import static org.rouse.device.Timing.NEVER;
 
@@ -13,7 +12,7 @@ import org.rouse.wire.Pacing;
  * Keeps a locked device within reach of its outcomes.
  *
  * <pre>
- * voted --> napping --> listening, as hinted --> a few quick repeats --> asking: a vote and 60 ms of listening a second
+ * voted --> listening, as hinted --> a few quick repeats --> asking: a vote and 60 ms of listening a second
  * any --withdrawn--> a few quick repeats --> asking;   any --the lock ends--> gone
  * </pre>
  *
@@ -22,7 +21,6 @@ import org.rouse.wire.Pacing;
 final class Waiter {
     private static final class Wait {
         final long sinceUs;
-        long listenFromUs;
         long listenUntilUs;
         long repeatAtUs;
         int quickRepeats;
@@ -53,15 +51,18 @@ final class Waiter {
     /** Answers a prepare for a part that is locked. */
     void vote(Lock lock, Hints hints) {
         Wait wait = waitFor(lock.number());
-        boolean listens = hints.napMs() == 0 && Pacing.asksAfter(hints.listenMs() * MS);
         if (!lock.withdrawn()) {
-            wait.quickRepeats = listens ? memory.path().voteRetries() : 0;
+            wait.quickRepeats =
+                    Pacing.asksAfter(hints.listenMs() * MS) ? memory.path().voteRetries() : 0;
         }
+        long saidUs = board.uptimeUs();
         say(lock, wait, hints.copies(), () -> {
-            wait.listenFromUs = board.uptimeUs() + hints.napMs() * MS;
+            long nowUs = board.uptimeUs();
+            long patienceUs =
+                    memory.isUnasked(lock.number()) ? Timing.offerPatienceUs(memory.path(), nowUs - saidUs) : 0;
             // With an empty bucket it falls back on asking once a second, and keeps the overdraft for safety.
             boolean affords = hints.safety() || account.admits(false);
-            wait.listenUntilUs = hints.listenMs() == 0 || !affords ? 0 : wait.listenFromUs + hints.listenMs() * MS;
+            wait.listenUntilUs = hints.listenMs() == 0 || !affords ? 0 : nowUs + hints.listenMs() * MS + patienceUs;
         });
     }
 
@@ -78,18 +79,6 @@ final class Waiter {
     void withdrawn(long number) {
         askNow(number);
         waitFor(number).quickRepeats = Timing.WITHDRAWAL_RETRIES;
-    }
-
-    /** A withdrawal goes on, since what the gateway heard may be the ok before it. */
-    void voteHeard(long number) {
-        Lock lock = memory.lock(number);
-        if (lock != null && !lock.withdrawn()) {
-            Wait wait = waitFor(number);
-            wait.quickRepeats = 0;
-            if (wait.repeatAtUs != NEVER) {
-                scheduleRepeat(wait, false);
-            }
-        }
     }
 
     void stopListening() {
@@ -121,8 +110,7 @@ final class Waiter {
     /** Whether it listens at the gateway's wish, which the battery account pays for. */
     boolean listensAsHinted() {
         long nowUs = board.uptimeUs();
-        return account.mayListen()
-                && waits.values().stream().anyMatch(wait -> wait.listenFromUs <= nowUs && nowUs < wait.listenUntilUs);
+        return account.mayListen() && waits.values().stream().anyMatch(wait -> nowUs < wait.listenUntilUs);
     }
 
     boolean listensAfterAsking() {
@@ -135,7 +123,7 @@ final class Waiter {
         for (Wait wait : waits.values()) {
             nextUs = Math.min(nextUs, wait.repeatAtUs);
             if (nowUs < wait.listenUntilUs && account.mayListen()) {
-                nextUs = Math.min(nextUs, nowUs < wait.listenFromUs ? wait.listenFromUs : wait.listenUntilUs);
+                nextUs = Math.min(nextUs, wait.listenUntilUs);
             }
         }
         return nextUs;
@@ -143,8 +131,8 @@ final class Waiter {
 
     private void say(Lock lock, Wait wait, int copies, Runnable listen) {
         wait.repeatAtUs = NEVER;
-        Cover cover = memory.cover(lock.number());
-        outbox.say(cover != null || memory.isOffered(lock.number()) ? stamps.offer(lock, cover) : lock.vote(), copies);
+        long number = lock.number();
+        outbox.say(memory.isUnasked(number) ? stamps.offer(lock, memory.cover(number)) : lock.vote(), copies);
         outbox.whenSent(() -> {
             listen.run();
             scheduleRepeat(wait, lock.withdrawn());

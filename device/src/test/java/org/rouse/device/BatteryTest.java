@@ -19,7 +19,7 @@ import org.rouse.wire.Uplink.Answer;
 class BatteryTest {
 
     private static final long DAY_US = 86_400_000;
-    private static final Hints SAFETY = new Hints(true, false, 1, 0, 300);
+    private static final Hints SAFETY = new Hints(true, 1, 300);
 
     private final Rig rig = Rig.joined();
 

@@ -43,28 +43,19 @@ class ListeningTest {
     }
 
     @Test
-    void hintsSetTheCopiesTheNapAndTheListening() {
-        rig.tell(hinted(new Hints(false, false, 3, 100, 100)));
+    void hintsSetTheCopiesAndTheListening() {
+        rig.tell(hinted(new Hints(false, 3, 100)));
         assertThat(rig.frames).isEqualTo(3);
-        assertThat(listensAt(0, 80, 100, 180, 200)).containsExactly(false, false, true, true, false);
+        assertThat(listensAt(0, 80, 100)).containsExactly(true, true, false);
     }
 
     @Test
-    void aQuietRepeatIsNotAnsweredTwice() {
-        rig.tell(hinted(new Hints(false, true, 1, 0, 100)));
-        rig.tell(hinted(new Hints(false, true, 1, 0, 100)));
-        assertThat(rig.frames).isEqualTo(1);
-    }
-
-    @Test
-    void aVoteIsRepeatedOnceTheHintedListeningHasBroughtNothingUntilItIsHeard() {
-        rig.tell(new Downlink.Path(ME, 1, 20, 1, 3), hinted(new Hints(false, false, 1, 0, 100)));
+    void aVoteIsRepeatedAsOftenAsToldOnceTheHintedListeningHasBroughtNothing() {
+        rig.tell(new Downlink.Path(ME, 1, 20, 1, 3), hinted(new Hints(false, 1, 100)));
         rig.board.runMs(80);
         assertThat(rig.frames).isEqualTo(1);
-        rig.board.runMs(40);
-        rig.tell(new Downlink.VoteHeard(ME, 1));
-        rig.board.runMs(500);
-        assertThat(rig.frames).isEqualTo(2);
+        rig.board.runMs(600);
+        assertThat(rig.frames).isEqualTo(4);
     }
 
     @Test
@@ -75,7 +66,7 @@ class ListeningTest {
         rig.tell(new Downlink.Commit(ME, 2, true));
         assertThat(rig.frames).isEqualTo(2);
         assertThat(rig.all(Uplink.Applied.class)).containsExactly(new Uplink.Applied(1));
-        rig.board.runMs(1300);
+        rig.board.runMs(1500);
         assertThat(rig.frames).isEqualTo(3);
         assertThat(rig.last(Uplink.Applied.class).number()).isEqualTo(2);
     }

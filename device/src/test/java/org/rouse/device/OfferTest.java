@@ -22,7 +22,7 @@ class OfferTest {
 
     @BeforeEach
     void invite() {
-        rig.tell(new Downlink.Path(ME, 1, 10, 1, 3, OfferClock.at(0) + 1));
+        rig.tell(new Downlink.Path(ME, 1, 10, 1, 3, OfferClock.at(0) + 1, false));
         rig.forgetHistory();
     }
 
@@ -75,7 +75,8 @@ class OfferTest {
     @Test
     void aPrepareUnderTheSameNumberTakesTheOffersPlace() {
         rig.sense(BADGE, 7);
-        assertThat(rig.ask(prepare(1, 1, put(DAMPER, 90)))).isEqualTo(Answer.OK);
+        rig.tell(prepare(1, 1, put(DAMPER, 90)));
+        assertThat(rig.last(Vote.class).answer()).isEqualTo(Answer.OK);
         rig.tell(commit(1));
 
         assertThat(rig.bag()).contains("badge=7", "position=90");

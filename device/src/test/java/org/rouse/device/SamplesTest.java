@@ -147,12 +147,9 @@ class SamplesTest {
     }
 
     @Test
-    void heardOnlyPutsOffAReportAndLoggedEndsIt() {
+    void aReportIsRepeatedUntilItIsLogged() {
         rig.sense(PPM, 600);
-        rig.tell(new Downlink.Heard(ME, 2));
-        rig.board.runMs(4900);
-        assertThat(rig.frames).isEqualTo(1);
-        rig.board.runMs(100);
+        rig.board.runMs(20);
         assertThat(rig.frames).isEqualTo(2);
         rig.logAll();
         rig.board.runMs(60_000);

@@ -1,5 +1,6 @@
 package org.rouse.gateway;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.gateway.TestCell.SECOND;
 import static org.rouse.gateway.TestCell.device;
@@ -14,11 +15,15 @@ import org.junit.jupiter.api.Test;
 import org.rouse.gateway.ToyShard.Transaction;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
+import org.rouse.record.DeviceLine;
 import org.rouse.record.Energy;
 import org.rouse.scenario.Fault.Action;
 import org.rouse.scenario.Link;
 import org.rouse.scenario.Settings;
 import org.rouse.site.Point.Role;
+import org.rouse.tuples.Value;
+import org.rouse.wire.HardwareId;
+import org.rouse.wire.WakeAddress;
 
 class SchedulerTest {
     private static final Link LINK = new Link(2, 0.15);
@@ -47,6 +52,37 @@ class SchedulerTest {
             assertThat(energy.wakeCalls()).isLessThan(20);
             assertThat(energy.extraAwakeMs()).isLessThan(600);
         });
+    }
+
+    @Test
+    void mostVotesAnswerTheWakeCallAndEachDeviceActsOnTheValueInItsCommit() {
+        TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 3, LINK);
+        for (int value = 0; value < 100; value++) {
+            cell.command(0, 3, value);
+            cell.clock.advance(5 * SECOND);
+        }
+        assertThat(cell.shard.covered).isGreaterThan(150);
+        assertThat(cell.lines(DeviceLine.Event.ACT))
+                .filteredOn(line -> line.device().equals("a0"))
+                .extracting(line -> requireNonNull(line.tuple()).get(1))
+                .isEqualTo(IntStream.range(0, 100).mapToObj(Value::of).toList());
+    }
+
+    @Test
+    void aVoteThatNobodyWantedIsReleasedWithoutCallsThatWouldDrawMore() {
+        TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 1, new Link(3, 0.2));
+        for (int value = 0; value < 20; value++) {
+            cell.command(0, 1, value);
+            cell.clock.advance(5 * SECOND);
+        }
+        int before = cell.lines(DeviceLine.Event.OFFER).size();
+        var stray = cell.hardware.attach();
+        for (int call = 0; call < 40; call++) {
+            stray.wake(call, List.of(new WakeAddress.Device(HardwareId.of("a0", 1))));
+            cell.clock.advance(10 * SECOND);
+        }
+        assertThat(cell.lines(DeviceLine.Event.OFFER).size() - before).isBetween(10, 40);
+        assertThat(cell.hardware.devices().locked()).isZero();
     }
 
     @Test

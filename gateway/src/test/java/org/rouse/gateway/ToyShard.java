@@ -14,6 +14,7 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Effort;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Member;
+import org.rouse.messages.proto.Offer;
 import org.rouse.messages.proto.Prepare;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.ShardItem;
@@ -30,6 +31,9 @@ final class ToyShard {
     final ShardFront front;
     final Map<String, Device> devices = new LinkedHashMap<>();
     BiConsumer<Device, Sample> onSample = (device, sample) -> {};
+
+    /** How many votes have come with no prepare. */
+    int covered;
 
     private final Loop loop;
     private final List<Device> byAddress = new ArrayList<>();
@@ -161,7 +165,7 @@ final class ToyShard {
         switch (item.getKindCase()) {
             case SAMPLE -> sample(device, item.getSample());
             case VOTE -> vote(device, item.getVote());
-            case OFFER -> decline(device, item.getOffer().getNumber());
+            case OFFER -> offered(device, item.getOffer());
             case APPLIED -> {
                 Piece piece = device.pieces.remove(item.getApplied());
                 if (piece != null) {
@@ -196,6 +200,15 @@ final class ToyShard {
             piece.ok = true;
             piece.votedUs = loop.nowUs();
             commitIfReady(piece.transaction);
+        }
+    }
+
+    private void offered(Device device, Offer offer) {
+        if (offer.getKind() == Offer.Kind.COVERS) {
+            covered++;
+            vote(device, Vote.newBuilder().setNumber(offer.getNumber()).build());
+        } else {
+            decline(device, offer.getNumber());
         }
     }
 
@@ -244,7 +257,9 @@ final class ToyShard {
         Transaction transaction = piece.transaction;
         ShardItem.Builder item = ShardItem.newBuilder();
         if (transaction.committed && piece.writes()) {
-            item.setCommit(Commit.newBuilder().setNumber(piece.number).setEffort(transaction.effort));
+            Commit.Builder commit = Commit.newBuilder().setNumber(piece.number).setEffort(transaction.effort);
+            piece.ops.stream().filter(op -> op.getVerb() == Verb.PUT).forEach(op -> commit.setValue(op.getValue()));
+            item.setCommit(commit);
         } else if (!piece.device.pieces.containsKey(piece.number)) {
             item.setRelease(piece.number);
         } else if (!piece.ok) {

@@ -27,7 +27,8 @@ final class UnusedOffers {
             if (line.event() == Event.PUBLISH) {
                 publishedUs.put(line.device(), line.atUs());
             } else if (line.event() == Event.OFFER && line.txn() != null) {
-                return DeviceLine.lock(line.atUs(), line.device(), line.number()).joined(0, line.txn());
+                return DeviceLine.lock(line.atUs(), line.device(), line.number())
+                        .joined(0, line.txn());
             } else if (line.event() == Event.OFFER
                     || (line.txn() == null && line.event() == Event.LOCK && Objects.equals(readingUs, line.atUs()))) {
                 open.add(new Part(line.device(), line.number()));

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Offer;
 import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.ShardItem;
+import org.rouse.tuples.Value;
 
 class OfferTest {
     private final TestCampus campus = new TestCampus(
@@ -89,5 +92,46 @@ class OfferTest {
         campus.pass(10);
 
         assertThat(gateway.told).contains("prepare a/reader");
+    }
+
+    @Test
+    void aReadyThatCoversIsTheActuatorsVoteAndTheCommitBringsItsValue() {
+        fireWithASilentFan();
+        ready(Offer.Kind.COVERS, true);
+
+        assertThat(campus.outcomes("high")).containsExactly(Outcome.COMMITTED);
+        assertThat(gateway.items)
+                .filteredOn(ShardItem::hasCommit)
+                .extracting(item -> Protos.value(item.getCommit().getValue()))
+                .containsExactly(Value.of(80));
+    }
+
+    @Test
+    void aReadyIsNoVoteUnlessTheGatewayFindsThatItCovers() {
+        fireWithASilentFan();
+        ready(Offer.Kind.READY, true);
+
+        assertThat(campus.outcomes("high")).isEmpty();
+    }
+
+    @Test
+    void aReadyThatHasLapsedBeatsItsEarlierSelfWhicheverComesFirst() {
+        fireWithASilentFan();
+        ready(Offer.Kind.READY, false);
+        ready(Offer.Kind.COVERS, true);
+
+        assertThat(campus.outcomes("high")).isEmpty();
+    }
+
+    private void fireWithASilentFan() {
+        gateway.mute.add("a/fan");
+        gateway.offer("a/co2", 11, 100);
+        campus.pass(50);
+    }
+
+    private void ready(Offer.Kind kind, boolean vouches) {
+        Offer.Builder offer = Offer.newBuilder().setNumber(1).setKind(kind);
+        gateway.send("a/fan", GatewayItem.newBuilder().setOffer(vouches ? offer.setAgeMs(70) : offer));
+        campus.pass(50);
     }
 }

@@ -53,7 +53,8 @@ public sealed interface Cover {
     }
 
     /** A {@code put} of any small number in this range to an actuator. */
-    record Range(int point, @Nullable BigDecimal min, @Nullable BigDecimal max) implements Cover {
+    record Range(
+            int point, @Nullable BigDecimal min, @Nullable BigDecimal max) implements Cover {
         @Override
         public boolean covers(List<Op> part) {
             return valuePut(part, point) instanceof Value.Decimal decimal && holds(decimal.number());

@@ -1,7 +1,7 @@
 package org.rouse.wire;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.rouse.tuples.Value;
 
 /**
@@ -38,7 +38,8 @@ public sealed interface Downlink {
      * @param lazy the acknowledgement rides on the device's next frame, or goes alone as {@link Pacing} says
      * @param value what the part puts, for a device that may only have said that it is {@link Uplink.Answer#READY}
      */
-    record Commit(int device, long number, boolean lazy, @Nullable Value value) implements Downlink {
+    record Commit(
+            int device, long number, boolean lazy, @Nullable Value value) implements Downlink {
         public Commit(int device, long number, boolean lazy) {
             this(device, number, lazy, null);
         }
@@ -52,12 +53,6 @@ public sealed interface Downlink {
 
     /** The log has every sample of this incarnation up to this number. The device stops listening for it. */
     record Logged(int device, int incarnation, long sample) implements Downlink {}
-
-    /** The gateway has every sample up to this number, so the device repeats them only after some seconds. */
-    record Heard(int device, long sample) implements Downlink {}
-
-    /** The gateway has the ok for this part, so the device repeats it only to ask for the outcome. */
-    record VoteHeard(int device, long number) implements Downlink {}
 
     /** Keep listening for this long, at most 2 s. Zero sends the device to sleep. */
     record Linger(int device, int ms) implements Downlink {}
@@ -82,7 +77,8 @@ public sealed interface Downlink {
      * @param clock one more than the gateway's {@link OfferClock}, which invites offers; or zero
      * @param answersCalls with a clock, invites the device to answer wake calls with {@link Uplink.Answer#READY}
      */
-    record Path(int device, int hops, int lossPercent, int reportCopies, int voteRetries, int clock, boolean answersCalls)
+    record Path(
+            int device, int hops, int lossPercent, int reportCopies, int voteRetries, int clock, boolean answersCalls)
             implements Downlink {
         public Path(int device, int hops, int lossPercent, int reportCopies, int voteRetries) {
             this(device, hops, lossPercent, reportCopies, voteRetries, 0, false);

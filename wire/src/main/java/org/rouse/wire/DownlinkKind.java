@@ -10,8 +10,6 @@ final class DownlinkKind {
     static final int RELEASE = 0x10;
     static final int FLOOR = 0x18;
     static final int LOGGED = 0x20;
-    static final int HEARD = 0x28;
-    static final int VOTE_HEARD = 0x30;
     static final int LINGER = 0x38;
     static final int ATTEND = 0x40;
     static final int PING = 0x48;
@@ -32,7 +30,7 @@ final class DownlinkKind {
     static final int ATTEND_SAFETY = 0x01;
 
     static final int HINT_SAFETY = 0x80;
-    static final int HINT_QUIET = 0x40;
+    static final int HINT_COPIES_SHIFT = 4;
 
     private DownlinkKind() {}
 }

@@ -1,24 +1,22 @@
 package org.rouse.wire;
 
-import static org.rouse.wire.DownlinkKind.COMMIT_VALUE;
-import static org.rouse.wire.DownlinkKind.PATH_ANSWERS_CALLS;
-import static org.rouse.wire.DownlinkKind.PATH_CLOCK;
-import org.rouse.tuples.Value;
 import static org.rouse.wire.DownlinkKind.ATTEND;
 import static org.rouse.wire.DownlinkKind.ATTEND_SAFETY;
 import static org.rouse.wire.DownlinkKind.CHALLENGE;
 import static org.rouse.wire.DownlinkKind.COMMIT;
 import static org.rouse.wire.DownlinkKind.COMMIT_LAZY;
+import static org.rouse.wire.DownlinkKind.COMMIT_VALUE;
 import static org.rouse.wire.DownlinkKind.FLOOR;
 import static org.rouse.wire.DownlinkKind.FRAGMENT;
 import static org.rouse.wire.DownlinkKind.GROUPS;
-import static org.rouse.wire.DownlinkKind.HEARD;
-import static org.rouse.wire.DownlinkKind.HINT_QUIET;
+import static org.rouse.wire.DownlinkKind.HINT_COPIES_SHIFT;
 import static org.rouse.wire.DownlinkKind.HINT_SAFETY;
 import static org.rouse.wire.DownlinkKind.LINGER;
 import static org.rouse.wire.DownlinkKind.LOGGED;
 import static org.rouse.wire.DownlinkKind.NEW_DEVICE;
 import static org.rouse.wire.DownlinkKind.PATH;
+import static org.rouse.wire.DownlinkKind.PATH_ANSWERS_CALLS;
+import static org.rouse.wire.DownlinkKind.PATH_CLOCK;
 import static org.rouse.wire.DownlinkKind.PING;
 import static org.rouse.wire.DownlinkKind.PREPARE;
 import static org.rouse.wire.DownlinkKind.PREPARE_ASK;
@@ -26,11 +24,11 @@ import static org.rouse.wire.DownlinkKind.PREPARE_FLOOR;
 import static org.rouse.wire.DownlinkKind.PREPARE_HINTS;
 import static org.rouse.wire.DownlinkKind.REJOIN;
 import static org.rouse.wire.DownlinkKind.RELEASE;
-import static org.rouse.wire.DownlinkKind.VOTE_HEARD;
 import static org.rouse.wire.DownlinkKind.WELCOME;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.rouse.tuples.Value;
 
 /** Fills the payload of one gateway frame. {@link DownlinkParser} reads it. */
 public final class DownlinkPacker {
@@ -95,10 +93,6 @@ public final class DownlinkPacker {
             numbered(FLOOR, item, floor.floor());
         } else if (item instanceof Downlink.Logged logged) {
             head(LOGGED, item).varint(logged.incarnation()).varint(logged.sample());
-        } else if (item instanceof Downlink.Heard heard) {
-            head(HEARD, item).varint(heard.sample());
-        } else if (item instanceof Downlink.VoteHeard heard) {
-            numbered(VOTE_HEARD, item, heard.number());
         } else if (item instanceof Downlink.Linger linger) {
             head(LINGER, item).varint(linger.ms());
         } else if (item instanceof Downlink.Attend attend) {
@@ -148,15 +142,19 @@ public final class DownlinkPacker {
         }
         if (hasHints) {
             hints = prepare.hints();
-            out.u8((hints.safety() ? HINT_SAFETY : 0) | (hints.quiet() ? HINT_QUIET : 0) | (hints.copies() - 1));
-            out.u8(Hints.step(hints.napMs()) << 4 | Hints.step(hints.listenMs()));
+            out.u8((hints.safety() ? HINT_SAFETY : 0)
+                    | (hints.copies() - 1) << HINT_COPIES_SHIFT
+                    | Hints.step(hints.listenMs()));
         }
         OpCodec.write(out, prepare.ops());
     }
 
     private void writeCommit(Downlink.Commit commit) {
         Value value = commit.value();
-        numbered(COMMIT | (commit.lazy() ? COMMIT_LAZY : 0) | (value != null ? COMMIT_VALUE : 0), commit, commit.number());
+        numbered(
+                COMMIT | (commit.lazy() ? COMMIT_LAZY : 0) | (value != null ? COMMIT_VALUE : 0),
+                commit,
+                commit.number());
         if (value != null) {
             ValueCodec.write(out, value);
         }

@@ -1,23 +1,23 @@
 package org.rouse.wire;
 
-import static org.rouse.wire.DownlinkKind.COMMIT_VALUE;
-import static org.rouse.wire.DownlinkKind.PATH_ANSWERS_CALLS;
-import static org.rouse.wire.DownlinkKind.PATH_CLOCK;
 import static org.rouse.wire.DownlinkKind.ATTEND;
 import static org.rouse.wire.DownlinkKind.ATTEND_SAFETY;
 import static org.rouse.wire.DownlinkKind.CHALLENGE;
 import static org.rouse.wire.DownlinkKind.COMMIT;
 import static org.rouse.wire.DownlinkKind.COMMIT_LAZY;
+import static org.rouse.wire.DownlinkKind.COMMIT_VALUE;
 import static org.rouse.wire.DownlinkKind.FLOOR;
+import static org.rouse.wire.DownlinkKind.FRAGMENT;
 import static org.rouse.wire.DownlinkKind.GROUPS;
-import static org.rouse.wire.DownlinkKind.HEARD;
-import static org.rouse.wire.DownlinkKind.HINT_QUIET;
+import static org.rouse.wire.DownlinkKind.HINT_COPIES_SHIFT;
 import static org.rouse.wire.DownlinkKind.HINT_SAFETY;
 import static org.rouse.wire.DownlinkKind.KIND_MASK;
 import static org.rouse.wire.DownlinkKind.LINGER;
 import static org.rouse.wire.DownlinkKind.LOGGED;
 import static org.rouse.wire.DownlinkKind.NEW_DEVICE;
 import static org.rouse.wire.DownlinkKind.PATH;
+import static org.rouse.wire.DownlinkKind.PATH_ANSWERS_CALLS;
+import static org.rouse.wire.DownlinkKind.PATH_CLOCK;
 import static org.rouse.wire.DownlinkKind.PING;
 import static org.rouse.wire.DownlinkKind.PREPARE;
 import static org.rouse.wire.DownlinkKind.PREPARE_ASK;
@@ -25,7 +25,6 @@ import static org.rouse.wire.DownlinkKind.PREPARE_FLOOR;
 import static org.rouse.wire.DownlinkKind.PREPARE_HINTS;
 import static org.rouse.wire.DownlinkKind.REJOIN;
 import static org.rouse.wire.DownlinkKind.RELEASE;
-import static org.rouse.wire.DownlinkKind.VOTE_HEARD;
 import static org.rouse.wire.DownlinkKind.WELCOME;
 
 import java.util.ArrayList;
@@ -61,12 +60,15 @@ final class DownlinkParser {
         in.require(device >= 0, "the first item names no device");
         return switch (head & KIND_MASK) {
             case PREPARE -> prepare(head);
-            case COMMIT -> new Downlink.Commit(device, number(), (head & COMMIT_LAZY) != 0, (head & COMMIT_VALUE) == 0 ? null : ValueCodec.read(in));
+            case COMMIT ->
+                new Downlink.Commit(
+                        device,
+                        number(),
+                        (head & COMMIT_LAZY) != 0,
+                        (head & COMMIT_VALUE) == 0 ? null : ValueCodec.read(in));
             case RELEASE -> new Downlink.Release(device, number());
             case FLOOR -> new Downlink.Floor(device, number());
             case LOGGED -> new Downlink.Logged(device, in.natural(), in.number());
-            case HEARD -> new Downlink.Heard(device, in.number());
-            case VOTE_HEARD -> new Downlink.VoteHeard(device, number());
             case LINGER -> new Downlink.Linger(device, in.natural());
             case ATTEND ->
                 new Downlink.Attend(device, in.natural(), in.natural(), in.natural(), (head & ATTEND_SAFETY) != 0);
@@ -75,13 +77,21 @@ final class DownlinkParser {
                 int bits = in.u8();
                 int loss = in.u8();
                 int clock = (head & PATH_CLOCK) == 0 ? 0 : in.natural();
-                yield new Downlink.Path(device, (bits >> 4) + 1, loss, ((bits >> 2) & 3) + 1, bits & 3, clock, (head & PATH_ANSWERS_CALLS) != 0);
+                yield new Downlink.Path(
+                        device,
+                        (bits >> 4) + 1,
+                        loss,
+                        ((bits >> 2) & 3) + 1,
+                        bits & 3,
+                        clock,
+                        (head & PATH_ANSWERS_CALLS) != 0);
             }
             case GROUPS -> new Downlink.Groups(device, groups());
             case CHALLENGE -> new Downlink.Challenge(device, in.fixed(8), (int) in.fixed(4));
             case WELCOME -> welcome();
             case REJOIN -> new Downlink.Rejoin(device, in.natural());
-            default -> fragment();
+            case FRAGMENT -> fragment();
+            default -> throw in.malformed("an item's kind is unknown");
         };
     }
 
@@ -92,13 +102,8 @@ final class DownlinkParser {
         int ask = (head & PREPARE_ASK) == 0 ? 0 : in.natural();
         if ((head & PREPARE_HINTS) != 0) {
             int bits = in.u8();
-            int steps = in.u8();
             hints = new Hints(
-                    (bits & HINT_SAFETY) != 0,
-                    (bits & HINT_QUIET) != 0,
-                    (bits & 3) + 1,
-                    Hints.STEPS_MS.get(steps >> 4),
-                    Hints.STEPS_MS.get(steps & 15));
+                    (bits & HINT_SAFETY) != 0, ((bits >> HINT_COPIES_SHIFT) & 3) + 1, Hints.STEPS_MS.get(bits & 15));
         }
         return new Downlink.Prepare(device, part, floor, ask, OpCodec.read(in), hints);
     }

@@ -35,7 +35,12 @@ public sealed interface Uplink {
      * @param sample the number of the newest sample that it had taken then
      * @param cover for {@link Answer#READY} alone
      */
-    record Vote(long number, Answer answer, int ask, long sample, @Nullable Cover cover) implements Uplink {
+    record Vote(
+            long number,
+            Answer answer,
+            int ask,
+            long sample,
+            @Nullable Cover cover) implements Uplink {
         public Vote(long number, Answer answer, int ask, long sample) {
             this(number, answer, ask, sample, null);
         }

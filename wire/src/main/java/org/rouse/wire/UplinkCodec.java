@@ -30,7 +30,14 @@ final class UplinkCodec {
             Sample.Kind.OVERRIDDEN,
             Sample.Kind.LOW_BATTERY);
     private static final List<Answer> ANSWERS = List.of(
-            Answer.OK, Answer.NOK, Answer.REFUSED, Answer.WITHDRAWN, Answer.BUDGET, Answer.RETRY, Answer.OFFERED, Answer.READY);
+            Answer.OK,
+            Answer.NOK,
+            Answer.REFUSED,
+            Answer.WITHDRAWN,
+            Answer.BUDGET,
+            Answer.RETRY,
+            Answer.OFFERED,
+            Answer.READY);
 
     private long number = -1;
     private long sample = -1;

@@ -29,8 +29,8 @@ final class Items {
             case 1 -> new Downlink.Release(device, number());
             case 2 -> new Downlink.Floor(device, number());
             case 3 -> new Downlink.Logged(device, natural(), number());
-            case 4 -> new Downlink.Heard(device, number());
-            case 5 -> new Downlink.VoteHeard(device, number());
+            case 4 -> new Downlink.Commit(device, number(), random.nextBoolean(), value());
+            case 5 -> new Downlink.Path(device, 3, 40, 2, 3, natural(), random.nextBoolean());
             case 6 -> new Downlink.Linger(device, natural());
             case 7 -> new Downlink.Attend(device, natural(), natural(), natural(), natural() % 2 == 0);
             case 8 -> new Downlink.Ping(device, random.nextInt());
@@ -46,9 +46,8 @@ final class Items {
     }
 
     Downlink prepare(int device, int mostOps) {
-        Hints hints = random.nextBoolean()
-                ? Hints.PLAIN
-                : new Hints(random.nextBoolean(), random.nextBoolean(), random.nextInt(1, 5), natural(), natural());
+        Hints hints =
+                random.nextBoolean() ? Hints.PLAIN : new Hints(random.nextBoolean(), random.nextInt(1, 5), natural());
         return new Downlink.Prepare(device, number(), number(), natural(), some(1, mostOps, this::op), hints);
     }
 
@@ -60,7 +59,7 @@ final class Items {
     }
 
     Uplink uplink() {
-        return switch (random.nextInt(7)) {
+        return switch (random.nextInt(8)) {
             case 0 ->
                 new Uplink.Sample(
                         number(), Uplink.Sample.Kind.READING, natural(), value(), random.nextBoolean(), number());
@@ -75,12 +74,24 @@ final class Items {
             case 2 -> new Uplink.Applied(number());
             case 3 -> new Uplink.Pong(random.nextInt(), natural(), natural(), random.nextBoolean());
             case 4 -> new Uplink.Grouped();
+            case 5 -> new Uplink.Vote(number(), Uplink.Answer.READY, natural(), number(), cover());
             default ->
                 new Uplink.Vote(
                         number(),
-                        List.of(Uplink.Answer.values()).get(random.nextInt(6)),
+                        List.of(Uplink.Answer.values()).get(random.nextInt(7)),
                         natural(),
                         random.nextBoolean() ? 3 : number());
+        };
+    }
+
+    private Cover cover() {
+        int point = random.nextInt(40);
+        return switch (random.nextInt(4)) {
+            case 0 -> new Cover.Reading(point, value());
+            case 1 -> new Cover.Switch(point);
+            default ->
+                new Cover.Range(
+                        point, random.nextBoolean() ? null : decimal(), random.nextBoolean() ? null : decimal());
         };
     }
 

@@ -48,8 +48,8 @@ class VectorsTest {
                 new Downlink.Release(1, 300),
                 new Downlink.Logged(1, 1, 90),
                 new Downlink.Commit(3, 300, true),
-                new Downlink.Commit(4, 300, true));
-        Hints hints = new Hints(true, false, 2, 100, 60);
+                new Downlink.Commit(4, 300, true, DAMPER_OPEN));
+        Hints hints = new Hints(true, 2, 60);
         down(
                 "D3",
                 new Downlink.Prepare(
@@ -58,8 +58,6 @@ class VectorsTest {
         down(
                 "D4",
                 new Downlink.Floor(9, 52),
-                new Downlink.VoteHeard(9, 53),
-                new Downlink.Heard(9, 6),
                 new Downlink.Linger(9, 40),
                 new Downlink.Attend(9, 5000, 200, 15, false),
                 new Downlink.Ping(9, 1),
@@ -86,6 +84,14 @@ class VectorsTest {
                 new Sample(93, Sample.Kind.BOOT, 0, null, false, 1),
                 new Uplink.Pong(1, 4321, 0, false),
                 new Uplink.Grouped());
+        up(
+                "U4",
+                new Uplink.Vote(
+                        300,
+                        Uplink.Answer.READY,
+                        1001,
+                        1,
+                        new Cover.Range(0, BigDecimal.ZERO, BigDecimal.valueOf(100))));
     }
 
     private void sealedFrames() {

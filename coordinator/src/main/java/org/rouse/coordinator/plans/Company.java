@@ -2,8 +2,11 @@ package org.rouse.coordinator.plans;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -15,6 +18,9 @@ import org.rouse.site.Site;
 
 /** What a gateway should know of the devices that the rules use together. */
 final class Company {
+    /** More devices than one wake call can name. */
+    private static final int LARGE_SET = 8;
+
     private final Map<String, List<Integer>> groups = new HashMap<>();
     private final Map<String, Integer> widest = new HashMap<>();
 
@@ -22,16 +28,24 @@ final class Company {
         SortedMap<String, List<SortedSet<String>>> setsByCell = new TreeMap<>();
         for (Rule rule : site.rules()) {
             SortedMap<String, SortedSet<String>> calledByCell = new TreeMap<>();
-            SortedSet<String> all = new TreeSet<>();
+            Set<String> all = new HashSet<>();
             for (Line line : rule.lines()) {
                 String bag = line.bag();
                 Device device = bag == null ? null : site.device(bag);
                 if (device != null && all.add(device.name()) && device.onDemand()) {
-                    calledByCell.computeIfAbsent(device.cell(), c -> new TreeSet<>()).add(device.name());
+                    calledByCell
+                            .computeIfAbsent(device.cell(), c -> new TreeSet<>())
+                            .add(device.name());
                 }
             }
             all.forEach(device -> widest.merge(device, all.size(), Math::max));
-            calledByCell.forEach((cell, set) -> setsByCell.computeIfAbsent(cell, c -> new ArrayList<>()).add(set));
+            // A large set is called again and again, long after the sensor that set its rule off has voted.
+            calledByCell.values().stream().filter(set -> set.size() > LARGE_SET).forEach(set -> rule.when().stream()
+                    .map(Line::bag)
+                    .filter(Objects::nonNull)
+                    .forEach(bag -> set.remove(bag)));
+            calledByCell.forEach((cell, set) ->
+                    setsByCell.computeIfAbsent(cell, c -> new ArrayList<>()).add(set));
         }
         setsByCell.values().forEach(sets -> groups.putAll(WakeGroups.choose(sets)));
     }

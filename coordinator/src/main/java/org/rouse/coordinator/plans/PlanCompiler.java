@@ -100,7 +100,7 @@ public final class PlanCompiler {
                     .setOnDemand(device.onDemand())
                     .setAllowanceUa(device.allowanceUa())
                     .addAllGroups(company.wakeGroups(device))
-.setWidestRule(company.widestRule(device))
+                    .setWidestRule(company.widestRule(device))
                     .putAllLabels(device.labels())
                     .setOutOfService(device.outOfService());
             device.points().forEach(point -> spec.addPoints(spec(point)));

@@ -40,7 +40,8 @@ final class WakeGroups {
     }
 
     private void cover(SortedSet<String> set) {
-        boolean hasOwn = groupsByDevice.getOrDefault(set.first(), List.of()).stream().anyMatch(group -> group.members.equals(set));
+        boolean hasOwn = groupsByDevice.getOrDefault(set.first(), List.of()).stream()
+                .anyMatch(group -> group.members.equals(set));
         if (hasOwn || (!set.stream().allMatch(this::hasRoom) && merge(set))) {
             return;
         }

@@ -82,12 +82,17 @@ class PlanCompilerTest {
     }
 
     @Test
-    void nearlyEqualSetsShareAGroupAndOthersDoNot() {
-        Map<String, List<Integer>> groups = WakeGroups.choose(
-                List.of(set("co2", "a", "b", "fan"), set("co2", "hood", "a", "b", "fan"), set("a", "b"), set("lone")));
+    void eachSetHasAGroupOfItsOwnThatOtherRulesDoNotDisturb() {
+        Map<String, List<Integer>> groups = WakeGroups.choose(List.of(
+                set("co2", "a", "b", "fan"),
+                set("co2", "hood", "a", "b", "fan"),
+                set("a", "b"),
+                set("a", "b"),
+                set("lone")));
 
-        assertThat(groups.get("hood")).hasSize(1).isEqualTo(groups.get("co2"));
-        assertThat(groups.get("a")).hasSize(2);
+        assertThat(groups.get("hood")).hasSize(1).isSubsetOf(groups.get("co2"));
+        assertThat(groups.get("co2")).hasSize(2);
+        assertThat(groups.get("a")).hasSize(3);
         assertThat(groups).doesNotContainKey("lone");
         assertThat(WakeGroups.choose(List.of(set("co2", "hood", "a", "b", "fan"), set("p", "q")))
                         .get("hood"))

@@ -1,5 +1,6 @@
 package org.rouse.gateway.cell;
 
+import org.jspecify.annotations.Nullable;
 import org.rouse.gateway.cell.Part.Stage;
 import org.rouse.messages.proto.Offer;
 import org.rouse.wire.Cover;
@@ -21,12 +22,16 @@ final class Offers {
             peer.parts.put(vote.number(), part);
         }
         boolean ready = vote.answer() == Uplink.Answer.READY;
-        if (part != null) {
-            part.setMayBeLocked(true);
-            part.ready = ready ? vote : null;
-        }
+        note(part, vote);
         if (part == null || !countIfCovered(peer, part, nowUs)) {
             tell(peer, vote, ready ? Offer.Kind.READY : Offer.Kind.WITH_REPORT, nowUs);
+        }
+    }
+
+    static void note(@Nullable Part part, Uplink.Vote vote) {
+        if (part != null) {
+            part.setMayBeLocked(true);
+            part.ready = vote.answer() == Uplink.Answer.READY ? vote : null;
         }
     }
 

@@ -1,8 +1,8 @@
 package org.rouse.gateway.cell;
 
-import org.rouse.messages.Protos;
 import java.util.List;
 import org.rouse.gateway.cell.Part.Stage;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Commit;
 import org.rouse.messages.proto.Effort;
 import org.rouse.messages.proto.Member;

@@ -1,17 +1,17 @@
 package org.rouse.gateway.cell;
 
-import org.rouse.wire.Uplink;
-import org.rouse.wire.Cover;
-import org.rouse.tuples.Value;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Effort;
+import org.rouse.tuples.Value;
+import org.rouse.wire.Cover;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Fragments;
 import org.rouse.wire.Hints;
 import org.rouse.wire.Op;
 import org.rouse.wire.OpCodec;
+import org.rouse.wire.Uplink;
 
 /**
  * One numbered part of one device.
@@ -147,7 +147,8 @@ public final class Part {
         return switch (stage) {
             case ASKING -> isLarge() ? pieces : List.of(new Downlink.Prepare(device, number, floor, ask, ops, hints));
             case VOTED -> List.of();
-            case COMMITTING -> List.of(new Downlink.Commit(device, number, lazyAck && !effort.getAwaited(), known ? null : value));
+            case COMMITTING ->
+                List.of(new Downlink.Commit(device, number, lazyAck && !effort.getAwaited(), known ? null : value));
             case RELEASING -> List.of(new Downlink.Release(device, number));
         };
     }
@@ -160,8 +161,13 @@ public final class Part {
         return mayBeLocked;
     }
 
-    void setMayBeLocked(boolean locked) {
+    public void setMayBeLocked(boolean locked) {
         mayBeLocked = locked;
+    }
+
+    /** Whether it ends a device's answer to a call, which no prepare has followed. */
+    public boolean releasesUnwantedVote() {
+        return stage == Stage.RELEASING && ready != null && ops.isEmpty();
     }
 
     void setKnown() {
@@ -192,7 +198,7 @@ public final class Part {
         if (OpCodec.sizeOf(ops) <= SURELY_FITS_BYTES) {
             return true;
         }
-        Hints hints = new Hints(isSafety(), false, 1, 0, Hints.PLAIN.listenMs());
+        Hints hints = new Hints(isSafety(), 1, Hints.PLAIN.listenMs());
         pieces = Fragments.split(new Downlink.Prepare(device, number, floor, ask, ops, hints));
         return !pieces.isEmpty();
     }

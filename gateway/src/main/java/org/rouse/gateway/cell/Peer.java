@@ -53,7 +53,7 @@ public final class Peer {
     Peer(DeviceSpec spec) {
         this.spec = spec;
         this.hardwareId = HardwareId.of(spec.getName(), spec.getReplacements() + 1);
-        this.windows = new Windows(spec.getWakePeriodMs() * 1_000L);
+        this.windows = new Windows(spec.getWakePeriodMs() * 1_000L, path);
     }
 
     public int address() {
@@ -163,7 +163,7 @@ public final class Peer {
     }
 
     private Downlink attend(int forMs, boolean forSafety) {
-        return new Downlink.Attend(address(), forMs, Windows.ATTEND_PERIOD_MS, Windows.ATTEND_LISTEN_MS, forSafety);
+        return new Downlink.Attend(address(), forMs, Windows.ATTEND_PERIOD_MS, windows.attendListenMs(), forSafety);
     }
 
     /** For a device that hears no calls: the earliest time at which a frame may find it listening. */
@@ -199,7 +199,7 @@ public final class Peer {
     void respecify(DeviceSpec next) {
         owesGroups |= incarnation != 0 && !next.getGroupsList().equals(spec.getGroupsList());
         if (next.getWakePeriodMs() != spec.getWakePeriodMs()) {
-            windows = new Windows(next.getWakePeriodMs() * 1_000L);
+            windows = new Windows(next.getWakePeriodMs() * 1_000L, path);
         }
         spec = next;
     }

@@ -41,7 +41,9 @@ final class Reports {
     /** A device that is ahead of the log is the shard's to judge. */
     static void passOn(Peer peer, int incarnation, List<Uplink> items) {
         for (Uplink item : items) {
-            if (item instanceof Uplink.Vote vote && vote.answer() != Answer.RETRY && !vote.answer().isUnasked()) {
+            if (item instanceof Uplink.Vote vote
+                    && vote.answer() != Answer.RETRY
+                    && !vote.answer().isUnasked()) {
                 peer.tell(peer.item().setIncarnation(incarnation).setVote(Translation.vote(vote)));
             } else if (item instanceof Uplink.Pong) {
                 peer.tell(peer.item().setIncarnation(incarnation));
@@ -68,14 +70,16 @@ final class Reports {
 
     private static void vote(Peer peer, Uplink.Vote vote, long nowUs) {
         Part part = peer.parts.get(vote.number());
-        boolean locked =
-                vote.answer() == Answer.OK || vote.answer() == Answer.WITHDRAWN || vote.answer().isUnasked();
+        boolean locked = vote.answer() == Answer.OK
+                || vote.answer() == Answer.WITHDRAWN
+                || vote.answer().isUnasked();
         if (part != null && part.isOutcome()) {
             return;
         }
         if (vote.number() < peer.floor) {
             if (locked) {
                 Orders.release(peer, vote.number(), nowUs);
+                Offers.note(peer.parts.get(vote.number()), vote);
             }
             return;
         }

@@ -60,7 +60,10 @@ final class Translation {
     }
 
     static Offer offer(Uplink.Vote vote, Offer.Kind kind, long nowUs) {
-        Offer.Builder offer = Offer.newBuilder().setNumber(vote.number()).setSample(vote.sample()).setKind(kind);
+        Offer.Builder offer = Offer.newBuilder()
+                .setNumber(vote.number())
+                .setSample(vote.sample())
+                .setKind(kind);
         return (vote.ask() == 0 ? offer : offer.setAgeMs(OfferClock.oldestMs(vote.ask() - 1, nowUs))).build();
     }
 

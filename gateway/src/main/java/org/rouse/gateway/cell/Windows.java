@@ -3,13 +3,21 @@ package org.rouse.gateway.cell;
 /** When a device without a wake-up receiver listens: in its scheduled windows, and more often while it is attentive. */
 public final class Windows {
     public static final int ATTEND_PERIOD_MS = 250;
-    public static final int ATTEND_LISTEN_MS = 20;
 
     private static final long US_A_MS = 1_000;
     private static final int WINDOWS_A_PERIOD = 100;
     private static final int US_FOR_ONE_OF_DRIFT = 20_000;
-    /** The device's report of its window may have waited for the channel, and so may the frame that aims at it. */
-    private static final long EARLY_US = 8_000;
+    /** The frame that aims at a window may have to wait for the channel, at each hop. */
+    private static final long EARLY_US = 4_000;
+
+    private static final long EARLY_A_HOP_US = 6_000;
+
+    /** No frame waits longer for the channel. A cell that is joining comes close. */
+    private static final long LONGEST_QUEUE_US = 260_000;
+
+    private static final int DOUBT_SHRINKS_BY = 4;
+    private static final int ATTEND_LISTEN_MS = 14;
+    private static final int ATTEND_LISTEN_A_HOP_MS = 6;
 
     private static final long SCRAMBLE = 0x9E3779B97F4A7C15L;
 
@@ -21,16 +29,26 @@ public final class Windows {
     private static final int SWEEP_OFTEN_FOR_PERIODS = 16;
 
     private final long periodUs;
+    private final PathEstimate path;
     private boolean known;
+    /** How much earlier than it seems the window may open. */
+    private long doubtUs;
+
     private long windowUs;
     private long attentiveUntilUs = Long.MIN_VALUE / 2;
 
-    Windows(long periodUs) {
+    Windows(long periodUs, PathEstimate path) {
+        this.path = path;
         this.periodUs = Math.max(US_A_MS, periodUs);
     }
 
     public boolean isPhaseKnown() {
         return known;
+    }
+
+    /** How long it listens at a time while attentive. A try over a long path takes longer, and fails more often. */
+    int attendListenMs() {
+        return ATTEND_LISTEN_MS + ATTEND_LISTEN_A_HOP_MS * path.hops();
     }
 
     void endAttention() {
@@ -43,7 +61,7 @@ public final class Windows {
 
     /** Frames this far apart give each window a few tries. */
     public long spacingUs(long nowUs) {
-        long listensUs = attentiveForUs(nowUs) > 0 ? ATTEND_LISTEN_MS * US_A_MS : periodUs / WINDOWS_A_PERIOD;
+        long listensUs = attentiveForUs(nowUs) > 0 ? attendListenMs() * US_A_MS : periodUs / WINDOWS_A_PERIOD;
         // Tries in perfect step could straddle a window in the same way every time.
         return listensUs / 8 + Math.floorMod(Long.hashCode(nowUs * SCRAMBLE), listensUs / 4 + 1);
     }
@@ -63,15 +81,16 @@ public final class Windows {
             return nextPeriodUs;
         }
         long driftUs = Math.abs(nowUs - windowUs) / US_FOR_ONE_OF_DRIFT;
-        long intoUs = Math.floorMod(nowUs - windowUs + EARLY_US + driftUs, periodUs);
-        long slackUs = EARLY_US + 2 * driftUs;
+        long earlyUs = EARLY_US + (path.hops() - 1) * EARLY_A_HOP_US + doubtUs;
+        long intoUs = Math.floorMod(nowUs - windowUs + earlyUs + driftUs, periodUs);
+        long slackUs = earlyUs + 2 * driftUs;
         if (intoUs < periodUs / WINDOWS_A_PERIOD + slackUs) {
             return nowUs;
         }
         long waitUs = periodUs - intoUs;
         if (attentiveForUs(nowUs) > 0) {
             long intoSlotUs = intoUs % (ATTEND_PERIOD_MS * US_A_MS);
-            if (intoSlotUs < ATTEND_LISTEN_MS * US_A_MS + slackUs - EARLY_US / 2) {
+            if (intoSlotUs < attendListenMs() * US_A_MS + slackUs - path.hops() * Air.hopUs(0)) {
                 return nowUs;
             }
             waitUs = Math.min(waitUs, ATTEND_PERIOD_MS * US_A_MS - intoSlotUs);
@@ -85,9 +104,15 @@ public final class Windows {
         return periods % everyPeriods == 2 || (!known && (periods < 2 || periods * periodUs < SEARCH_STEADILY_US));
     }
 
+    /** Waiting for the channel only ever makes the window seem late, so of two reports that agree the earlier is kept. */
     void learn(long saidUs, int windowInMs, int attentiveMs) {
+        long seemsUs = saidUs + windowInMs * US_A_MS;
+        long laterUs = Math.floorMod(seemsUs - windowUs + periodUs / 2, periodUs) - periodUs / 2;
+        long driftUs = Math.abs(seemsUs - windowUs) / US_FOR_ONE_OF_DRIFT;
+        boolean agrees = known && Math.abs(laterUs) <= LONGEST_QUEUE_US + driftUs;
+        windowUs = agrees ? seemsUs - Math.max(0, laterUs - driftUs) : seemsUs;
+        doubtUs = !agrees ? LONGEST_QUEUE_US : attentiveMs > 0 ? doubtUs / DOUBT_SHRINKS_BY : doubtUs;
         known = true;
-        windowUs = saidUs + windowInMs * US_A_MS;
         attentiveUntilUs = saidUs + attentiveMs * US_A_MS;
     }
 

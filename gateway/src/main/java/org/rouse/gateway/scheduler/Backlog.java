@@ -6,14 +6,10 @@ package org.rouse.gateway.scheduler;
  */
 final class Backlog {
     private static final double LOAD_MEMORY_US = 3_000_000;
-    /** Whatever a frame waited for has, on average, about this much as long to go on its later hops. */
-    private static final double REMAINS = 0.85;
     /** A frame that waited less than this found the channel empty. */
     private static final long NO_WAIT_US = 700;
 
     private static final long AT_MOST_UNSEEN_US = 700;
-
-    private static final double INTRUDES = 1;
 
     private long clearUs;
     private double recentUs;
@@ -37,22 +33,15 @@ final class Backlog {
         recentUs = load(nowUs) * LOAD_MEMORY_US + airtimeUs;
     }
 
-    /** A frame's first hop is over, and its other hops and its answers will take {@code restUs}. */
+    /** A frame's first hop is over, and its other hops and its answers will take {@code restUs}. Whatever it waited for has about as long again to go. */
     void sent(long nowUs, long waitedUs, long restUs) {
-        long othersUs = Math.max(0, Math.max(clearUs - nowUs, (long) (waitedUs * REMAINS)));
+        long othersUs = Math.max(0, Math.max(clearUs - nowUs, waitedUs));
         clearUs = nowUs + (waitedUs < NO_WAIT_US ? Math.min(othersUs, AT_MOST_UNSEEN_US) : othersUs) + restUs;
     }
 
     /** Answers that take this long will join the queue then. */
     void expect(long atUs, long airtimeUs) {
         clearUs = Math.max(clearUs, atUs) + airtimeUs;
-    }
-
-    /** A frame that nobody expected has arrived, and has held up whatever shared the channel with it. */
-    void intruded(long nowUs, long airtimeUs) {
-        if (clearUs > nowUs - airtimeUs) {
-            clearUs += (long) (INTRUDES * airtimeUs);
-        }
     }
 
     /** Every answer that was waited for has come. */

@@ -16,23 +16,24 @@ import org.rouse.platform.Loop;
  */
 final class Caller {
     /** A device is called while it is this likely to be asleep: for a firing, and for what can wait. */
-    private static final double ASLEEP = 0.05;
+    private static final double ASLEEP = 0.045;
 
-    private static final double ASLEEP_NEAR = 0.15;
-    private static final double ASLEEP_WIDE = 0.4;
+    private static final double ASLEEP_NEAR = 0.1;
+    private static final double ASLEEP_VOTER = 0.065;
+    private static final double ASLEEP_WIDE = 0.5;
     private static final double ASLEEP_SPARE = 0.5;
     /** A device listens only so long after a call, so nobody is woken whose frame would come later than this. */
     private static final long HORIZON_US = 100_000;
 
-    private static final long WIDE_HORIZON_US = 35_000;
+    private static final long WIDE_HORIZON_US = 15_000;
     private static final long SPARE_HORIZON_US = 10_000;
-    private static final long ANSWERS_AFTER_US = 3_200;
-    private static final double ANSWERS_MARGIN = 1.1;
-    private static final double LONE_SHARE = 1.1;
-    private static final double WAITS_ABOVE = 0.72;
-    private static final long CALL_EARLY_US = 2_000;
-    private static final long ANSWER_HORIZON_US = 30_000;
-    private static final double ASLEEP_ANSWERING = 0.15;
+    /** A call that draws a vote is made only when the channel will be nearly clear for it. */
+    private static final long VOTE_HORIZON_US = 30_000;
+    /** From a call's end until the votes that it draws join the queue: waking, and a write to flash. */
+    private static final long VOTES_AFTER_US = Air.WAKING_US + 1_200;
+    /** A prepare that crosses a vote draws a second one, so it waits longer than a lone vote should take. */
+    private static final double LONE_VOTE_MARGIN = 1.4;
+
     private static final int MAX_BYSTANDERS = 32;
 
     private final Loop loop;
@@ -68,11 +69,11 @@ final class Caller {
             boolean spare = job.rank() == Rank.SPARE;
             // The call that a silent device would need can be made while its answer may still come.
             boolean repeats = job.kind() == Kind.ASK && contact.awaitsAnswer() && !spare;
-            if (job.kind() == Kind.REPLY || !contact.peer.hearsCalls() || (job.dueUs() > nowUs && !repeats)) {
+            if (!job.mayNeedACall() || (job.dueUs() > nowUs && !repeats)) {
                 continue;
             }
             boolean answers = contact.answersCall(nowUs + callUs);
-            if (answers && (contact.callAgainUs > nowUs || aheadUs > ANSWER_HORIZON_US + callUs)) {
+            if (answers && aheadUs > VOTE_HORIZON_US + callUs) {
                 inUse.add(contact);
                 continue;
             }
@@ -83,7 +84,7 @@ final class Caller {
             if (inUse.add(contact) && job.kind() != Kind.TELL && job.dueUs() <= nowUs) {
                 aheadUs += contact.hops() * Round.ANSWER_HOP_US;
             }
-            if (1 - contact.awake(job.kind(), nowUs + callUs) > (answers ? ASLEEP_ANSWERING : worthCalling(job, nowUs))) {
+            if (1 - contact.awake(job.kind(), nowUs + callUs) > (answers ? ASLEEP_VOTER : worthCalling(job, nowUs))) {
                 wanted.add(contact);
                 hurried |= !spare;
             }
@@ -115,26 +116,20 @@ final class Caller {
     }
 
     private void called(Set<Contact> reached, long endUs) {
-        List<Contact> answering = new ArrayList<>();
-        long answersUs = 0;
+        List<Contact> fresh = new ArrayList<>();
         for (Contact contact : reached) {
-            if (contact.answersCall(endUs)) {
-                answering.add(contact);
-                answersUs += contact.calledToAnswer(endUs);
-            } else {
-                contact.wakefulness.called(endUs, contact.delivery());
+            if (!contact.answersCall(endUs)) {
+                contact.called(endUs);
+                continue;
             }
-        }
-        if (!answering.isEmpty()) {
-            backlog.expect(endUs + ANSWERS_AFTER_US, (long) (answersUs * ANSWERS_MARGIN));
-        }
-        for (Contact contact : answering) {
-            long aloneUs = endUs + ANSWERS_AFTER_US + (long) (contact.hops() * Round.ANSWER_HOP_US * LONE_SHARE);
-            boolean first = contact.wakefulness.wasAsleep();
-            if (first) {
-                contact.readyByUs = Math.max(backlog.clearUs(), aloneUs);
+            if (contact.wakefulness.chance(endUs, false) == 0) {
+                fresh.add(contact);
             }
-            contact.callAgainUs = contact.delivery() > WAITS_ABOVE ? contact.readyByUs - CALL_EARLY_US : 0;
+            backlog.expect(endUs + VOTES_AFTER_US, contact.calledToAnswer(endUs));
+        }
+        for (Contact contact : fresh) {
+            long aloneUs = (long) (contact.hops() * Round.ANSWER_HOP_US * LONE_VOTE_MARGIN);
+            contact.readyByUs = Math.max(backlog.clearUs(), endUs + VOTES_AFTER_US + aloneUs);
         }
     }
 

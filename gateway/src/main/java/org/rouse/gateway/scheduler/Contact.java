@@ -21,17 +21,21 @@ final class Contact {
     /** In a window that was aimed at from an old report, over a channel with a queue. */
     private static final double HITS_WINDOW = 0.5;
 
-    private static final long READY_HOP_US = 2_500;
-
     final Peer peer;
     final Wakefulness wakefulness = new Wakefulness();
     final Habits habits = new Habits();
+    final Advice advice;
+    /** The chance that it has missed each "logged" since its newest report. */
+    double loggedMissed;
+
+    long reportedUs;
     long errandDueUs;
     /** Until then its answer to a call may yet come, and make its prepare needless. */
     long readyByUs;
 
-    long callAgainUs;
+    /** When the change that set its newest transaction off is thought to have happened. */
     long setOffUs;
+    /** When its newest outcome was first sent, which is about when its lock ended. */
     long toldUs = Long.MIN_VALUE / 2;
 
     /** Nothing is due before this, unless something changes. */
@@ -48,6 +52,7 @@ final class Contact {
     Contact(Peer peer, Bursts bursts) {
         this.bursts = bursts;
         this.peer = peer;
+        this.advice = new Advice(peer, habits);
     }
 
     int hops() {
@@ -98,7 +103,7 @@ final class Contact {
 
     /** Whether a wake call that ends then should draw its vote, with no prepare. */
     boolean answersCall(long atUs) {
-        if (!habits.answersCalls() || !Pacing.answersCallAfter(atUs - toldUs) || habits.awaitsLogged(atUs)) {
+        if (!advice.answersCalls() || !Pacing.answersCallAfter(atUs - toldUs) || habits.awaitsLogged(atUs)) {
             return false;
         }
         boolean wanted = isExpected(atUs);
@@ -112,12 +117,19 @@ final class Contact {
         return wanted;
     }
 
-    /** Returns the airtime that its answer is likely to take. */
+    /** A call that draws no vote has ended. */
+    void called(long endUs) {
+        if (Pacing.heedsCallAfter(endUs - toldUs) || holdsUntoldLock()) {
+            wakefulness.called(endUs, delivery());
+        }
+    }
+
+    /** A call that should draw its vote has ended. Returns the airtime that its answer is likely to take. */
     long calledToAnswer(long endUs) {
+        peer.parts().forEach(part -> part.setMayBeLocked(true));
         double answers = (1 - wakefulness.chance(endUs, false)) * delivery();
-        listensAfterVoteUs = Pacing.listensAfterVoteUs(Pacing.AFTER_OFFER_MS * 1_000L, Habits.QUICK_ASKS);
-        wakefulness.calledToAnswer(endUs, delivery(), listensAfterVoteUs);
-        return (long) (answers * hops() * READY_HOP_US);
+        wakefulness.calledToAnswer(endUs, delivery(), listensAfterOfferUs());
+        return (long) (answers * hops() * Round.ANSWER_HOP_US);
     }
 
     boolean isAsked() {
@@ -204,12 +216,16 @@ final class Contact {
                 }
                 voted(vote, nowUs);
             } else if (item instanceof Uplink.Sample sample) {
-                habits.sampled(sample);
+                if (sample.kind() == Uplink.Sample.Kind.BOOT) {
+                    advice.booted();
+                }
                 reports = true;
             }
         }
         habits.heard(reports, nowUs);
         if (reports) {
+            loggedMissed = 1;
+            reportedUs = nowUs;
             wakefulness.listensUntil(nowUs + REPORTER_LISTENS_US);
         }
     }
@@ -220,8 +236,11 @@ final class Contact {
             expectedUs = nowUs;
             prepareHasCome = true;
         }
-        wakefulness.waitsForOutcomeUntil(
-                nowUs + Pacing.listensAfterVoteUs(Pacing.AFTER_OFFER_MS * 1_000L, Habits.QUICK_ASKS));
+        wakefulness.waitsForOutcomeUntil(nowUs + listensAfterOfferUs());
+    }
+
+    private static long listensAfterOfferUs() {
+        return Pacing.listensAfterVoteUs(Pacing.AFTER_OFFER_MS * 1_000L, Habits.QUICK_ASKS);
     }
 
     private void voted(Uplink.Vote vote, long nowUs) {
@@ -234,6 +253,8 @@ final class Contact {
         }
         if (vote.answer() == Uplink.Answer.RETRY) {
             wakefulness.listensUntil(nowUs + Math.min(listensAfterVoteUs, Pacing.AFTER_ASKING_US) / 2);
+        } else if (vote.answer() == Uplink.Answer.READY && (first || part == null)) {
+            wakefulness.waitsForOutcomeUntil(nowUs + listensAfterOfferUs());
         } else {
             wakefulness.waitsForOutcomeUntil(nowUs + (first ? listensAfterVoteUs : Pacing.AFTER_ASKING_US));
         }

@@ -13,16 +13,21 @@ import org.rouse.platform.Loop;
  */
 final class Framer {
     /** A device less likely than this to be listening is left for the next call. */
-    private static final double LISTENS = 0.15;
+    private static final double LISTENS = 0.14;
 
     private static final long ASK_WITHIN_US = 2_000;
     private static final long SAFETY_WITHIN_US = 10_000;
     /** A repeat that is nearly due joins a frame that goes now, which keeps a room's devices in step. */
     private static final long RIDE_EARLY_US = 5_000;
-    /** Above this load, the sensor that set a rule off waits for the frame that its actuators are being woken for. */
-    private static final double HOLD_LOAD = 0.3;
+    /**
+     * A sensor that has set a rule off takes the call to its room for an answer, so its "logged" waits for a frame that
+     * goes anyway. It does not in a cell whose load is below this many times the chance that the sensor misses a call.
+     */
+    private static final double HOLD_LOAD = 0.25;
 
-    private static final long HOLD_US = 35_000;
+    private static final long HOLD_US = 100_000;
+    /** A sensor that still repeats its report after this long has missed the calls. */
+    private static final long MISSED_CALLS_US = 50_000;
 
     private final Loop loop;
     private final Air air;
@@ -44,7 +49,10 @@ final class Framer {
         if (sending || jobs.isEmpty()) {
             return Contact.NEVER;
         }
-        Round round = new Round(backlog, (int) jobs.stream().filter(job -> job.kind() == Kind.ASK).count(), nowUs);
+        Round round = new Round(
+                backlog,
+                (int) jobs.stream().filter(job -> job.kind() == Kind.ASK).count(),
+                nowUs);
         List<Job> waiting = new ArrayList<>();
         long againUs = Contact.NEVER;
         for (Job job : jobs) {
@@ -100,7 +108,10 @@ final class Framer {
                 };
         boolean reporter = job.kind() == Kind.REPLY || (job.kind() == Kind.ASK && contact.habits.awaitsLogged(nowUs));
         long heldUntilUs = contact.expectedUs() + HOLD_US;
-        return reporter && heldUntilUs > nowUs && backlog.load(nowUs) > HOLD_LOAD * (1 - contact.delivery())
+        return reporter
+                        && heldUntilUs > nowUs
+                        && contact.reportedUs < contact.expectedUs() + MISSED_CALLS_US
+                        && backlog.load(nowUs) > HOLD_LOAD * (1 - contact.delivery())
                 ? Math.max(readyUs, heldUntilUs)
                 : readyUs;
     }

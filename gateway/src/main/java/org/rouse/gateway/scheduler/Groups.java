@@ -12,10 +12,12 @@ import org.rouse.wire.WakeAddress;
 final class Groups {
     /** How many addresses a group must save for each device that it wakes in vain. */
     private static final double BYSTANDER_COST = 1.5;
-    /** A wide transaction makes many calls, and its devices would be woken in vain by each. */
-    private static final double WIDE_BYSTANDER_COST = 5;
+    /** For a device that would vote in vain, or be woken in vain by each of a wide transaction's many calls. */
+    private static final double DEAR_BYSTANDER_COST = 5;
     /** A device may have missed the news of its groups, so one that does not answer is called by name. */
     private static final int TRIES_BY_GROUP = 4;
+
+    /** A device that has just reported takes a call for a sign that it was heard, and does not report again. */
     private static final double REPORTER_GAIN = 0.5;
 
     private final Map<Integer, Set<Contact>> members = new HashMap<>();
@@ -68,7 +70,7 @@ final class Groups {
         double gain = -1;
         for (Contact member : members.getOrDefault(group, Set.of())) {
             if (!cover.reached().contains(member)) {
-                gain += wanted.contains(member) ? 1 : member.habits.awaitsLogged(nowUs) ? REPORTER_GAIN : isBystander(member, inUse, nowUs) ? -cost(member) : 0;
+                gain += wanted.contains(member) ? 1 : gain(member, inUse, nowUs);
             }
         }
         return gain;
@@ -85,8 +87,13 @@ final class Groups {
         }
     }
 
-    private static double cost(Contact bystander) {
-        return bystander.habits.servesWide() || bystander.habits.answersCalls() ? WIDE_BYSTANDER_COST : BYSTANDER_COST;
+    /** For a member that the call is not meant for. */
+    private static double gain(Contact member, Set<Contact> inUse, long nowUs) {
+        if (member.habits.awaitsLogged(nowUs)) {
+            return REPORTER_GAIN;
+        }
+        boolean dear = member.habits.servesWide() || member.advice.answersCalls();
+        return !isBystander(member, inUse, nowUs) ? 0 : dear ? -DEAR_BYSTANDER_COST : -BYSTANDER_COST;
     }
 
     private static boolean isBystander(Contact member, Set<Contact> inUse, long nowUs) {

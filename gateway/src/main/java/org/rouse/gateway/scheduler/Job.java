@@ -13,6 +13,11 @@ import org.rouse.gateway.cell.Part;
 record Job(Contact contact, Kind kind, @Nullable Part part, Rank rank, long sinceUs, long dueUs) {
     static final Comparator<Job> ORDER = Comparator.comparing(Job::rank).thenComparingLong(Job::sinceUs);
 
+    /** A call to release a vote that nobody wanted might find the device released, and draw another, without end. */
+    boolean mayNeedACall() {
+        return kind != Kind.REPLY && contact.peer.hearsCalls() && (part == null || !part.releasesUnwantedVote());
+    }
+
     /** What is sent. */
     enum Kind {
         /** Nothing yet: a prepare is on its way from the shard, and only the call can go ahead. */

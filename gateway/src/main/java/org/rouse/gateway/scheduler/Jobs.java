@@ -20,22 +20,24 @@ import org.rouse.wire.Pacing;
  */
 final class Jobs {
     /** An outcome goes first while it is this likely to have been missed, and then while there is room. */
-    private static final double MISSED_URGENT = 0.2;
+    private static final double MISSED_URGENT = 0.65;
 
-    private static final double MISSED_SPARE = 0.0005;
+    private static final double MISSED_SPARE = 0.0003;
     private static final double RELEASE_MISSED_URGENT = 0.5;
-    private static final double RELEASE_MISSED_SPARE = 0.012;
+    private static final double RELEASE_MISSED_SPARE = 0.007;
+    /** Below these chances of a miss, a further copy waits a little for a ride. */
     private static final double MISSED_CAN_WAIT = 0.01;
-    private static final long WAITS_FOR_RIDE_US = 30_000;
-    private static final long WAITS_UNTIL_AGE_US = 200_000;
-    private static final double RELEASE_CAN_WAIT = 0.2;
-    private static final long LATE_US = 150_000;
-    private static final double MISSED_URGENT_LATE = 0.2;
-    private static final long POLL_URGENT_AFTER_US = 1_600_000;
+
+    private static final double RELEASE_CAN_WAIT = 0.16;
+    private static final long WAITS_FOR_RIDE_US = 17_000;
+    private static final long WAITS_UNTIL_AGE_US = 240_000;
+    private static final double LOGGED_MISSED = 0.1;
+    private static final long REPORTER_WAITS_US = 20_000;
+    private static final long POLL_URGENT_AFTER_US = Pacing.POLL_AFTER_US + 150_000;
     /** A device that has missed this many tries is probably gone, and must not hold up the others. */
     private static final int DOUBTFUL_TRIES = 32;
     /** The slowest firings are those on long paths, so these count as older. */
-    static final long HEAD_START_A_HOP_US = 45_000;
+    private static final long HEAD_START_A_HOP_US = 40_000;
     /** A wide transaction ages this many times more slowly, so that small ones pass it. */
     private static final int WIDE_AGEING = 16;
 
@@ -45,10 +47,12 @@ final class Jobs {
     private Jobs() {}
 
     /** Adds all that the device is owed, due or not. */
-    static void list(Contact contact, long nowUs, List<Job> jobs) {
+    static void list(Contact contact, double load, long nowUs, List<Job> jobs) {
         Peer peer = contact.peer;
         if (peer.hasReplies()) {
             jobs.add(new Job(contact, Kind.REPLY, null, Rank.FIRST, nowUs, nowUs));
+        } else if (repeatsLogged(contact, load, nowUs)) {
+            jobs.add(new Job(contact, Kind.REPLY, null, Rank.SPARE, nowUs, nowUs));
         }
         long pacedUs = peer.silence().nextTryUs();
         long turnUs = contact.habits.nextTurnUs(nowUs);
@@ -77,13 +81,22 @@ final class Jobs {
         }
     }
 
+    /** A "logged" that is missed costs its device another report and another wait, so a quiet cell repeats it blindly. */
+    private static boolean repeatsLogged(Contact contact, double load, long nowUs) {
+        return contact.loggedMissed < 1
+                && contact.loggedMissed > LOGGED_MISSED + load
+                && nowUs - contact.reportedUs < REPORTER_WAITS_US
+                && !contact.peer.hasUnloggedSamples();
+    }
+
     /** A part may build on those before it, so a device's parts go in order, all with the best rank and age of any. */
     private static void addAsks(Contact contact, List<Part> parts, long turnUs, long nowUs, List<Job> jobs) {
         Rank rank = Rank.SPARE;
         long sinceUs = nowUs;
         for (Part part : parts) {
             rank = Collections.min(List.of(rank, rank(contact, part.effort())));
-            sinceUs = Math.min(sinceUs, orderUs(contact, part.effort(), Math.min(part.sinceUs(), contact.setOffUs), nowUs));
+            sinceUs = Math.min(
+                    sinceUs, orderUs(contact, part.effort(), Math.min(part.sinceUs(), contact.setOffUs), nowUs));
         }
         long repeatUs = contact.peer.silence().nextTryUs();
         for (Part part : parts) {
@@ -104,13 +117,11 @@ final class Jobs {
             return true;
         }
         boolean waits = contact.wakefulness.isSure(nowUs, true);
-        // A device that has fallen asleep on its lock will not ask for a second, so it is released more surely.
-        if (part.missedChance() > (commits || !waits ? MISSED_SPARE : RELEASE_MISSED_SPARE)) {
-            boolean urgent = part.missedChance() > (!commits ? RELEASE_MISSED_URGENT : nowUs - contact.setOffUs > LATE_US ? MISSED_URGENT_LATE : MISSED_URGENT);
-            long dueUs = waits ? part.dueUs() : Math.max(part.dueUs(), contact.habits.worthACallUs(part, nowUs));
-            if (waits && dueUs != Contact.NEVER && part.missedChance() < (commits ? MISSED_CAN_WAIT : RELEASE_CAN_WAIT)) {
-                dueUs = Math.max(dueUs, Math.min(part.sentUs() + WAITS_FOR_RIDE_US, commits ? contact.setOffUs + WAITS_UNTIL_AGE_US : Contact.NEVER));
-            }
+        if (part.missedChance() > (commits ? MISSED_SPARE : RELEASE_MISSED_SPARE)
+                && (waits || !part.releasesUnwantedVote())) {
+            boolean urgent = part.missedChance() > (commits ? MISSED_URGENT : RELEASE_MISSED_URGENT);
+            long dueUs = Math.max(
+                    part.dueUs(), waits ? rideUntilUs(contact, part) : contact.habits.worthACallUs(part, nowUs));
             dueUs = reachableUs(contact, Kind.TELL, dueUs, nowUs);
             jobs.add(new Job(contact, Kind.TELL, part, urgent ? Rank.FIRST : Rank.SPARE, part.sinceUs(), dueUs));
             return true;
@@ -123,6 +134,17 @@ final class Jobs {
             jobs.add(poll(contact, part, late ? Rank.COMFORT : Rank.SPARE, dueUs, nowUs));
         }
         return commits;
+    }
+
+    /** A copy that is probably needless waits for a frame that goes anyway, unless its firing is late already. */
+    private static long rideUntilUs(Contact contact, Part part) {
+        long untilUs = part.sentUs() + WAITS_FOR_RIDE_US;
+        if (part.stage() == Stage.RELEASING) {
+            return part.missedChance() < RELEASE_CAN_WAIT ? untilUs : Long.MIN_VALUE;
+        }
+        return part.missedChance() < MISSED_CAN_WAIT
+                ? Math.min(untilUs, contact.setOffUs + WAITS_UNTIL_AGE_US)
+                : Long.MIN_VALUE;
     }
 
     private static Job poll(Contact contact, Part part, Rank rank, long dueUs, long nowUs) {

@@ -18,17 +18,17 @@ final class Round {
     static final long ANSWER_HOP_US = Air.hopUs(6);
 
     /** Asking again too soon draws a second vote, which costs more than the wait. */
-    private static final double ANSWERS_MARGIN = 1.15;
+    private static final double ANSWERS_MARGIN = 1.05;
     /** A lone answer is more likely lost than late, so the next try may overlap its last hop. */
-    private static final double LONE_ANSWER_SHARE = 0.9;
+    private static final double LONE_ANSWER_SHARE = 0.8;
 
     private static final double HITS_UNKNOWN_WINDOW = 0.01;
     private static final long FLASH_US = 800;
     /** Answers share the channel, so each one more delays those that have waited longer. */
-    private static final long ANSWERS_US = 28_000;
+    private static final long ANSWERS_US = 30_000;
 
-    private static final long ANSWERS_YOUNGER_US = 12_000;
-    private static final long YOUNGER_US = 45_000;
+    private static final long ANSWERS_YOUNGER_US = 7_000;
+    private static final long YOUNGER_US = 65_000;
     private static final int LINGER_MS = 60;
     /** A frame that waited longer than this shows a channel on which its answers may well be dropped. */
     private static final long CONGESTED_US = 60_000;
@@ -51,6 +51,7 @@ final class Round {
         boolean reached;
         boolean full;
         boolean logged;
+        boolean advised;
         boolean asked;
         double listens;
         long listensAfterUs;
@@ -60,6 +61,7 @@ final class Round {
         }
     }
 
+    /** {@code asking} is how many parts wait for a vote in the whole cell. */
     Round(Backlog backlog, int asking, long nowUs) {
         this.asking = asking;
         this.backlog = backlog;
@@ -195,7 +197,6 @@ final class Round {
             wakefulness.listensUntil(0);
         }
         if (told) {
-            contact.toldUs = share.jobs.stream().anyMatch(job -> job.part() != null && job.part().tries() == 1) ? handedUs : contact.toldUs;
             wakefulness.told(handedUs + contact.leadUs(), contact.delivery());
         }
     }
@@ -204,6 +205,9 @@ final class Round {
         Contact contact = job.contact();
         Peer peer = contact.peer;
         Part part = job.part();
+        if (job.kind() == Kind.REPLY && !peer.hasReplies()) {
+            return packLogged(contact);
+        }
         if (job.kind() == Kind.REPLY) {
             return peer.packReplies(
                     item -> item instanceof Downlink.Logged ? packLogged(contact) : pack(contact, item));
@@ -212,7 +216,11 @@ final class Round {
             return peer.errands(handedUs).stream().allMatch(item -> packForSought(contact, item));
         }
         if (part == null) {
-            return peer.errands(handedUs).stream().allMatch(item -> pack(contact, item));
+            boolean packed = peer.errands(handedUs).stream().allMatch(item -> pack(contact, item));
+            if (packed) {
+                advise(contact);
+            }
+            return packed;
         }
         if (contact.habits.awaitsLogged(handedUs) && !peer.hasUnloggedSamples() && !part.isLarge()) {
             packLogged(contact);
@@ -227,6 +235,12 @@ final class Round {
                 contact.habits.prepared(handedUs);
             }
             contact.habits.attention(peer, handedUs).ifPresent(frame::add);
+        }
+        if (!part.isLarge() && (contact.advice.answersCalls() || !Habits.isWide(part.effort()))) {
+            advise(contact);
+        }
+        if (part.isOutcome() && part.tries() == 0) {
+            contact.toldUs = handedUs;
         }
         part.sent(handedUs, listens * contact.delivery());
         part.setDueUs(Contact.NEVER);
@@ -254,11 +268,18 @@ final class Round {
         Share share = share(contact);
         if (!share.logged && pack(contact, contact.peer.logged())) {
             share.logged = true;
-            contact.habits
-                    .advice(contact.peer, backlog.load(handedUs), handedUs)
-                    .ifPresent(frame::add);
+            contact.loggedMissed *= 1 - contact.delivery();
+            advise(contact);
         }
         return share.logged;
+    }
+
+    private void advise(Contact contact) {
+        Share share = share(contact);
+        if (!share.advised) {
+            share.advised = true;
+            contact.advice.next(backlog.load(handedUs), handedUs).ifPresent(frame::add);
+        }
     }
 
     private boolean pack(Contact contact, Downlink item) {

@@ -25,13 +25,8 @@ public final class Scheduler implements RadioPolicy {
 
     private static final long SETS_OFF_WITHIN_US = 20_000;
 
-    private static final long OLDEST_REPORT_US = 200_000;
-
-    private static final long LEADS_FOR_US = 450_000;
-    private static final long YIELD_US = 80_000;
-    private static final long YIELD_AT_MOST_US = 60_000;
-    private static final long SPARE_YIELD_US = 30_000;
-    private static final long SPARE_AT_MOST_US = 25_000;
+    /** A firing whose report was slow counts as older, by up to this much. */
+    private static final long OLDEST_REPORT_US = 150_000;
 
     private final Loop loop;
     private final Backlog backlog = new Backlog();
@@ -85,9 +80,6 @@ public final class Scheduler implements RadioPolicy {
         boolean awaited = contact.awaitsAnswer() || contact.readyByUs > nowUs;
         contact.heard(items, loop.nowUs());
         backlog.used(loop.nowUs(), contact.hops() * Round.ANSWER_HOP_US / contact.delivery());
-        if (!awaited) {
-            backlog.intruded(nowUs, contact.hops() * Round.ANSWER_HOP_US);
-        }
         if (awaited && active.stream().noneMatch(other -> other.awaitsAnswer() || other.readyByUs > nowUs)) {
             backlog.answered(loop.nowUs());
         }
@@ -125,7 +117,7 @@ public final class Scheduler implements RadioPolicy {
             int from = jobs.size();
             contact.review(nowUs);
             if (contact.peer.isServed()) {
-                Jobs.list(contact, nowUs, jobs);
+                Jobs.list(contact, backlog.load(nowUs), nowUs, jobs);
             }
             long nextUs = contact.answerByUs();
             if (jobs.size() == from && nextUs == Contact.NEVER) {
@@ -133,7 +125,6 @@ public final class Scheduler implements RadioPolicy {
                 continue;
             }
             boolean rests = nextUs == Contact.NEVER;
-            nextUs = contact.callAgainUs > nowUs ? Math.min(nextUs, contact.callAgainUs) : nextUs;
             for (Job job : jobs.subList(from, jobs.size())) {
                 nextUs = Math.min(nextUs, job.dueUs() > nowUs ? job.dueUs() : nowUs + LOOK_EVERY_US);
                 rests &= job.kind() == Job.Kind.POLL && job.dueUs() > nowUs;
@@ -142,22 +133,6 @@ public final class Scheduler implements RadioPolicy {
             againUs = Math.min(againUs, nextUs);
         }
         jobs.sort(Job.ORDER);
-        long leadUs = Contact.NEVER;
-        for (Job job : jobs) {
-            if (job.kind() == Job.Kind.ASK && job.rank() != Job.Rank.SPARE && nowUs - job.sinceUs() < LEADS_FOR_US) {
-                leadUs = Math.min(leadUs, job.sinceUs());
-            }
-        }
-        long yieldsFromUs = leadUs == Contact.NEVER ? leadUs : leadUs + YIELD_US;
-        for (int i = 0; i < jobs.size(); i++) {
-            Job job = jobs.get(i);
-            boolean starts = (job.kind() == Job.Kind.ASK || job.kind() == Job.Kind.EXPECT) && job.contact().wakefulness.wakesUs() < job.contact().expectedUs();
-            if (starts && job.sinceUs() > yieldsFromUs && job.rank() != Job.Rank.SAFETY) {
-                jobs.set(i, new Job(job.contact(), job.kind(), job.part(), job.rank(), job.sinceUs(), Math.max(job.dueUs(), job.contact().expectedUs() + YIELD_AT_MOST_US)));
-            } else if (job.rank() == Job.Rank.SPARE && job.part() != null && leadUs != Contact.NEVER && job.contact().setOffUs - job.contact().hops() * Jobs.HEAD_START_A_HOP_US > leadUs + SPARE_YIELD_US) {
-                jobs.set(i, new Job(job.contact(), job.kind(), job.part(), job.rank(), job.sinceUs(), Math.max(job.dueUs(), job.part().sentUs() + SPARE_AT_MOST_US)));
-            }
-        }
         caller.call(jobs, nowUs);
         planAt(Math.min(againUs, framer.send(jobs, nowUs)));
     }

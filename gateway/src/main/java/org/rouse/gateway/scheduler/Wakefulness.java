@@ -43,10 +43,6 @@ final class Wakefulness {
         return atUs < surelyUntilUs || (ifLocked && atUs < lockedUntilUs);
     }
 
-    boolean wasAsleep() {
-        return beforeWaking == 0;
-    }
-
     /** When the newest call takes effect. */
     long wakesUs() {
         return wakesUs;

@@ -235,7 +235,7 @@ final class Exchange {
 
     private void sendPart(Part part) {
         Stage stage = part.stage();
-        Hints hints = new Hints(part.isSafety(), false, 1, 0, Hints.PLAIN.listenMs());
+        Hints hints = new Hints(part.isSafety(), 1, Hints.PLAIN.listenMs());
         double delivery = peer.path().delivery();
         boolean listens = loop.nowUs() < votedUntilUs;
         part.sent(loop.nowUs(), listens ? delivery : delivery * delivery);

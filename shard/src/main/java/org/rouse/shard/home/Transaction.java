@@ -193,7 +193,7 @@ public final class Transaction {
         endRound();
         long pollUs = script.homeBags().contains(why.getBag()) ? POLL_DEVICE_US : POLL_OTHER_SHARD_US;
         if (why.getStatus() == Progress.Status.UNREADY) {
-            meet(script, why.getPatienceMs());
+            meet(script, why);
             await(List.of(why.getBag()), pollUs);
         } else if (why.getStatus() != Progress.Status.UNMET) {
             skips.clear();
@@ -266,13 +266,14 @@ public final class Transaction {
     }
 
     /** A rule's deadline runs from its meeting with devices that listen only in their windows. A client's never moves. */
-    private void meet(Script script, int patienceMs) {
-        if (patienceMs > 0) {
+    private void meet(Script script, Progress why) {
+        // One that only waits its turn keeps them at hand too, or the turn would pass while it met them again.
+        if (why.getPatienceMs() > 0 || why.getReason() == Reason.DEADLINE) {
             home.participant.summon(script.homeBags(), work.urgency());
-            if (work.isRule() && !wasMeeting && !reachedDevices) {
-                wasMeeting = true;
-                setDeadline(Math.max(patienceMs * 1000L, work.deadline().toNanos() / 1000));
-            }
+        }
+        if (why.getPatienceMs() > 0 && work.isRule() && !wasMeeting && !reachedDevices) {
+            wasMeeting = true;
+            setDeadline(Math.max(why.getPatienceMs() * 1000L, work.deadline().toNanos() / 1000));
         }
     }
 

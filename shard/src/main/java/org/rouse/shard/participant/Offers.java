@@ -1,12 +1,12 @@
 package org.rouse.shard.participant;
 
-import org.rouse.messages.proto.Vote;
 import java.util.HashMap;
 import java.util.Map;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Offer;
 import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.Vote;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
@@ -58,7 +58,12 @@ final class Offers {
                 ballots.offerLapsed(hold);
             } else if (offer.getKind() == Offer.Kind.COVERS && hold.asked == 0 && hold.awaitsVote()) {
                 hold.offer = offer;
-                ballots.vote(device, Vote.newBuilder().setNumber(key.number).setSample(offer.getSample()).build());
+                ballots.vote(
+                        device,
+                        Vote.newBuilder()
+                                .setNumber(key.number)
+                                .setSample(offer.getSample())
+                                .build());
             }
         } else if (key.number > holds.nextNumber(key.device) + FURTHEST_AHEAD) {
             ballots.showsMoreThanTheLog(device);

@@ -161,7 +161,7 @@ public final class Participant {
         for (String bag : bags) {
             DeviceSpec device = tenure.plan().devices().get(bag);
             if (device != null) {
-                reach.summon(device, urgency);
+                reach.keepAttentive(device, urgency);
             }
         }
     }

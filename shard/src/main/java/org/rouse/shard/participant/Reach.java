@@ -21,6 +21,7 @@ final class Reach {
     /** A device has to stay attentive at least this long for a round to be worth starting. */
     private static final long ROUND_US = 500_000;
 
+    private static final long RENEW_BELOW_US = 5_500_000;
     private static final long BROKE_FOR_US = 60_000_000;
     private static final int MEETING_SLACK_MS = 1_000;
 
@@ -62,9 +63,18 @@ final class Reach {
     }
 
     /** Seeks the device, and returns true, if it listens only in its windows and is not attentive. */
-    boolean summon(DeviceSpec device, Urgency urgency) {
+    private boolean summon(DeviceSpec device, Urgency urgency) {
+        return summon(device, urgency, ROUND_US);
+    }
+
+    /** While others are awaited, a device that has been met must be told to stay before it goes back to its windows. */
+    void keepAttentive(DeviceSpec device, Urgency urgency) {
+        summon(device, urgency, RENEW_BELOW_US);
+    }
+
+    private boolean summon(DeviceSpec device, Urgency urgency, long attentiveForUs) {
         if (device.getOnDemand()
-                || attentiveUntil.getOrDefault(device.getName(), Long.MIN_VALUE) > tenure.steadyUs() + ROUND_US) {
+                || attentiveUntil.getOrDefault(device.getName(), Long.MIN_VALUE) > tenure.steadyUs() + attentiveForUs) {
             return false;
         }
         probe(device, urgency);
