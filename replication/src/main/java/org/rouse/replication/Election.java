@@ -29,6 +29,8 @@ final class Election {
     private static final long RETRY_US = 100_000;
     /** How long a recovery waits for the last member, whose log may be the only one to have survived. */
     private static final long GRACE_US = 300_000;
+    /** How long it waits for a last member that has a newer log, but may reach too few to win. Empty logs wait for ever. */
+    private static final long VETO_US = 5_000_000;
     /** A lone voter's disk may be from before the group grew, so it first gives any others time to miss it. */
     private static final long LONE_LISTEN_US = 250_000;
 
@@ -52,6 +54,10 @@ final class Election {
     private long askedUs = NEVER;
     private long dueUs;
     private long recoverableSinceUs = NEVER;
+    /** When a trial last had a recovery quorum, and since when they have had one, refused by the last member or not. */
+    private long quorateUs = Long.MIN_VALUE;
+
+    private long quorateSinceUs;
     private int lastLedTerm;
 
     /** Hears of a win, and whether it took a recovery quorum. */
@@ -79,6 +85,7 @@ final class Election {
     void leaderIsAlive() {
         ask = null;
         recoverableSinceUs = NEVER;
+        quorateUs = Long.MIN_VALUE;
         lastLedTerm = raft.term();
         waitFor(SILENCE_US);
     }
@@ -260,7 +267,12 @@ final class Election {
 
     private boolean graceIsOver() {
         recoverableSinceUs = Math.min(recoverableSinceUs, seat.nowUs());
-        return seat.nowUs() - recoverableSinceUs >= GRACE_US;
+        if (quorateUs < seat.nowUs() - VETO_US) {
+            quorateSinceUs = seat.nowUs();
+        }
+        quorateUs = seat.nowUs();
+        return seat.nowUs() - recoverableSinceUs >= GRACE_US
+                || (raft.lastIndex() > 0 && quorateUs - quorateSinceUs >= VETO_US);
     }
 
     private boolean isFirstFounder() {

@@ -151,4 +151,27 @@ class RejoinTest {
         cluster.settle();
         assertThat(survivor.member().members()).hasSize(3);
     }
+
+    @Test
+    void fourOfFiveRecoverThoughTheFifthHasANewerLogAndReachesTooFew() {
+        Cluster cluster = Cluster.running(5, 1, Cluster.SMALL);
+        Host newest = cluster.leader();
+        List<Host> others = cluster.followers();
+        others.subList(0, 3).forEach(other -> cluster.cut(newest, other));
+        cluster.load(20 * MS, 2 * MS, 50);
+        cluster.isolate(newest);
+        cluster.load(20 * MS, 2 * MS, 50);
+        cluster.hosts.forEach(Host::kill);
+        cluster.reconnect();
+        // The one of the others that can win is among those who hear its refusal.
+        others.subList(0, 2).forEach(other -> cluster.cut(other, newest));
+        others.subList(0, 2).forEach(other -> cluster.cut(newest, other));
+        cluster.hosts.forEach(Host::start);
+
+        cluster.await("a leader", 8_000 * MS, () -> cluster.findLeader().isPresent());
+
+        assertThat(cluster.leader()).isEqualTo(others.get(3));
+        cluster.reconnect();
+        cluster.settle();
+    }
 }
