@@ -49,6 +49,7 @@ One run a row, on 16 virtual cores of an AMD EPYC whose other 16 were busy. The 
 | 105 | 9ea55d5 | | 32 of 32, at 2,015 firings a second. |
 | 106 | 368e799 | | 32 of 32, at 1,969. |
 | 107 | ae70e5c | Blackouts | 29 of 32. No storm: it caught up at 3,000 firings a second. But a valid token got 401 for 70 ms, as a wiped coordinator began to answer, so three keys got no outcome. Eleven wipes of an idle cluster did not repeat that. |
+| 108 | f627524 | No blackouts | 32 of 32, at 2,011. |
 
 In the storm, thread dumps showed a new leader beginning its whole backlog of firings in one turn, on a thread that other shards
 share. It then misses its heartbeats, and the next leader inherits a larger backlog. The product changed before run 107.
