@@ -1,5 +1,7 @@
 package org.rouse.hardware;
 
+import org.rouse.record.RecordLine;
+import org.rouse.record.Energy;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -71,7 +73,11 @@ public final class DeviceRack {
                 .toList();
         agenda.input(() -> agenda.at(zeroUs, () -> {
             agenda.forgetLag();
-            devices.values().forEach(SimulatedDevice::zeroMeter);
+            devices.values().stream()
+                    .map(SimulatedDevice::zeroMeter)
+                    .filter(spent -> spent.allowanceUcADay() > 0)
+                    .max(Comparator.comparingDouble(Energy::days))
+                    .ifPresent(most -> bench.recorder().write(new RecordLine.ColdStart(most.device(), most.days())));
             recordEnergyLater();
             playNext(zeroUs, own.iterator());
         }));

@@ -1,5 +1,6 @@
 package org.rouse.hardware;
 
+import org.rouse.record.Energy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -161,9 +162,12 @@ final class SimulatedDevice implements Station {
         }
     }
 
-    void zeroMeter() {
+    /** Returns what it showed. */
+    Energy zeroMeter() {
         updateMeter();
+        Energy spent = meter.read(agenda.wallUs(), provisioning);
         meter = new Meter();
+        return spent;
     }
 
     void recordEnergy() {

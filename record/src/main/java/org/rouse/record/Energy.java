@@ -17,4 +17,9 @@ public record Energy(
         long nvWrites,
         double unavoidableUc,
         long nvBytes)
-        implements RecordLine {}
+        implements RecordLine {
+    /** The extra charge, in days of the allowance. */
+    public double days() {
+        return extraUc == 0 ? 0 : extraUc / allowanceUcADay;
+    }
+}

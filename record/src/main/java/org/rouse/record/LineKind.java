@@ -12,6 +12,7 @@ enum LineKind {
     SHOWN_APPLIED(RecordLine.ShownApplied.class),
     SHOWN_SAMPLE(RecordLine.ShownSample.class),
     WAKE_CALLS(RecordLine.WakeCalls.class),
+    COLD_START(RecordLine.ColdStart.class),
     TIMER_LAG(RecordLine.TimerLag.class),
     DISAGREEMENT(RecordLine.Disagreement.class),
     CLOCK(RecordLine.Clock.class),

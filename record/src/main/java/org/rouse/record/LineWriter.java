@@ -61,6 +61,7 @@ public final class LineWriter implements Closeable {
             case SHOWN_APPLIED -> shown((RecordLine.ShownApplied) line);
             case SHOWN_SAMPLE -> shown((RecordLine.ShownSample) line);
             case WAKE_CALLS -> wakeCalls((RecordLine.WakeCalls) line);
+            case COLD_START -> coldStart((RecordLine.ColdStart) line);
             case TIMER_LAG -> timerLag((RecordLine.TimerLag) line);
             case DISAGREEMENT -> disagreement((RecordLine.Disagreement) line);
             case CLOCK -> clock((RecordLine.Clock) line);
@@ -200,6 +201,11 @@ public final class LineWriter implements Closeable {
         time("t", line.atUs());
         json.writeStringField("cell", line.cell());
         json.writeNumberField("count", line.count());
+    }
+
+    private void coldStart(RecordLine.ColdStart line) throws IOException {
+        json.writeStringField("device", line.device());
+        json.writeNumberField("days", line.days());
     }
 
     private void timerLag(RecordLine.TimerLag line) throws IOException {

@@ -21,6 +21,7 @@ public sealed interface RecordLine
                 RecordLine.ShownApplied,
                 RecordLine.ShownSample,
                 RecordLine.WakeCalls,
+                RecordLine.ColdStart,
                 RecordLine.TimerLag,
                 RecordLine.Disagreement {
 
@@ -47,6 +48,9 @@ public sealed interface RecordLine
 
     /** Optional: how many wake calls a cell's gateways made in the second that began at this time. */
     record WakeCalls(long atUs, String cell, long count) implements RecordLine {}
+
+    /** Optional: the device of a cell that spent the largest share of a day's allowance before time 0. */
+    record ColdStart(String device, double days) implements RecordLine {}
 
     /** One bucket of a histogram: the hardware ran {@code count} of its timers this late. */
     record TimerLag(long lateUs, long count) implements RecordLine {}

@@ -77,6 +77,7 @@ public final class RecordMerge {
         applied.forEach((part, atUs) -> extras.add(new ShownApplied(atUs + shiftUs, part.txn(), part.device())));
         readable.forEach((sample, atUs) -> extras.add(new ShownSample(atUs + shiftUs, sample.device(), sample.id())));
         extras.addAll(sorted(RecordLine.WakeCalls.class, RecordLine.WakeCalls::atUs));
+        others.stream().filter(RecordLine.ColdStart.class::isInstance).forEach(extras::add);
         timerLags.forEach((lateUs, count) -> extras.add(new RecordLine.TimerLag(lateUs, count)));
         return new RunRecord(
                 new RecordLine.Run(run.mode(), run.protocol(), run.seed(), 0, run.endUs() + shiftUs),

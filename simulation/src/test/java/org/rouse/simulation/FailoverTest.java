@@ -69,6 +69,13 @@ class FailoverTest {
         assertThat(leaders).containsExactly(first, first, heir, heir, first);
     }
 
+    @Test
+    void theReportShowsWhatJoiningCost() throws IOException {
+        Scenario scenario = Scenarios.lab(folder, "", "");
+        Report report = Verifier.verify(scenario, Simulation.run(scenario, Protocol.WAKE_AWARE));
+        assertThat(report.json().get("cold_start_days").asDouble()).isStrictlyBetween(0.0, 0.02);
+    }
+
     private JsonNode play(String action, String target, long withinMs) throws IOException {
         Scenario scenario = Scenarios.lab(
                 folder,

@@ -1,5 +1,6 @@
 package org.rouse.verification.report;
 
+import org.rouse.record.RecordLine;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -37,19 +38,19 @@ final class Wear {
         json.put(
                 "unavoidable_uc_a_firing",
                 rounded(unavoidableUc / history.commits().size()));
-        Optional<Energy> worst = totals.stream().max(Comparator.comparingDouble(Wear::days));
-        json.put("worst_device_days", rounded(worst.map(Wear::days).orElse(0.0)));
+        Optional<Energy> worst = totals.stream().max(Comparator.comparingDouble(Energy::days));
+        json.put("worst_device_days", rounded(worst.map(Energy::days).orElse(0.0)));
         json.put("worst_device", worst.map(Energy::device).orElse(null));
+        json.put("cold_start_days", rounded(history.record().extras(RecordLine.ColdStart.class).stream()
+                .mapToDouble(RecordLine.ColdStart::days)
+                .max()
+                .orElse(Double.NaN)));
         double seconds = (double) history.endUs() / Times.SECOND_US;
         writeYears(
                 json.putObject("battery_years"),
                 totals,
                 energy -> BATTERY_UC / (SCHEDULE_UA + energy.extraUc() / seconds));
         writeYears(json.putObject("flash_years"), totals, energy -> FLASH_LIFE_BYTES * seconds / energy.nvBytes());
-    }
-
-    private static double days(Energy energy) {
-        return energy.extraUc() == 0 ? 0 : energy.extraUc() / energy.allowanceUcADay();
     }
 
     private static void writeYears(ObjectNode json, Collection<Energy> totals, ToDoubleFunction<Energy> lifeS) {
