@@ -1,7 +1,5 @@
 package org.rouse.hardware;
 
-import org.rouse.record.RecordLine;
-import org.rouse.record.Energy;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -9,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.rouse.record.DeviceLine;
+import org.rouse.record.Energy;
+import org.rouse.record.RecordLine;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Stimulus;
 

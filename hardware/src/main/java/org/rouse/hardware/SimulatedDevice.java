@@ -1,6 +1,5 @@
 package org.rouse.hardware;
 
-import org.rouse.record.Energy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.rouse.device.Point;
 import org.rouse.device.Provisioning;
 import org.rouse.device.Reading;
 import org.rouse.record.DeviceLine;
+import org.rouse.record.Energy;
 import org.rouse.record.RecordLine;
 import org.rouse.scenario.Fault;
 import org.rouse.tuples.Value;

@@ -48,7 +48,9 @@ final class LineParser {
             case SHOWN_APPLIED -> new RecordLine.ShownApplied(time(line, "t"), name(line, "txn"), name(line, "device"));
             case SHOWN_SAMPLE -> new RecordLine.ShownSample(time(line, "t"), name(line, "device"), id(line));
             case WAKE_CALLS -> new RecordLine.WakeCalls(time(line, "t"), name(line, "cell"), whole(line, "count"));
-            case COLD_START -> new RecordLine.ColdStart(name(line, "device"), number(line, "days").doubleValue());
+            case COLD_START ->
+                new RecordLine.ColdStart(
+                        name(line, "device"), number(line, "days").doubleValue());
             case TIMER_LAG -> new RecordLine.TimerLag(time(line, "late"), whole(line, "count"));
             case DISAGREEMENT ->
                 new RecordLine.Disagreement(optional(line, "txn"), name(line, "one"), name(line, "other"));

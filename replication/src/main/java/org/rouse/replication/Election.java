@@ -87,7 +87,7 @@ final class Election {
         recoverableSinceUs = NEVER;
         quorateUs = Long.MIN_VALUE;
         lastLedTerm = raft.term();
-        waitFor(SILENCE_US);
+        dueUs = seat.nowUs() + SILENCE_US + turnUs();
     }
 
     long dueUs() {
@@ -208,6 +208,19 @@ final class Election {
         raft.forsakeLeader();
         dueUs = seat.nowUs();
         return true;
+    }
+
+    /**
+     * Followers lose their leader at the same moment, so they take turns, where random waits would often split the vote.
+     * Each group starts from another member, so that one node does not inherit all that the lost one led.
+     */
+    private long turnUs() {
+        List<String> voters = raft.voters();
+        String leader = raft.leader();
+        int followers = Math.max(1, voters.size() - 1);
+        int behindLeader = Math.floorMod(
+                voters.indexOf(seat.self()) - (leader == null ? 0 : voters.indexOf(leader)), followers + 1);
+        return Math.floorMod(behindLeader + seat.group().hashCode(), followers) * JITTER_US / followers;
     }
 
     private void stand(boolean invited) {

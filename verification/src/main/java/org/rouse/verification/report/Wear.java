@@ -1,6 +1,5 @@
 package org.rouse.verification.report;
 
-import org.rouse.record.RecordLine;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -12,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Energy;
+import org.rouse.record.RecordLine;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Times;
 
@@ -41,10 +41,12 @@ final class Wear {
         Optional<Energy> worst = totals.stream().max(Comparator.comparingDouble(Energy::days));
         json.put("worst_device_days", rounded(worst.map(Energy::days).orElse(0.0)));
         json.put("worst_device", worst.map(Energy::device).orElse(null));
-        json.put("cold_start_days", rounded(history.record().extras(RecordLine.ColdStart.class).stream()
-                .mapToDouble(RecordLine.ColdStart::days)
-                .max()
-                .orElse(Double.NaN)));
+        json.put(
+                "cold_start_days",
+                rounded(history.record().extras(RecordLine.ColdStart.class).stream()
+                        .mapToDouble(RecordLine.ColdStart::days)
+                        .max()
+                        .orElse(Double.NaN)));
         double seconds = (double) history.endUs() / Times.SECOND_US;
         writeYears(
                 json.putObject("battery_years"),
