@@ -60,4 +60,7 @@ The model that traced these also changed the checks (e6b46fe), so they await a s
 | 18129, at 386228e | A device offered number 12 at 2.5 s, no log saw it, and the device was wiped. At 61 s the number went to a transaction that was still within its deadline at the end. `one-result` dated it by the old lock. | For a wiped lock only, a transaction is no older than those of its term with lower ids. Its test rejects the same history without the wipe, and with an old predecessor. |
 | 1054224, at 7ef5a96 | The samples 3, 9, 4, 8 and 6 came while a lock held them back. With a deadband of 2 the device rightly dropped the 6, but `fresh-votes` compared it with the readings published around that time, 0 and 3. | It compares with the one reading taken before it, which is stricter than the two that it tried. |
 
+Seed 7000025, with long faults made 15 times as common, was the soak's own mistake. Three long faults that waited for a leader ran end
+to end, past the calm, so it demanded progress of a cluster that was still broken. The calm now begins after the sum of the long faults.
+
 `match-timing` was tightened (a7b105e): `at most every` is measured from commit to commit, not from the first firing's start less 100 ms.

@@ -7,10 +7,13 @@ import org.rouse.scenario.generation.Dice;
 
 /** Draws when faults strike and for how long, and keeps track of when the last will be over. */
 final class Moments {
+    private static final int USUAL_MS = 6_000;
+
     private final Dice dice;
     private final List<Stimulus> stimuli;
     private final int spanMs;
     private long lastEndMs;
+    private long longMs;
 
     record Spell(Duration start, Duration length) {}
 
@@ -30,8 +33,10 @@ final class Moments {
         long startUs = dice.chance(0.3)
                 ? dice.between(0, spanMs) * 1000L
                 : dice.pick(stimuli).atUs() + dice.between(0, dice.pick(List.of(10_000, 60_000, 300_000)));
-        int lengthMs = dice.between(1, dice.chance(0.01) ? 90_000 : dice.pick(List.of(30, 500, 3_000, 6_000)));
-        lastEndMs = Math.max(lastEndMs, startUs / 1000 + lengthMs + 1);
+        int lengthMs = dice.between(1, dice.chance(0.01) ? 90_000 : dice.pick(List.of(30, 500, 3_000, USUAL_MS)));
+        // A fault that waits for a leader can wait out a long one, so long ones may run end to end.
+        longMs += lengthMs > USUAL_MS ? lengthMs : 0;
+        lastEndMs = Math.max(lastEndMs, startUs / 1000 + (lengthMs > USUAL_MS ? longMs : lengthMs) + 1);
         return new Spell(Duration.ofNanos(startUs * 1000), Duration.ofMillis(lengthMs));
     }
 
