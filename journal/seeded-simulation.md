@@ -61,7 +61,7 @@ That guess was wrong: a removal only supplied the change of leader, or of member
 | 1025129, 3013985 | An outcome 19 s into a 10 s deadline | A waiting transaction is in no log, so after a hand-over it began again with the whole deadline. | The node that holds the request, and the Java client, pass on what is left. |
 | 2031461 | A rule starved behind one with `then` | Its place in the line for a promised point lapsed while it met a sleeper. It also went to the back at each new attempt. | It keeps its place, and the line is by the age of the match. |
 | 3004412 | Textbook only: a cell silent after its gateway's pause | A frame that "took" 58 s was read as 58 s of congestion. | At most 1 s. |
-| 5000825, with long faults made 12 times as common | A lock held for 83 s | Two leaders were cut off from each other alone, so both stayed in office and the outcome had no way. | Followers pass batches on, and batches are numbered to keep their order. Moving a leader instead needs both ends to agree on who is at fault. |
+| 5000825 and 6002081, with long faults and cuts made more common | A lock held for 83 s | Two leaders were cut off from each other alone, so both stayed in office and the outcome had no way. | Followers pass batches on, and batches are numbered to keep their order. My first fix missed a cut of one way, where answers took the dead path; a batch now says that its sender hears nothing. Moving a leader instead needs both ends to agree on who is at fault. |
 | 3093648 | A small battery overdrawn with no `safety` rule | A search for a window filled every frame, while the wake channel went on calling devices for spare frames that never came: 80 calls in 5 s. | No such calls during a search. |
 | 3102174 | Four of five restarted members, and no leader for 60 s | The fifth had the newest log and reached only two. It could not win, and its refusals kept the others waiting for it. | They wait 5 s, unless their logs are empty. Four of five is safe with one bad disk, which is all that is promised. |
 | 3035100, 3068822 | No outcome for 35 s at 30% loss between coordinators | A recovery needs all eight messages of two rounds, and each failed term doubled the wait. | Silent voters are asked again every 50 ms. With 70 s of such loss forced on seeds 1 to 200, 8 failed before and none after. Excusing the loss would have been one line. |

@@ -35,6 +35,7 @@ public final class Peers {
         long sent;
         long received;
         boolean suspect;
+        boolean seeksUs;
         long nextSeekUs = Long.MIN_VALUE;
     }
 
@@ -90,6 +91,7 @@ public final class Peers {
         peer.received = batch.getNumber();
         peer.term = batch.getTerm();
         peer.leader = node;
+        peer.seeksUs = batch.getSeeking();
         if (peer.suspect) {
             peer.suspect = false;
             tenure.wakeups().signal(batch.getBuilding());
@@ -123,6 +125,7 @@ public final class Peers {
                 .setBuilding(tenure.building())
                 .setTerm(tenure.term())
                 .setNumber(++peer.sent)
+                .setSeeking(peer.leader == null)
                 .addAllMessages(peer.outbox)
                 .build()
                 .toByteArray();
@@ -130,7 +133,7 @@ public final class Peers {
         if (peer.leader != null && transport.isGone(peer.leader)) {
             peer.leader = null;
         }
-        for (String node : peer.leader != null ? List.of(peer.leader) : members.apply(building)) {
+        for (String node : peer.leader != null && !peer.seeksUs ? List.of(peer.leader) : members.apply(building)) {
             transport.send(node, mailbox(building), batch);
         }
     }
