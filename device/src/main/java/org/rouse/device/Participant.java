@@ -277,6 +277,9 @@ public final class Participant implements Firmware {
         } else if (item instanceof Downlink.Release release) {
             attention.served();
             voter.release(release.number());
+            if (release.confirmed() && memory.isOver(release.number()) && account.mayAnswer()) {
+                outbox.say(new Uplink.Applied(release.number()), 1);
+            }
         } else if (item instanceof Downlink.Floor floor) {
             voter.raiseFloor(floor.floor());
         } else if (item instanceof Downlink.Logged logged) {

@@ -86,6 +86,20 @@ class SchedulerTest {
     }
 
     @Test
+    void aSleeperThatConfirmsItsReleaseIsNotCalledAgain() {
+        TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 30, new Link(1, 0));
+        Transaction wide = cell.command(0, 30, 1);
+        wide.held = true;
+        cell.clock.advance(SECOND * 4 / 5);
+        assertThat(cell.hardware.devices().locked()).isEqualTo(30);
+        cell.shard.decide(wide, false);
+        cell.clock.advance(5 * SECOND);
+        assertThat(cell.hardware.devices().locked()).isZero();
+        assertThat(cell.finish().values().stream().mapToLong(Energy::wakeCalls).sum())
+                .isLessThan(3 * 30);
+    }
+
+    @Test
     void aDeadDeviceDoesNotSlowTheRestOfItsCell() {
         assertThat(meanWaitUs(true)).isLessThan(1.2 * meanWaitUs(false));
     }

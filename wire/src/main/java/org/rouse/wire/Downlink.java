@@ -45,8 +45,16 @@ public sealed interface Downlink {
         }
     }
 
-    /** Unlock a part and change nothing. It is never acknowledged. */
-    record Release(int device, long number) implements Downlink {}
+    /**
+     * Unlock a part and change nothing.
+     *
+     * @param confirmed the device says at once that the number is over, so that it need not be called again
+     */
+    record Release(int device, long number, boolean confirmed) implements Downlink {
+        public Release(int device, long number) {
+            this(device, number, false);
+        }
+    }
 
     /** Every part with a lower number is aborted, released, or committed and applied. */
     record Floor(int device, long floor) implements Downlink {}

@@ -24,6 +24,7 @@ import static org.rouse.wire.DownlinkKind.PREPARE_FLOOR;
 import static org.rouse.wire.DownlinkKind.PREPARE_HINTS;
 import static org.rouse.wire.DownlinkKind.REJOIN;
 import static org.rouse.wire.DownlinkKind.RELEASE;
+import static org.rouse.wire.DownlinkKind.RELEASE_CONFIRMED;
 import static org.rouse.wire.DownlinkKind.WELCOME;
 
 import java.util.ArrayList;
@@ -88,7 +89,7 @@ public final class DownlinkPacker {
         } else if (item instanceof Downlink.Commit commit) {
             writeCommit(commit);
         } else if (item instanceof Downlink.Release release) {
-            numbered(RELEASE, item, release.number());
+            numbered(RELEASE | (release.confirmed() ? RELEASE_CONFIRMED : 0), item, release.number());
         } else if (item instanceof Downlink.Floor floor) {
             numbered(FLOOR, item, floor.floor());
         } else if (item instanceof Downlink.Logged logged) {

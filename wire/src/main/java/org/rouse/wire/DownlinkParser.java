@@ -25,6 +25,7 @@ import static org.rouse.wire.DownlinkKind.PREPARE_FLOOR;
 import static org.rouse.wire.DownlinkKind.PREPARE_HINTS;
 import static org.rouse.wire.DownlinkKind.REJOIN;
 import static org.rouse.wire.DownlinkKind.RELEASE;
+import static org.rouse.wire.DownlinkKind.RELEASE_CONFIRMED;
 import static org.rouse.wire.DownlinkKind.WELCOME;
 
 import java.util.ArrayList;
@@ -66,7 +67,7 @@ final class DownlinkParser {
                         number(),
                         (head & COMMIT_LAZY) != 0,
                         (head & COMMIT_VALUE) == 0 ? null : ValueCodec.read(in));
-            case RELEASE -> new Downlink.Release(device, number());
+            case RELEASE -> new Downlink.Release(device, number(), (head & RELEASE_CONFIRMED) != 0);
             case FLOOR -> new Downlink.Floor(device, number());
             case LOGGED -> new Downlink.Logged(device, in.natural(), in.number());
             case LINGER -> new Downlink.Linger(device, in.natural());

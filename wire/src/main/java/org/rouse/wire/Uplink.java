@@ -77,7 +77,7 @@ public sealed interface Uplink {
         }
     }
 
-    /** The committed part with this number has been applied. */
+    /** The committed part with this number has been applied, or its release confirmed. */
     record Applied(long number) implements Uplink {}
 
     /**

@@ -26,7 +26,7 @@ final class Items {
         int device = random.nextBoolean() ? 5 : natural();
         return switch (random.nextInt(18)) {
             case 0 -> new Downlink.Commit(device, number(), random.nextBoolean());
-            case 1 -> new Downlink.Release(device, number());
+            case 1 -> new Downlink.Release(device, number(), random.nextBoolean());
             case 2 -> new Downlink.Floor(device, number());
             case 3 -> new Downlink.Logged(device, natural(), number());
             case 4 -> new Downlink.Commit(device, number(), random.nextBoolean(), value());

@@ -53,6 +53,7 @@ public final class Part {
     /** Whether the device has shown that it has the part's ops. */
     private boolean known;
 
+    private boolean confirmed;
     private @Nullable Value value;
     /** The newest word of a device that has answered a call under this number. */
     Uplink.@Nullable Vote ready;
@@ -149,7 +150,7 @@ public final class Part {
             case VOTED -> List.of();
             case COMMITTING ->
                 List.of(new Downlink.Commit(device, number, lazyAck && !effort.getAwaited(), known ? null : value));
-            case RELEASING -> List.of(new Downlink.Release(device, number));
+            case RELEASING -> List.of(new Downlink.Release(device, number, confirmed));
         };
     }
 
@@ -168,6 +169,11 @@ public final class Part {
     /** Whether it ends a device's answer to a call, which no prepare has followed. */
     public boolean releasesUnwantedVote() {
         return stage == Stage.RELEASING && ready != null && ops.isEmpty();
+    }
+
+    /** Its device may be asleep, and each call for one more blind copy of its release would wake it. */
+    public void wantConfirmation() {
+        confirmed = true;
     }
 
     void setKnown() {

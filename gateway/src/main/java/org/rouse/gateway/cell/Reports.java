@@ -118,6 +118,8 @@ final class Reports {
         if (part != null && part.stage() == Stage.COMMITTING) {
             peer.parts.remove(number);
             peer.tell(peer.item().setApplied(number));
+        } else if (part != null) {
+            peer.released(part);
         }
     }
 

@@ -21,11 +21,13 @@ final class Caller {
     private static final double ASLEEP_NEAR = 0.1;
     private static final double ASLEEP_VOTER = 0.065;
     private static final double ASLEEP_WIDE = 0.5;
+    private static final double ASLEEP_WIDE_SAFETY = 0.3;
     private static final double ASLEEP_SPARE = 0.5;
     /** A device listens only so long after a call, so nobody is woken whose frame would come later than this. */
     private static final long HORIZON_US = 100_000;
 
     private static final long WIDE_HORIZON_US = 15_000;
+    private static final long WIDE_SAFETY_HORIZON_US = 35_000;
     private static final long SPARE_HORIZON_US = 10_000;
     /** A call that draws a vote is made only when the channel will be nearly clear for it. */
     private static final long VOTE_HORIZON_US = 30_000;
@@ -77,7 +79,7 @@ final class Caller {
                 inUse.add(contact);
                 continue;
             }
-            long horizonUs = spare ? SPARE_HORIZON_US : contact.habits.servesWide() ? WIDE_HORIZON_US : HORIZON_US;
+            long horizonUs = horizonUs(job);
             if ((spare && hurried) || aheadUs > horizonUs + callUs) {
                 break;
             }
@@ -101,6 +103,14 @@ final class Caller {
         return taken;
     }
 
+    private static long horizonUs(Job job) {
+        Habits habits = job.contact().habits;
+        if (job.rank() == Rank.SPARE) {
+            return SPARE_HORIZON_US;
+        }
+        return !habits.servesWide() ? HORIZON_US : habits.servesSafety() ? WIDE_SAFETY_HORIZON_US : WIDE_HORIZON_US;
+    }
+
     private static double worthCalling(Job job, long nowUs) {
         Contact contact = job.contact();
         if (job.rank() == Rank.SPARE
@@ -110,7 +120,7 @@ final class Caller {
         }
         // Those of a wide transaction sleep once they have answered, so a needless call is paid for in full.
         if (contact.habits.servesWide()) {
-            return ASLEEP_WIDE;
+            return contact.habits.servesSafety() ? ASLEEP_WIDE_SAFETY : ASLEEP_WIDE;
         }
         return contact.hops() == 1 ? ASLEEP_NEAR : ASLEEP;
     }

@@ -41,6 +41,7 @@ final class Habits {
     private long preparedBeforeUs = Long.MIN_VALUE / 2;
     private long votedUs;
     private boolean servesWide;
+    private boolean servesSafety;
     private long awaitsLoggedUntilUs;
 
     static boolean isWide(Effort effort) {
@@ -56,6 +57,11 @@ final class Habits {
     /** It takes part in this transaction. */
     void serves(Effort effort) {
         servesWide = isWide(effort);
+        servesSafety = effort.getUrgency() == Effort.Lane.SAFETY;
+    }
+
+    boolean servesSafety() {
+        return servesSafety;
     }
 
     boolean servesWide() {

@@ -225,6 +225,9 @@ final class Round {
         if (contact.habits.awaitsLogged(handedUs) && !peer.hasUnloggedSamples() && !part.isLarge()) {
             packLogged(contact);
         }
+        if (part.stage() == Part.Stage.RELEASING && peer.hearsCalls() && !contact.wakefulness.isSure(handedUs, true)) {
+            part.wantConfirmation();
+        }
         Hints hints = contact.habits.hints(peer, part, backlog.load(handedUs), asking, handedUs);
         if (!part.pack(part.items(peer.floor(), hints, job.kind() == Kind.TELL), item -> pack(contact, item))) {
             return false;
