@@ -38,6 +38,8 @@ final class Exchange {
     private static final int PARTS_A_TRY = 4;
 
     private static final double RELEASE_MISSED = 0.2;
+    /** A device that has fallen asleep on its lock asks only once a second. */
+    private static final double SLEEPERS_RELEASE_MISSED = 0.01;
 
     private final Peer peer;
     private final Loop loop;
@@ -81,7 +83,13 @@ final class Exchange {
         long nowUs = loop.nowUs();
         judgeUs = NEVER;
         for (Uplink item : items) {
-            if (item instanceof Uplink.Vote) {
+            if (item instanceof Uplink.Vote vote) {
+                Part part = peer.part(vote.number());
+                if (part != null && part.stage() == Stage.RELEASING && askedUs == NEVER) {
+                    // It asks, so it has missed every release so far, and listens now.
+                    part.missed();
+                    part.setDueUs(nowUs);
+                }
                 calledUntilUs = 0;
                 votedUntilUs = nowUs + (askedUs == NEVER ? LISTENS_AFTER_CALL_US : LISTENS_AFTER_VOTE_US);
             } else if (item instanceof Uplink.Applied && peer.parts().size() <= 1) {
@@ -236,8 +244,11 @@ final class Exchange {
     private void sendPart(Part part) {
         Stage stage = part.stage();
         Hints hints = new Hints(part.isSafety(), 1, Hints.PLAIN.listenMs());
-        double delivery = peer.path().delivery();
         boolean listens = loop.nowUs() < votedUntilUs;
+        boolean hasRoom = timeout.congestedUntilUs() <= loop.nowUs();
+        // An estimate that is too kind compounds with each copy, so a long series of them goes by the worst.
+        double delivery =
+                listens || !hasRoom ? peer.path().delivery() : peer.path().worstDelivery();
         part.sent(loop.nowUs(), listens ? delivery : delivery * delivery);
         for (Downlink item : part.items(peer.floor(), hints, false)) {
             ask(List.of(item), stage != Stage.RELEASING, () -> {
@@ -246,7 +257,7 @@ final class Exchange {
                 }
             });
         }
-        if (part.missedChance() <= RELEASE_MISSED) {
+        if (part.missedChance() <= (listens || !hasRoom ? RELEASE_MISSED : SLEEPERS_RELEASE_MISSED)) {
             peer.released(part);
         }
     }
