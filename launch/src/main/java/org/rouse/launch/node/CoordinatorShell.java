@@ -31,7 +31,7 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
     private static final int MOST_LOOPS = 8;
     private static final int FEW_CORES = 4;
     // Waking threads and syncing are a third of what a small node does, and a millisecond is little beside the radio.
-    private static final Duration THRIFTY_NAP = Duration.ofNanos(700_000);
+    private static final Duration THRIFTY_NAP = Duration.ofMillis(1);
     private static final Duration THRIFTY_SYNCS = Duration.ofMillis(2);
     // Long enough for a request that is passing through this node to finish its round on the radio.
     private static final long LAST_ANSWERS_MS = 500;
