@@ -41,6 +41,11 @@ record JavaCommand(int cores, int devices) {
             if (job.hasCoordinator()) {
                 // With the usual inlining, the optimising compiler is still busy a minute into the peak.
                 command.addAll(List.of("-XX:FreqInlineSize=60", "-XX:InlineSmallCode=600", "-XX:MaxInlineLevel=5"));
+                // What survives one collection is mostly log and state, and stays, so it is copied only once.
+                command.addAll(List.of(
+                        "-XX:MaxGCPauseMillis=40",
+                        "-XX:MaxTenuringThreshold=1",
+                        "-XX:G1RSetUpdatingPauseTimePercent=40"));
             }
             if (System.getProperty("os.name").equals("Linux")) {
                 command.add("-XX:+UseTransparentHugePages");
