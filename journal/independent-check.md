@@ -50,6 +50,7 @@ One run a row, on 16 virtual cores of an AMD EPYC whose other 16 were busy. The 
 | 106 | 368e799 | | 32 of 32, at 1,969. |
 | 107 | ae70e5c | Blackouts | 29 of 32. No storm: it caught up at 3,000 firings a second. But a valid token got 401 for 70 ms, as a wiped coordinator began to answer, so three keys got no outcome. Eleven wipes of an idle cluster did not repeat that. |
 | 108 | f627524 | No blackouts | 32 of 32, at 2,011. |
+| 109 | 98ca9a9 | Blackouts, after the 401 was mended in 6bc3981 | 32 of 32, at 1,937. |
 
 In the storm, thread dumps showed a new leader beginning its whole backlog of firings in one turn, on a thread that other shards
 share. It then misses its heartbeats, and the next leader inherits a larger backlog. The product changed before run 107.
@@ -60,4 +61,4 @@ share. It then misses its heartbeats, and the next leader inherits a larger back
 |---|---|---|
 | After a kill, devices are away until their process prints a typed sample within 0.3 s. | In run 104 a restarted process of 6,650 devices ran up to 12 s behind, for 14 s after it said that it had started. Five actions came as soon as it had caught up, and were called late. | Any late action once the hardware keeps time. The hardware prints the sample, so the protocol cannot stretch the excuse. |
 | A `missed` event in the stream is no failure, and the gap is filled from history. | The promise is only for a reader at most 4,096 outcomes behind, and in run 102 readers fell further. | More commits lacking than the events counted. |
-| `--peak` has no blackouts under load unless asked. | It was not wrong. With them a run takes over five minutes. | `--peak --blackouts`, and every smaller run. Each run still ends with a power cut of all coordinators. |
+| `--peak` has no blackouts under load unless asked. | It was not wrong. With them a run can take over five minutes. | `--peak --blackouts`, and every smaller run. Each run still ends with a power cut of all coordinators. |
