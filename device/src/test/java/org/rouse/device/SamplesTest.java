@@ -175,6 +175,18 @@ class SamplesTest {
         assertThat(rig.bag()).contains("ppm=400");
     }
 
+    @Test
+    void aWakeCallOnlyPutsOffAReport() {
+        rig.sense(PPM, 600);
+        rig.board.runMs(20);
+        rig.board.call();
+        int before = rig.frames;
+
+        rig.board.runMs(60_000);
+
+        assertThat(rig.frames).isGreaterThan(before);
+    }
+
     private void setFit(boolean fit) {
         rig.board.fitness = fit ? Fitness.OK : Fitness.FAULT;
         rig.board.firmware().fitnessChanged();
