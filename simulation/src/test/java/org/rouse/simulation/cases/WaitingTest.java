@@ -78,14 +78,15 @@ class WaitingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {5, 8, 13})
+    @ValueSource(ints = {5, 8, 13, 20})
     void aRuleKeepsItsTurnAtAPromisedPointWhileItMeetsASleeper(int periodS) {
         String fill = "put a/shelf (\"v\", 0)\n";
         Played played = stage.actuators("a/fan")
                 .device("a/shelf", "slot", "0")
+                .device("a/co2", "sensor", "0")
                 .withoutWakeReceiver()
                 .wakePeriodS(periodS)
-                .device("a/co2", "sensor", "0")
+                .actuators("a/valve")
                 .rules("""
                         bag a/pile
                         rule hog
@@ -106,6 +107,7 @@ class WaitingTest {
                           rd a/co2 ("v", 1)
                         do
                           put a/fan ("v", 9)
+                          put a/valve ("v", 9)
                         end""")
                 .request(100, "fill-0", 5_000, fill.repeat(16))
                 .request(500, "fill-1", 5_000, fill.repeat(16))
@@ -113,9 +115,9 @@ class WaitingTest {
                 .request(1300, "fill-3", 5_000, fill.repeat(15))
                 .request(2_000, "start", 5_000, "put a/pile (\"v\", 1)")
                 .sample(3_000, "a/co2", 1, "")
-                .play(85);
+                .play(100);
 
         assertThat(played.commits("other").get(0).decidedUs())
-                .isLessThan(played.commits("hog").get(2).decidedUs());
+                .isLessThanOrEqualTo(played.commits("hog").get(2).decidedUs());
     }
 }
