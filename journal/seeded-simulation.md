@@ -59,7 +59,7 @@ That guess was wrong: a removal only supplied the change of leader, or of member
 | 1016352 | `at most every 300ms` committed twice in 144 ms | The rest ran from the proposal. The decision committed a second later, under the next leader. | A second fact dates the rest once the commit is known. Starting every rest afresh at a failover needs no fact, but a rest may be a year. |
 | 1001982, 3027476 | A shard without a leader for good | A move was called off, but the leader kept its old wish and made the newcomer a voter just as that node deleted its replica. Reading showed a second way in: a move counted as done before it was committed. | The wish is always renewed, and only committed members count. |
 | 1025129, 3013985 | An outcome 19 s into a 10 s deadline | A waiting transaction is in no log, so after a hand-over it began again with the whole deadline. | The node that holds the request, and the Java client, pass on what is left. |
-| 2031461 | A rule starved behind one with `then` | Its place in the line for a promised point lapsed while it met a sleeper. It also went to the back at each new attempt. | It keeps its place, and the line is by the age of the match. |
+| 2031461 | A rule starved behind one with `then` | Its place in the line for a promised point lapsed while it met a sleeper. It also went to the back at each new attempt. | It keeps its place, and the line is by the age of the match. It still loses one turn if the promise lapses just as an attempt ends. |
 | 3004412 | Textbook only: a cell silent after its gateway's pause | A frame that "took" 58 s was read as 58 s of congestion. | At most 1 s. |
 | 5000825 and 6002081, with long faults and cuts made more common | A lock held for 83 s | Two leaders were cut off from each other alone, so both stayed in office and the outcome had no way. | Followers pass batches on, and batches are numbered to keep their order. My first fix missed a cut of one way, where answers took the dead path; a batch now says that its sender hears nothing. Moving a leader instead needs both ends to agree on who is at fault. |
 | 3093648 | A small battery overdrawn with no `safety` rule | A search for a window filled every frame, while the wake channel went on calling devices for spare frames that never came: 80 calls in 5 s. | No such calls during a search. |

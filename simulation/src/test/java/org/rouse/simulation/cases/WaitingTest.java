@@ -94,7 +94,6 @@ class WaitingTest {
                         when
                           get a/pile ("v", _)
                         do
-                          put a/pile ("v", 1)
                           get a/shelf ("v", _)
                           put a/shelf ("v", 1)
                         then
@@ -114,10 +113,14 @@ class WaitingTest {
                 .request(900, "fill-2", 5_000, fill.repeat(16))
                 .request(1300, "fill-3", 5_000, fill.repeat(15))
                 .request(2_000, "start", 5_000, "put a/pile (\"v\", 1)")
-                .sample(3_000, "a/co2", 1, "")
-                .play(100);
+                .sample(5_500, "a/co2", 1, "")
+                // The valve is no longer attentive, and its windows must be sought afresh.
+                .fault("at: 18s, do: kill, target: device a/valve, for: 1s")
+                .fault("at: 20s, do: kill, target: gateway " + Stage.CELL + ", for: 1s")
+                .request(10_000, "again", 5_000, "put a/pile (\"v\", 1)")
+                .play(70);
 
         assertThat(played.commits("other").get(0).decidedUs())
-                .isLessThanOrEqualTo(played.commits("hog").get(2).decidedUs());
+                .isLessThanOrEqualTo(played.commits("hog").get(1).decidedUs());
     }
 }
