@@ -39,8 +39,6 @@ final class Timing {
     /** A sensor answers a wake call only if it has had nothing to report for this long. */
     static final long STEADY_SENSOR_MS = 1_000;
 
-    static final double CROSSES = 0.7;
-    static final long CROSS_FREE_US = 1_000;
     static final int MOST_PONG_COPIES = 3;
     static final int JOIN_TRIES_WHEN_SOUGHT = 5;
     static final long FIRST_JOIN_JITTER_US = 2 * SECOND;

@@ -23,7 +23,6 @@ final class Waiter {
         final long sinceUs;
         long listenUntilUs;
         long repeatAtUs;
-        long onItsWayUntilUs;
         int quickRepeats;
 
         Wait(long sinceUs) {
@@ -69,7 +68,7 @@ final class Waiter {
 
     /** Whether its vote for this part has yet to leave. */
     boolean isSaying(long number) {
-        return waitFor(number).repeatAtUs == NEVER || board.uptimeUs() < waitFor(number).onItsWayUntilUs;
+        return waitFor(number).repeatAtUs == NEVER;
     }
 
     /** Repeats a vote in this turn. */
@@ -134,12 +133,7 @@ final class Waiter {
         wait.repeatAtUs = NEVER;
         long number = lock.number();
         outbox.say(memory.isUnasked(number) ? stamps.offer(lock, memory.cover(number)) : lock.vote(), copies);
-        long saidUs = board.uptimeUs();
         outbox.whenSent(() -> {
-            wait.onItsWayUntilUs = board.uptimeUs()
-                    + (long) (Timing.CROSSES
-                            * (2 * memory.path().hops() - 1)
-                            * Math.max(0, board.uptimeUs() - saidUs - Timing.CROSS_FREE_US));
             listen.run();
             scheduleRepeat(wait, lock.withdrawn());
         });

@@ -11,11 +11,7 @@ final class Backlog {
 
     private static final long AT_MOST_UNSEEN_US = 700;
 
-    private static final double WAIT_MEMORY_US = 60_000;
-
     private long clearUs;
-    private long waitedUs;
-    private long waitedAtUs;
     private double recentUs;
     private long recentAtUs;
 
@@ -39,8 +35,6 @@ final class Backlog {
 
     /** A frame's first hop is over, and its other hops and its answers will take {@code restUs}. Whatever it waited for has about as long again to go. */
     void sent(long nowUs, long waitedUs, long restUs) {
-        this.waitedUs = waitedUs;
-        waitedAtUs = nowUs;
         long othersUs = Math.max(0, Math.max(clearUs - nowUs, waitedUs));
         clearUs = nowUs + (waitedUs < NO_WAIT_US ? Math.min(othersUs, AT_MOST_UNSEEN_US) : othersUs) + restUs;
     }
@@ -48,11 +42,6 @@ final class Backlog {
     /** Answers that take this long will join the queue then. */
     void expect(long atUs, long airtimeUs) {
         clearUs = Math.max(clearUs, atUs) + airtimeUs;
-    }
-
-    /** How long a frame is likely to wait at each hop, going by the newest of the gateway's own. */
-    long waitUs(long nowUs) {
-        return (long) (waitedUs * StrictMath.exp((waitedAtUs - nowUs) / WAIT_MEMORY_US));
     }
 
     /** Every answer that was waited for has come. */

@@ -36,7 +36,6 @@ final class Caller {
     /** A prepare that crosses a vote draws a second one, so it waits longer than a lone vote should take. */
     private static final double LONE_VOTE_MARGIN = 1.4;
 
-    private static final double QUEUED = 1;
     private static final int MAX_BYSTANDERS = 32;
 
     private final Loop loop;
@@ -139,8 +138,7 @@ final class Caller {
             backlog.expect(endUs + VOTES_AFTER_US, contact.calledToAnswer(endUs));
         }
         for (Contact contact : fresh) {
-            long aloneUs =
-                    (long) (contact.hops() * (Round.ANSWER_HOP_US * LONE_VOTE_MARGIN + QUEUED * backlog.waitUs(endUs)));
+            long aloneUs = (long) (contact.hops() * Round.ANSWER_HOP_US * LONE_VOTE_MARGIN);
             contact.readyByUs = Math.max(backlog.clearUs(), endUs + VOTES_AFTER_US + aloneUs);
         }
     }

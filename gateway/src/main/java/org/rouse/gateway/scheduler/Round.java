@@ -23,7 +23,6 @@ final class Round {
     private static final double LONE_ANSWER_SHARE = 0.8;
 
     private static final double HITS_UNKNOWN_WINDOW = 0.01;
-    private static final double QUEUED = 0.7;
     private static final long FLASH_US = 800;
     /** Answers share the channel, so each one more delays those that have waited longer. */
     private static final long ANSWERS_US = 30_000;
@@ -155,7 +154,6 @@ final class Round {
         }
         shares.forEach((contact, share) -> {
             long aloneUs = (contact.hops() - 1) * hopUs + (long) (LONE_ANSWER_SHARE * contact.hops() * ANSWER_HOP_US);
-            aloneUs += (long) (QUEUED * (2 * contact.hops() - 1) * waitedUs);
             long byUs = Math.max(backlog.clearUs(), nowUs + aloneUs) + FLASH_US;
             contact.idleUntilUs = 0;
             if (share.asked) {
