@@ -8,8 +8,7 @@ final class ParserBenchmark {
             rd b01/census ("limit", ?most)
             if ?n < ?most
             put b01/census ("count", ?n + 1)
-            put b01/c01/door-1/latch ("release", 4711)
-            """;
+            put b01/c01/door-1/latch ("release",\s""";
 
     private ParserBenchmark() {}
 
@@ -18,7 +17,8 @@ final class ParserBenchmark {
             long lines = 0;
             long startNs = System.nanoTime();
             for (int i = 0; i < PARSES; i++) {
-                lines += RuleText.parseLines(TEXT).size();
+                // Each differs, since a text that has just been parsed is remembered.
+                lines += RuleText.parseLines(TEXT + (round * PARSES + i) + ")").size();
             }
             System.out.printf(
                     "%.1f us a transaction (%d lines)%n", (System.nanoTime() - startNs) / 1e3 / PARSES, lines);
