@@ -60,8 +60,7 @@ and broke the bound again. The cause was one backlogged device with a frame for 
 cell's 1,357 downlink frames in five seconds. It now sends four parts a try, and one floor for a run of aborts, and serves
 88 to 90%. With 50 ms calls or every link at its worst it still misses the bound.
 
-## Not tried
+## Since then
 
-- Using a wake call to mean "vote again", which would move repeats to the emptier channel.
-- Packing equal ops once in a frame, worth perhaps a tenth of a prepare's airtime.
-- The wire's `quiet` and nap hints and its `heard` items are understood by devices, and sent by neither policy.
+[Ready at a call](ready-at-a-call.md) took up the idea of moving asks to the wake channel, and retuned these constants. Packing
+equal ops once in a frame has not been tried.

@@ -145,6 +145,11 @@ final class Contact {
         return answerByUs != NEVER;
     }
 
+    /** To a frame, or to a call. */
+    boolean mayAnswerSoon(long nowUs) {
+        return awaitsAnswer() || readyByUs > nowUs;
+    }
+
     long answerByUs() {
         return answerByUs;
     }

@@ -26,7 +26,7 @@ public final class Scheduler implements RadioPolicy {
     private static final long SETS_OFF_WITHIN_US = 20_000;
 
     /** A firing whose report was slow counts as older, by up to this much. */
-    private static final long OLDEST_REPORT_US = 150_000;
+    private static final long OLDEST_REPORT_MS = 150;
 
     private final Loop loop;
     private final Backlog backlog = new Backlog();
@@ -51,8 +51,9 @@ public final class Scheduler implements RadioPolicy {
     @Override
     public void expected(Peer peer, Effort effort) {
         long nowUs = loop.nowUs();
-        contact(peer).expect(effort, nowUs, nowUs - reportedUs < SETS_OFF_WITHIN_US ? nowUs - reportAgeUs : nowUs);
-        if (reporter != null && loop.nowUs() - reportedUs < SETS_OFF_WITHIN_US) {
+        boolean followsReport = nowUs - reportedUs < SETS_OFF_WITHIN_US;
+        contact(peer).expect(effort, nowUs, followsReport ? nowUs - reportAgeUs : nowUs);
+        if (reporter != null && followsReport) {
             // The shard says nothing to a device whose offer it takes.
             reporter.habits.serves(effort);
         }
@@ -71,17 +72,17 @@ public final class Scheduler implements RadioPolicy {
     @Override
     public void heard(Peer peer, List<Uplink> items) {
         Contact contact = contact(peer);
-        if (!items.isEmpty() && items.get(0) instanceof Uplink.Sample sample) {
-            reportAgeUs = Math.min(sample.ms() * 1_000, OLDEST_REPORT_US);
-            reporter = contact;
-            reportedUs = loop.nowUs();
-        }
         long nowUs = loop.nowUs();
-        boolean awaited = contact.awaitsAnswer() || contact.readyByUs > nowUs;
-        contact.heard(items, loop.nowUs());
-        backlog.used(loop.nowUs(), contact.hops() * Round.ANSWER_HOP_US / contact.delivery());
-        if (awaited && active.stream().noneMatch(other -> other.awaitsAnswer() || other.readyByUs > nowUs)) {
-            backlog.answered(loop.nowUs());
+        if (!items.isEmpty() && items.get(0) instanceof Uplink.Sample sample) {
+            reportAgeUs = Math.min(sample.ms(), OLDEST_REPORT_MS) * 1_000;
+            reporter = contact;
+            reportedUs = nowUs;
+        }
+        boolean awaited = contact.mayAnswerSoon(nowUs);
+        contact.heard(items, nowUs);
+        backlog.used(nowUs, contact.hops() * Round.ANSWER_HOP_US / contact.delivery());
+        if (awaited && active.stream().noneMatch(other -> other.mayAnswerSoon(nowUs))) {
+            backlog.answered(nowUs);
         }
     }
 
