@@ -129,10 +129,10 @@ final class Timing {
 
     /**
      * How long to sleep after the {@code tries}th unanswered request to join. On an empty channel a loss is chance, and
-     * the next try comes soon. A queue means that the whole cell is joining, so the tries are spread over the seconds that this takes.
+     * the next try comes soon. A queue means that the whole cell is joining, and waiting lets it drain.
      */
     static long joinPauseUs(int tries, long tookUs) {
         long leastUs = tries > 100 ? 15 * SECOND : tries > 40 ? 500 * MS : 40 * MS;
-        return leastUs + Math.min(300 * Math.max(0, tookUs - 2 * HOP_US), 8 * SECOND);
+        return leastUs + Math.min(12 * Math.max(0, tookUs - 2 * HOP_US), SECOND);
     }
 }
