@@ -22,6 +22,7 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
+import org.rouse.platform.Loop;
 import org.rouse.platform.VirtualClock;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.Energy;
@@ -127,7 +128,11 @@ final class TestCell {
     }
 
     Gateway startGateway(String name) {
-        Gateway started = new Gateway(clock, wires.node(name), random.split(), ShardFront.MEMBERS, protocol);
+        return startGateway(name, clock);
+    }
+
+    Gateway startGateway(String name, Loop loop) {
+        Gateway started = new Gateway(loop, wires.node(name), random.split(), ShardFront.MEMBERS, protocol);
         started.attach(ShardFront.CELL, watched(hardware.attach()), SECRET);
         started.start();
         return started;

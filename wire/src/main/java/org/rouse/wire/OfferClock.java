@@ -12,7 +12,18 @@ public final class OfferClock {
 
     private static final long FRESH_MS = 1_000;
 
+    /** The clock's cycle cut by the golden ratio, so that no small multiple of it is close to whole cycles. */
+    private static final long AHEAD_AN_EPOCH_US = 400_520 * TICK_US;
+
     private OfferClock() {}
+
+    /**
+     * How far ahead of its uptime a gateway sets the clock, by the first epoch that it is given. A gateway and its backup
+     * often start seconds apart, and a frame dated by the one and that much late would look fresh to the other.
+     */
+    public static long aheadUs(int firstEpoch) {
+        return Math.floorMod(firstEpoch - 1, TICKS) * AHEAD_AN_EPOCH_US;
+    }
 
     public static int at(long gatewayUs) {
         return Math.floorMod(Math.floorDiv(gatewayUs, TICK_US), TICKS);

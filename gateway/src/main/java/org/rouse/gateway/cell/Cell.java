@@ -20,6 +20,7 @@ import org.rouse.wire.Drops;
 import org.rouse.wire.Frame;
 import org.rouse.wire.GatewayLink;
 import org.rouse.wire.GatewayRadio;
+import org.rouse.wire.OfferClock;
 import org.rouse.wire.Uplink;
 
 /**
@@ -47,6 +48,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     private final Set<String> unheard = new HashSet<>();
     private String keeper = "";
     private int epoch;
+    private int firstEpoch;
     private int highestEpoch;
     private long strangers;
 
@@ -127,6 +129,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         }
         if (roster.getEpoch() > 0 && roster.getEpoch() >= highestEpoch) {
             epoch = roster.getEpoch();
+            firstEpoch = firstEpoch == 0 ? epoch : firstEpoch;
             highestEpoch = epoch;
             air.setEpoch(epoch);
         }
@@ -217,6 +220,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     private void review() {
         for (Peer peer : byAddress.values()) {
             peer.onAir = epoch != 0;
+            peer.offerClockAheadUs = OfferClock.aheadUs(firstEpoch);
             policy.changed(peer);
         }
     }

@@ -39,7 +39,10 @@ final class Offers {
     static boolean countIfCovered(Peer peer, Part part, long nowUs) {
         Uplink.Vote ready = part.ready;
         Cover cover = ready == null ? null : ready.cover();
-        if (ready == null || cover == null || !part.isCoveredBy(cover) || !OfferClock.isFresh(ready.ask(), nowUs)) {
+        if (ready == null
+                || cover == null
+                || !part.isCoveredBy(cover)
+                || !OfferClock.isFresh(ready.ask(), peer.offerTimeUs(nowUs))) {
             return false;
         }
         part.enter(Stage.VOTED, nowUs);
@@ -48,6 +51,6 @@ final class Offers {
     }
 
     private static void tell(Peer peer, Uplink.Vote vote, Offer.Kind kind, long nowUs) {
-        peer.tell(peer.item().setOffer(Translation.offer(vote, kind, nowUs)));
+        peer.tell(peer.item().setOffer(Translation.offer(vote, kind, peer.offerTimeUs(nowUs))));
     }
 }

@@ -36,6 +36,7 @@ public final class Peer {
     long probedSinceUs;
     long probedUntilUs = Long.MIN_VALUE;
     long urgentUntilUs = Long.MIN_VALUE;
+    long offerClockAheadUs;
     boolean owesGroups;
     boolean owesLogged;
     boolean onAir;
@@ -86,6 +87,11 @@ public final class Peer {
 
     public Windows windows() {
         return windows;
+    }
+
+    /** The time by which its offers are dated. */
+    public long offerTimeUs(long nowUs) {
+        return nowUs + offerClockAheadUs;
     }
 
     /** Whether this gateway may send to it now. */

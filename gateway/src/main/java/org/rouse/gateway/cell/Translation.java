@@ -59,12 +59,12 @@ final class Translation {
                 .build();
     }
 
-    static Offer offer(Uplink.Vote vote, Offer.Kind kind, long nowUs) {
+    static Offer offer(Uplink.Vote vote, Offer.Kind kind, long offerTimeUs) {
         Offer.Builder offer = Offer.newBuilder()
                 .setNumber(vote.number())
                 .setSample(vote.sample())
                 .setKind(kind);
-        return (vote.ask() == 0 ? offer : offer.setAgeMs(OfferClock.oldestMs(vote.ask() - 1, nowUs))).build();
+        return (vote.ask() == 0 ? offer : offer.setAgeMs(OfferClock.oldestMs(vote.ask() - 1, offerTimeUs))).build();
     }
 
     private static int level(DeviceOp op) {

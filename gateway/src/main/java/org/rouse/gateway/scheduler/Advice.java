@@ -76,7 +76,7 @@ final class Advice {
         int lossPercent = told != null && told.hops() == hops
                 ? told.lossPercent()
                 : (int) (100 * (1 - peer.path().delivery()));
-        int clock = offers ? OfferClock.at(nowUs) + 1 : 0;
+        int clock = offers ? OfferClock.at(peer.offerTimeUs(nowUs)) + 1 : 0;
         return new Downlink.Path(peer.address(), hops, lossPercent, twice ? 2 : 1, Habits.QUICK_ASKS, clock, answers);
     }
 

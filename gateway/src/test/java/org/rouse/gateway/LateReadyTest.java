@@ -1,0 +1,86 @@
+package org.rouse.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.gateway.TestCell.SECOND;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.rouse.gateway.ToyShard.Transaction;
+import org.rouse.platform.Loop;
+import org.rouse.record.DeviceLine;
+import org.rouse.scenario.Fault.Action;
+import org.rouse.scenario.Link;
+import org.rouse.wire.HardwareId;
+import org.rouse.wire.WakeAddress;
+
+/** A device answers a stray call unheard, and dies. Its frames arrive when a part has that number. */
+class LateReadyTest {
+    private static final long LATE_US = 4 * SECOND;
+
+    private final TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 1, new Link(1, 0));
+
+    @Test
+    void aFreshOneCounts() {
+        List<Runnable> frames = readyUnheard();
+        cell.wires.cut.clear();
+
+        assertThat(commandAndHear(frames).committed).isTrue();
+    }
+
+    @Test
+    void aLateOneDoesNotCountAtABackupThatStartedThatMuchLater() {
+        cell.startGateway("backup", behind(cell.clock, LATE_US));
+        List<Runnable> frames = readyUnheard();
+        cell.shard.front.passCellTo("backup");
+        cell.clock.advance(LATE_US);
+
+        assertThat(commandAndHear(frames).committed).isFalse();
+    }
+
+    private List<Runnable> readyUnheard() {
+        for (int value = 0; value < 5; value++) {
+            cell.command(0, 1, value);
+            cell.clock.advance(5 * SECOND);
+        }
+        int offers = cell.lines(DeviceLine.Event.OFFER).size();
+        cell.wires.cut.add(ShardFront.CELL);
+        cell.echoes.clear();
+        cell.hardware.attach().wake(0, List.of(new WakeAddress.Device(HardwareId.of("a0", 1))));
+        cell.clock.advance(SECOND / 5);
+        cell.fault("a0", Action.KILL, true);
+        assertThat(cell.lines(DeviceLine.Event.OFFER)).hasSize(offers + 1);
+        return List.copyOf(cell.echoes);
+    }
+
+    private Transaction commandAndHear(List<Runnable> frames) {
+        Transaction transaction = cell.command(0, 1, 9);
+        cell.clock.advance(SECOND / 10);
+        frames.forEach(Runnable::run);
+        cell.clock.advance(SECOND);
+        return transaction;
+    }
+
+    private static Loop behind(Loop loop, long byUs) {
+        return new Loop() {
+            @Override
+            public long nowUs() {
+                return loop.nowUs() - byUs;
+            }
+
+            @Override
+            public long wallUs() {
+                return loop.wallUs();
+            }
+
+            @Override
+            public void execute(Runnable task) {
+                loop.execute(task);
+            }
+
+            @Override
+            public Timer after(long delayUs, Runnable task) {
+                return loop.after(delayUs, task);
+            }
+        };
+    }
+}
