@@ -1,7 +1,5 @@
 package org.rouse.device;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -34,8 +32,7 @@ final class Memory {
     private final TreeSet<Long> finished = new TreeSet<>();
     private final TreeSet<Long> offered = new TreeSet<>();
     private final List<Change.Kept> held = new ArrayList<>();
-    private Bag bag;
-    private Holds holds = new Holds();
+    private Plant plant;
     private Backlog backlog = new Backlog(0, 0);
 
     private int address;
@@ -52,7 +49,7 @@ final class Memory {
 
     Memory(List<Point> points) {
         this.points = points;
-        this.bag = new Bag(points);
+        this.plant = new Plant(points, List.of());
     }
 
     /** Adds to {@code effects} what is to happen once the change is in flash. */
@@ -91,12 +88,10 @@ final class Memory {
         } else if (change instanceof Change.Logged logged) {
             backlog.dropUpTo(logged.sample());
         } else if (change instanceof Change.Lapsed lapsed) {
-            Stored before = output(lapsed.point());
-            Change.Holding hold = requireNonNull(holds.remove(lapsed.point(), lapsed.level()));
-            effects.add(new Effect.Lapse(lapsed.point(), hold.tuple()));
-            follow(0, lapsed.point(), before, effects);
+            plant.lapse(lapsed, effects);
         } else if (change instanceof Change.Expired expired) {
-            bag.perform(0, 0, new Op.GetEvent(expired.point(), expired.sample()))
+            plant.bag
+                    .perform(0, 0, new Op.GetEvent(expired.point(), expired.sample()))
                     .ifPresent(event -> effects.add(new Effect.Expire(expired.point(), event)));
         } else {
             set(change);
@@ -115,7 +110,7 @@ final class Memory {
         backlog.samples().forEach(sample -> changes.add(new Change.Unlogged(sample)));
         finished.forEach(number -> changes.add(new Change.Released(number)));
         for (int point = 0; point < points.size(); point++) {
-            for (Stored tuple : bag.of(point)) {
+            for (Stored tuple : plant.bag.of(point)) {
                 changes.add(new Change.Kept(point, tuple, false));
             }
         }
@@ -130,7 +125,7 @@ final class Memory {
         }
         offered.forEach(number -> changes.add(new Change.Offered(number)));
         changes.addAll(held);
-        changes.addAll(holds.all());
+        changes.addAll(plant.holds.all());
         return changes;
     }
 
@@ -206,18 +201,16 @@ final class Memory {
     }
 
     Bag bag() {
-        return bag;
+        return plant.bag;
     }
 
     Holds holds() {
-        return holds;
+        return plant.holds;
     }
 
-    /** What should drive the point if it is an actuator: its highest hold, or else its tuple. */
     @Nullable
     Stored output(int point) {
-        Stored hold = holds.highest(point);
-        return hold != null || bag.of(point).isEmpty() ? hold : bag.of(point).get(0);
+        return plant.output(point);
     }
 
     Backlog backlog() {
@@ -229,7 +222,7 @@ final class Memory {
     }
 
     int poolBytes() {
-        int bytes = bag.bytes() + holds.bytes() + (ready == 0 ? 0 : Room.FOR_READY_VALUE_BYTES);
+        int bytes = plant.bag.bytes() + plant.holds.bytes() + (ready == 0 ? 0 : Room.FOR_READY_VALUE_BYTES);
         for (Lock lock : locks.values()) {
             bytes += Lock.bytesFor(lock.ops());
         }
@@ -247,7 +240,9 @@ final class Memory {
     /** A sensor's newest numbered reading, whether published or held back. */
     @Nullable
     Value newestAt(int point) {
-        Value newest = bag.of(point).isEmpty() ? null : bag.of(point).get(0).value();
+        Value newest = plant.bag.of(point).isEmpty()
+                ? null
+                : plant.bag.of(point).get(0).value();
         for (Change.Kept kept : held) {
             newest = kept.point() == point ? kept.tuple().value() : newest;
         }
@@ -283,14 +278,14 @@ final class Memory {
         } else if (change instanceof Change.Tuned tuned) {
             path = tuned.path();
         } else if (change instanceof Change.Holding hold) {
-            holds.put(hold);
+            plant.holds.put(hold);
         } else if (change instanceof Change.Spent spent) {
             spentMs = spent.ms();
         } else if (change instanceof Change.Kept kept) {
             if (kept.held()) {
                 held.add(kept);
             } else {
-                bag.add(kept.point(), kept.tuple());
+                plant.bag.add(kept.point(), kept.tuple());
             }
         } else if (change instanceof Change.Counted counted) {
             backlog = new Backlog(counted.logged(), counted.loggedAtMs());
@@ -307,21 +302,13 @@ final class Memory {
         ready = 0;
         finished.clear();
         held.clear();
-        holds = new Holds();
-        bag = new Bag(points);
+        plant = new Plant(points, joined.tuples());
         backlog = new Backlog(0, 0);
         address = joined.address();
         incarnation = joined.incarnation();
         floor = joined.floor();
         fitness = Fitness.OK;
         reservedCount = 0;
-        for (Downlink.Held tuple : joined.tuples()) {
-            if (tuple.level() == 0) {
-                bag.add(tuple.point(), new Stored(tuple.id(), tuple.value(), 0));
-            } else {
-                holds.put(new Change.Holding(tuple.id(), new Op.Hold(tuple.point(), tuple.level(), tuple.value(), 0)));
-            }
-        }
         if (!isBlank()) {
             effects.add(new Effect.Restore(floor, joined.tuples()));
         }
@@ -346,42 +333,7 @@ final class Memory {
         if (lock == null) {
             throw new IllegalStateException("part " + number + " is applied without its lock");
         }
-        for (int index = 0; index < lock.ops().size(); index++) {
-            Op op = lock.ops().get(index);
-            long id = DeviceTupleIds.put(number, index);
-            Stored before = output(op.point());
-            if (op instanceof Op.Hold hold) {
-                holds.put(new Change.Holding(id, hold));
-                effects.add(new Effect.Hold(number, op.point(), new Stored(id, hold.value(), 0)));
-                follow(number, op.point(), before, effects);
-            } else if (op instanceof Op.Release release) {
-                holds.remove(op.point(), release.level());
-                effects.add(new Effect.Release(number, op.point(), id));
-                follow(number, op.point(), before, effects);
-            } else {
-                bag.perform(number, index, op).ifPresent(tuple -> effects.add(effectOf(number, op, tuple)));
-            }
-        }
-    }
-
-    /** Moves the output if something else drives it now. */
-    private void follow(long number, int point, @Nullable Stored before, List<Effect> effects) {
-        Stored now = output(point);
-        if (now != null && !now.equals(before)) {
-            effects.add(new Effect.Act(number, point, now));
-        }
-    }
-
-    private Effect effectOf(long number, Op op, Stored tuple) {
-        if (!(op instanceof Op.Put)) {
-            return new Effect.Take(number, op.point(), tuple);
-        }
-        if (holds.highest(op.point()) != null) {
-            return new Effect.Base(number, op.point(), tuple);
-        }
-        return points.get(op.point()).role() == Point.Role.ACTUATOR
-                ? new Effect.Act(number, op.point(), tuple)
-                : new Effect.Add(number, op.point(), tuple);
+        plant.perform(lock, effects);
     }
 
     private void finish(long number, List<Effect> effects) {
@@ -409,7 +361,7 @@ final class Memory {
                             lock -> lock.isBrokenBy(point, role, sample.tuple().value()));
             if (!blocked[point]) {
                 samples.remove();
-                bag.add(point, sample.tuple());
+                plant.bag.add(point, sample.tuple());
                 effects.add(new Effect.Publish(point, sample.tuple()));
             }
         }
