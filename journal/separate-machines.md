@@ -53,7 +53,7 @@ committed, a hop, `Decided` committed and a hop back: 19 ms, or 53 a second, aga
 
 Runs 4 and 5 also had a fix that stops older arrivals from breaking up a draining chain, so run 5 is the control for it.
 
-## Open: one huge building
+## One huge building, at first
 
 In run 9 the trouble began while the devices joined, and the shard reached term 189. Leaders kept stepping down because no
 majority answered. The shard's thread was only 30 to 48% busy over a 5 s sample, and no collector pause passed 90 ms, while
@@ -67,3 +67,31 @@ that ended after the record did, but that is unchecked too.
 Counted afterwards: its commits have 4,276 parts on the 400 devices that have no lines at all, and 3,089 of those write. These
 are exactly the counts of `locked-at-decision` and `pending-until-applied`. So the missing part explains those two, and
 very likely the other two. It does not show that those cells behaved, and the run should be repeated.
+
+## The second series
+
+Records too large for one check were cut by `benchmarks/slice-record`. Runs 12 to 14 had the 100 machines of run 2.
+
+| # | Commit | Run | p50 / p99 | Served | Checks |
+|---|---|---|---|---|---|
+| 11 | `7586db9` | 30 minutes | 73 / 334 ms | all but 11 of 3,619,925 | pass |
+| 12 | `fdaada8` | Rolling restart with clients, slow disk, slow link | 93 / 393 ms | all but 51 of 301,110 | pass |
+| 13 | `fdaada8` | Every kind of fault, with all 100 parts | 97 / 688 ms | all but 747 of 180,693 | pass |
+| 14 | `7586db9` | Two of five coordinators lose their power | no backlog in its first 60 s | | ended early, not checked |
+| 15 | `a08af88` | 300 cells; 450 and 900 in one building | 83 / 328; 81 / 316; 105 / 357 ms | all | pass |
+| 16 | `a08af88` | 3,000 cells, 15 coordinators, a surge, 60 cell hosts | 96 / 671 ms | all but 3,109 of 1,235,964 | pass; **hardware lag 20 ms** |
+| 17 | `63f4072` | The same on 100 cell hosts | 83 / 341 ms | all | pass |
+| 18 | `63f4072` | 10 coordinators | 90 / 381 ms | all | pass |
+| 19 | `63f4072` | 5 coordinators | 206 ms / endless | all but 155,414 | `enough-committed` fails in 28 buildings |
+| 20 | `63f4072` | 5 coordinators, 1,500 cells | 93 / 1,273 ms | all but 789 of 618,413 | pass |
+| 21 | `63f4072` | 300 cells; 900 in one building | 72 / 273; 93 / 308 ms | all | pass |
+| 22 | `63f4072` | 3,000 cells, one of 15 killed | 79 / 300 ms | all | pass |
+
+In run 11 my restart script failed, so a coordinator was away for three minutes where seconds were meant. In run 16 nearly
+all the unserved firings were on five slow cell hosts, which later runs left out. In run 22 the backlog of eight of the nine
+buildings had acted within 0.92 s of the kill; the ninth had one late act at 3.8 s, which was not traced.
+
+**Run 10's slow 20 s did not come back**, on the new code (run 13) or the old (run 14), so its cause is not proved. In run
+14 the three survivors used 85% of their cores. On slower machines they would have been full, and a full node then fell
+into elections, each new leader starting its whole backlog at once. That was seen elsewhere and has been mended: run 19 was
+overloaded for a minute without one election.
