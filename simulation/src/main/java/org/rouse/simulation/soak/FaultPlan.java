@@ -79,6 +79,9 @@ final class FaultPlan {
                     case 1 -> new Fault.Decided(rule, Duration.ofSeconds(start.toSeconds() / 2));
                     default -> new Fault.At(start);
                 };
+        if (!(trigger instanceof Fault.At) || target instanceof Fault.Leader || target instanceof Fault.Follower) {
+            moments.mayWait(spell);
+        }
         faults.add(new Fault(trigger, action, target, spell.length()));
     }
 

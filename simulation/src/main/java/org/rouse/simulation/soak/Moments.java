@@ -14,6 +14,8 @@ final class Moments {
     private final int spanMs;
     private long lastEndMs;
     private long longMs;
+    private long endToEndMs;
+    private boolean aLongOneMayWait;
 
     record Spell(Duration start, Duration length) {}
 
@@ -34,14 +36,21 @@ final class Moments {
                 ? dice.between(0, spanMs) * 1000L
                 : dice.pick(stimuli).atUs() + dice.between(0, dice.pick(List.of(10_000, 60_000, 300_000)));
         int lengthMs = dice.between(1, dice.chance(0.01) ? 90_000 : dice.pick(List.of(30, 500, 3_000, USUAL_MS)));
-        // A fault that waits for a leader can wait out a long one, so long ones may run end to end.
-        longMs += lengthMs > USUAL_MS ? lengthMs : 0;
-        lastEndMs = Math.max(lastEndMs, startUs / 1000 + (lengthMs > USUAL_MS ? longMs : lengthMs) + 1);
+        lastEndMs = Math.max(lastEndMs, startUs / 1000 + lengthMs + 1);
+        if (lengthMs > USUAL_MS) {
+            longMs += lengthMs;
+            endToEndMs = Math.max(endToEndMs, startUs / 1000 + longMs + 1);
+        }
         return new Spell(Duration.ofNanos(startUs * 1000), Duration.ofMillis(lengthMs));
+    }
+
+    /** Its fault waits for a rule or a leader, and so can wait out a long one. Long ones may then run end to end. */
+    void mayWait(Spell spell) {
+        aLongOneMayWait |= spell.length().toMillis() > USUAL_MS;
     }
 
     /** A fault that waits for a rule or a leader may strike, and so end, later. */
     Duration lastEnd() {
-        return Duration.ofMillis(lastEndMs);
+        return Duration.ofMillis(Math.max(lastEndMs, aLongOneMayWait ? endToEndMs : 0));
     }
 }
