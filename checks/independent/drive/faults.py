@@ -93,7 +93,7 @@ class Faults:
         self._bounce("roll back", random, 1, spoil_disk=restore)
 
     def _pause_coordinators(self, random):
-        for _ in range(2):
+        for _ in range(3):
             self._pause(self._victims(random, self._minority), random.choice([0.45, 0.8, 2, 4]))
             time.sleep(1)
 

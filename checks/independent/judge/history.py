@@ -10,6 +10,10 @@ CLOCK_SLACK_S = 0.002
 TIMER_SLACK_S = 2  # For simulated hardware that runs late on a busy machine.
 
 
+def moment(text):
+    return datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp()
+
+
 @dataclass(eq=False, slots=True)
 class Commit:
     name: str
@@ -73,7 +77,7 @@ class History:
             for op in body["ops"]
         ]
         ops = [(op, item) for stage, op, item in staged if not stage]
-        decided = datetime.fromisoformat(body["decided"].replace("Z", "+00:00")).timestamp()
+        decided = moment(body["decided"])
         key, rule = body.get("key"), body.get("rule")
         if key in self.requests:
             lines, start = self.requests[key]["lines"].split("\n"), self.requests[key]["t"]

@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+from .history import moment
+
 REASONS = {
     "committed": {None},
     "aborted": {"nok", "unreachable", "deadline", "budget", "failover"},
@@ -10,6 +12,7 @@ REASONS = {
 NO_OUTCOME_YET = {0, 202, 429, 500, 503}
 ANSWER_BOUND_S = 30
 KEY_LIFE_S = 600
+OUTCOMES_KEPT = 4096
 
 
 def _gist(body):
@@ -58,16 +61,30 @@ def key_reuse(history):
 
 
 def stream_complete(history):
-    """A reader that reconnects with its last id sees each commit once, or is told how many outcomes it missed."""
+    """A reader that reconnects with its last id sees each commit once, or is far behind and told how many it missed."""
     streamed = Counter(
         entry["body"]["txn"] for entry in history.all("outcome") if entry["body"]["outcome"] == "committed"
     )
     missed = Counter()
     for entry in history.all("missed"):
         missed[entry["building"]] += entry["count"]
+        if (behind := _outcomes_ahead(history, entry)) < OUTCOMES_KEPT:
+            yield f"a reader of {entry['building']} missed outcomes at {entry['t']:.3f} with only {behind} after them"
     for commit in history.commits:
         building = commit.name.partition(".")[0]
         if not streamed[commit.name] and missed[building]:
             missed[building] -= 1
         elif streamed[commit.name] != 1:
             yield f"the stream had {commit} {streamed[commit.name]} times"
+
+
+def _outcomes_ahead(history, gap):
+    """At most how many outcomes that follow the gap had been decided when it was told."""
+    building = gap["building"]
+    bodies = (entry["body"] for entry in history.all("outcome") if entry["t"] >= gap["t"])
+    streamed = sum(
+        body["txn"].partition(".")[0] == building and (not body["decided"] or moment(body["decided"]) <= gap["t"])
+        for body in bodies
+    )
+    later = (other for other in history.all("missed") if other["building"] == building and other["t"] > gap["t"])
+    return streamed + sum(other["count"] for other in later)

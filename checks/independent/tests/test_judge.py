@@ -47,7 +47,18 @@ class Keys(Case):
         self.story.entries[-1]["kind"] = "recalled"
         self.breaks("stream-complete")
         self.story.note("missed", 20, building="a", count=1)
+        self.outcomes_after_the_gap(4096)
         self.breaks()
+
+    def test_only_a_reader_that_is_far_behind_may_miss_outcomes(self):
+        self.story.note("missed", 20, building="a", count=1)
+        self.outcomes_after_the_gap(4095)
+        self.breaks("stream-complete")
+
+    def outcomes_after_the_gap(self, count):
+        body = {**self.story.body_of("fan"), "outcome": "aborted", "reason": "nok", "key": None, "ops": []}
+        for n in range(count):
+            self.story.note("outcome", 21, body={**body, "txn": f"a.2.{n}"})
 
     def test_a_commit_streamed_twice_fails(self):
         self.story.note("outcome", 20, body=self.story.body_of("fan"))
