@@ -1,6 +1,7 @@
 package org.rouse.device;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.rouse.device.Rig.BADGE;
 import static org.rouse.device.Rig.DAMPER;
 import static org.rouse.device.Rig.ME;
@@ -76,7 +77,9 @@ class OfferTest {
     void aPrepareUnderTheSameNumberTakesTheOffersPlace() {
         rig.sense(BADGE, 7);
         rig.tell(prepare(1, 1, put(DAMPER, 90)));
-        assertThat(rig.last(Vote.class).answer()).isEqualTo(Answer.OK);
+        assertThat(rig.all(Vote.class).stream().dropWhile(vote -> vote.answer() == Answer.OFFERED))
+                .extracting(Vote::number, Vote::answer)
+                .containsExactly(tuple(1L, Answer.OK));
         rig.tell(commit(1));
 
         assertThat(rig.bag()).contains("badge=7", "position=90");

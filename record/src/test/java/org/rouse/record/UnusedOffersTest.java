@@ -52,6 +52,20 @@ class UnusedOffersTest {
                 .containsExactly(PUBLISH, ACT, LOCK);
     }
 
+    @Test
+    void aLockAtAWakeCallIsJudgedAsAnyOtherOnceATransactionHasUsedIt() {
+        assertThat(marked(
+                        DeviceLine.offer(5, "d", 1).joined(0, "b.1.1"),
+                        unlock(9, "d", 1).joined(0, "b.1.1")))
+                .containsExactly(LOCK, UNLOCK);
+    }
+
+    @Test
+    void aLockAtAWakeCallExcusesNoOther() {
+        assertThat(marked(DeviceLine.offer(5, "d", 1), lock(5, "d", 2), unlock(9, "d", 1), unlock(9, "d", 2)))
+                .containsExactly(OFFER, LOCK, RETRACT, UNLOCK);
+    }
+
     private static DeviceLine publish(long atUs, String device) {
         return DeviceLine.publish(atUs, device, 1, READING, -1);
     }

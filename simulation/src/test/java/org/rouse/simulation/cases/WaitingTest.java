@@ -80,8 +80,33 @@ class WaitingTest {
     @ParameterizedTest
     @ValueSource(ints = {5, 8, 13, 20})
     void aRuleKeepsItsTurnAtAPromisedPointWhileItMeetsASleeper(int periodS) {
+        Played played = hogAndOther(periodS, "")
+                .sample(5_500, "a/co2", 1, "")
+                // The valve is no longer attentive, and its windows must be sought afresh.
+                .fault("at: 18s, do: kill, target: device a/valve, for: 1s")
+                .fault("at: 20s, do: kill, target: gateway " + Stage.CELL + ", for: 1s")
+                .request(10_000, "again", 5_000, "put a/pile (\"v\", 1)")
+                .play(70);
+
+        assertThat(played.commits("other").get(0).decidedUs())
+                .isLessThanOrEqualTo(played.commits("hog").get(1).decidedUs());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 8, 13, 20})
+    void aRuleThatSetsItselfOffGoesFirstOnlyWithItsOlderMatch(int periodS) {
+        Played played = hogAndOther(periodS, "put a/pile (\"v\", 1)")
+                .sample(3_000, "a/co2", 1, "")
+                .play(100);
+
+        assertThat(played.commits("other").get(0).decidedUs())
+                .isLessThanOrEqualTo(played.commits("hog").get(2).decidedUs());
+    }
+
+    /** The shelf is full, so each commit of the hog keeps the fan promised for as long as it may. */
+    private Stage hogAndOther(int periodS, String hogAlsoDoes) {
         String fill = "put a/shelf (\"v\", 0)\n";
-        Played played = stage.actuators("a/fan")
+        return stage.actuators("a/fan")
                 .device("a/shelf", "slot", "0")
                 .device("a/co2", "sensor", "0")
                 .withoutWakeReceiver()
@@ -94,6 +119,7 @@ class WaitingTest {
                         when
                           get a/pile ("v", _)
                         do
+                          %s
                           get a/shelf ("v", _)
                           put a/shelf ("v", 1)
                         then
@@ -107,20 +133,11 @@ class WaitingTest {
                         do
                           put a/fan ("v", 9)
                           put a/valve ("v", 9)
-                        end""")
+                        end""".formatted(hogAlsoDoes))
                 .request(100, "fill-0", 5_000, fill.repeat(16))
                 .request(500, "fill-1", 5_000, fill.repeat(16))
                 .request(900, "fill-2", 5_000, fill.repeat(16))
                 .request(1300, "fill-3", 5_000, fill.repeat(15))
-                .request(2_000, "start", 5_000, "put a/pile (\"v\", 1)")
-                .sample(5_500, "a/co2", 1, "")
-                // The valve is no longer attentive, and its windows must be sought afresh.
-                .fault("at: 18s, do: kill, target: device a/valve, for: 1s")
-                .fault("at: 20s, do: kill, target: gateway " + Stage.CELL + ", for: 1s")
-                .request(10_000, "again", 5_000, "put a/pile (\"v\", 1)")
-                .play(70);
-
-        assertThat(played.commits("other").get(0).decidedUs())
-                .isLessThanOrEqualTo(played.commits("hog").get(1).decidedUs());
+                .request(2_000, "start", 5_000, "put a/pile (\"v\", 1)");
     }
 }
