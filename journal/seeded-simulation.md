@@ -66,6 +66,15 @@ That guess was wrong: a removal only supplied the change of leader, or of member
 | 3102174 | Four of five restarted members, and no leader for 60 s | The fifth had the newest log and reached only two. It could not win, and its refusals kept the others waiting for it. | They wait 5 s, unless their logs are empty. Four of five is safe with one bad disk, which is all that is promised. |
 | 3035100, 3068822 | No outcome for 35 s at 30% loss between coordinators | A recovery needs all eight messages of two rounds, and each failed term doubled the wait. | Silent voters are asked again every 50 ms. With 70 s of such loss forced on seeds 1 to 200, 8 failed before and none after. Excusing the loss would have been one line. |
 
+The sweep took batches of 10,000 from seed 3,000,001, each at the newest commit. Of the first 110,000, 8 failed: seven are above, and
+3008950 was the false alarm of 18129 again. Seeds 3,110,001 to 3,180,000, over seven commits from 1959313 to 377735f, all passed. Another
+19,000 were played with a changed generator that made spare nodes, long faults, cuts or small batteries common. Four of those failed,
+so a bias finds rare faults faster than more seeds do.
+
+**Still open:** 7102393 at ef747d5, with small batteries in every seed. A device allowed 1.4 s a day spent 3.6 s with no `safety` rule. It
+appears that a deposed gateway, back from a pause and cut off, called it for its 3 s of grace while the device ignored its old epoch.
+I did not confirm that.
+
 443059 (an outcome 15.2 s into a 10 s deadline) cannot be played again: its commit was rebased away, and the seed passes at both
 neighbours. It fits the restarted deadline, but that is not proved. 1054224 and 18129 were false alarms; see
 [changed checks](changed-checks.md#false-alarms-that-were-traced).
