@@ -35,7 +35,7 @@ move, and the browser's errors were thrown away with it. The reason for the chan
 leader. Since cfe44fa only a row that never comes is tried again, once, and only the browser's 404 and 503 for that timeline
 are excused. What is left: a timeline that is lost for another reason passes if a term also changed and the second try is right.
 
-Two tests changed with their features, and await a second reader. `MendingTest`'s refusal of 100,001 tuples became a restore
+Two tests changed with their features, and are [as strict](#the-second-review). `MendingTest`'s refusal of 100,001 tuples became a restore
 and backup of 150,000 through a failover (7431506). `TableTest` demands a refusal of `5.000` between commas, where it read `1.234`.
 
 ## Blind spots that came with new features
@@ -53,7 +53,7 @@ link, stays unreachable for 110 s). 17685 passes since the search for sleepers w
 
 ## False alarms that were traced
 
-The model that traced these also changed the checks (e6b46fe), so they await a second reader.
+The model that traced these also changed the checks (e6b46fe). [Another has read them](#the-second-review).
 
 | seed | why the check was wrong | now |
 |---|---|---|
@@ -64,3 +64,50 @@ Seed 7000025, with long faults made 15 times as common, was the soak's own mista
 to end, past the calm, so it demanded progress of a cluster that was still broken. The calm now begins after the sum of the long faults.
 
 `match-timing` was tightened (a7b105e): `at most every` is measured from commit to commit, not from the first firing's start less 100 ms.
+
+## The second review
+
+A model that wrote none of them read the changes to checks and existing tests from 7586db9 to 40409e4, and asked the same two questions.
+
+### Tightened
+
+| change | was the old check wrong? | what it let through | now |
+|---|---|---|---|
+| A `missed` event in the stream is no failure (aadd0b2) | Yes, for a reader more than 4,096 outcomes behind. | Any gap that was announced, even to a reader that kept up. | At least 4,096 later outcomes must have been decided when the gap is told (d303de7). It has a bad history, and a small run passes. It has not run at the peak. |
+| The independent check pauses coordinators twice in a row, not three times (aadd0b2) | No reason was given. | A third fewer pauses. | Three again (d303de7). |
+| The soak's calm begins after the sum of the long faults (5f1f337) | Yes, if a long fault waits for a leader or a rule. | Up to 109 s more to recover in, also where no long fault could wait: 54 of seeds 1 to 20,000. | The sum counts only if one may wait (8a1fa4e). The 54 pass. |
+| `WaitingTest`'s turn at a promised point (aa0b7a5, a51ad3a, 52e5679) | The first form was. Once the line went by age, the hog's second match was rightly first. `<=` is fair too: both can commit in one instant, and a lost turn costs 25 s. | 52e5679 dropped the hog that sets itself off, though that form still passed. | It is back as a second test (4575721). Both planted bugs are caught. See also the first fault below. |
+| `OfferTest` takes the last vote after a prepare, not the first (af9842d) | Yes. The offer may be repeated before the prepare is heard. | A wrong answer before the `ok`, or an `ok` under another number. | After the offers there is exactly one vote, an `ok` under that number (4575721). |
+
+### As strict, or stricter
+
+| change | verdict |
+|---|---|
+| `one-result` dates a wiped lock by the transactions before its own (e6b46fe) | The old check was wrong. Ids are given in order, so the new date is never later than the true start. |
+| `fresh-votes` compares with the reading taken before (e6b46fe) | The old check was wrong. The new one tries the one reading that the device used, and its test rejects a sample beyond the band. |
+| `one-result` excuses an unclaimed lock taken at a wake call (c5e8422) | Sound: by design no log gave its number out. It answers to `lock-bound`, and a change under it is a stray. It had no test; `UnusedOffersTest` now has two. |
+| A device outage lasts until the hardware keeps time (9ae229d) | Sound, since the bounds hold only for a device that runs. Firmware shares that process, so firmware that overloads it could lengthen the wait, but the run fails after 60 s. |
+| `superseded`, expired knocks, held points and follow-ups are left out of older promises (aadd0b2, 9ea55d5) | The old workload had none of them, and each has a promise of its own. Nothing there checks that a knock did not expire early. |
+| The device tests of af9842d | Those of `heard`, `vote heard`, the nap and the quiet repeat went with those items. The repeats are still counted exactly. The lazy acknowledgement's 1,500 ms is the product's new constant. |
+| `PlanCompilerTest` (af9842d) | It asserts the new design, a group for each set, as exactly as the old. |
+| `MendingTest` (7431506), `TableTest` (1edfd68) | Stricter. The refusal went with its limit, and 150,000 tuples are compared in order. `5.000` was read and is now refused. |
+| The demo's test of the units' options (cfe44fa) | Replaced by one that runs the units' commands. |
+| Simulated peers notice a kill after 50 ms (320beb4) | It models a closed connection. Pauses and cuts still need the timeouts, and `LeadershipTest`'s limit for a kill fell from 700 to 200 ms. |
+| `GeneratorTest`, `TellingTest`, `DailyWorkTest`, the wire's vectors, the planted bugs' patterns | They follow the code and accept nothing more. The six bugs that were moved or whose tests changed are still caught. |
+
+### Less strict, and left
+
+The reviewer could not run at the peak, so these stand.
+
+- `--peak` is gentler than it was: a tenth of the cells span buildings where all did, the load rises for 15 s, the JVMs are tuned, there are 32 clients
+  where there were 64, and there are no blackouts unless asked. The first three followed [run 101](independent-check.md#at-the-peak), which failed. Run 109 passed
+  with blackouts, but the setup of run 101 has not been run again.
+- The next fault waits until a restarted coordinator has rejoined, for up to 60 s, where it came after 5 s. The bounds do need rejoined members, but a slow rejoin now passes.
+
+### Faults of the product that it showed
+
+- **A rule can lose a turn at a promised point.** `WaitingTest` takes its sample at 5.5 s. Of 60 pairs of sample time (2.5 to 9.5 s) and wake period, four fail: 2.5, 3, 7.5
+  and 8 s at a period of 20 s. The older match then commits at 54 s, not 36 s. No promise breaks, and it is open.
+- **The stream may keep fewer than 4,096 outcomes.** A replica that starts from a snapshot has none from before it. This was read in `RecentDecisions`, not seen; `stream-complete` would now report it.
+- **A late vote looked fresh to a backup gateway.** Each offer clock counted from its gateway's start, so a vote that was 4 s late counted at a backup that had started 4 s later.
+  The simulation could not show it, as its processes share one clock. 54a2f10 sets the clocks hours apart, and `LateReadyTest` failed before it.

@@ -60,5 +60,5 @@ share. It then misses its heartbeats, and the next leader inherits a larger back
 | change | why the old check was wrong | what still fails |
 |---|---|---|
 | After a kill, devices are away until their process prints a typed sample within 0.3 s. | In run 104 a restarted process of 6,650 devices ran up to 12 s behind, for 14 s after it said that it had started. Five actions came as soon as it had caught up, and were called late. | Any late action once the hardware keeps time. The hardware prints the sample, so the protocol cannot stretch the excuse. |
-| A `missed` event in the stream is no failure, and the gap is filled from history. | The promise is only for a reader at most 4,096 outcomes behind, and in run 102 readers fell further. | More commits lacking than the events counted. |
+| A `missed` event in the stream is no failure, and the gap is filled from history. | The promise is only for a reader at most 4,096 outcomes behind, and in run 102 readers fell further. | More commits lacking than the events counted, and a gap with fewer than 4,096 outcomes after it. |
 | `--peak` has no blackouts under load unless asked. | It was not wrong. With them a run can take over five minutes. | `--peak --blackouts`, and every smaller run. Each run still ends with a power cut of all coordinators. |
