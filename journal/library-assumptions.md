@@ -68,13 +68,14 @@ cluster file is read, and its names looked up, every 2 s.
 | Forged or replayed frames move nothing; the docs say what a thief can do | Built. The docs left out that a gateway can halt a shard; they now say so. |
 | Limits, with quick refusals | Stated, with the holes above closed. |
 
+From its source, Vert.x seemed to queue replies without bound for a client that pipelines and does not read. It does not:
+`PipeliningTest` was cut off after 150 of 1,400 replies, with or without a guard of ours, so there is none.
+
 ## Left open
 
 - A gateway, or the keys of three devices, can halt its buildings' shards by claiming numbers that their logs lack. Demanding
   a second gateway's word would blind a building with one cell to a log that has lost its end.
 - The last 4,096 changes of a bag that another building follows are bounded in number only.
-- Vert.x serves pipelined requests whether or not the client reads, so such a client makes replies queue without bound. I read this
-  and did not try it.
 - Any operator may use the priority `manual`.
 - A cluster that starts from nothing with old secrets repeats nonces. The docs forbid it, and nothing enforces it. A mark in
   the credentials fails where they are read-only or copied afresh. Starting counters from the clock would mend the downlink, but an
