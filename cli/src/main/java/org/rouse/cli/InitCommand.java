@@ -2,7 +2,6 @@ package org.rouse.cli;
 
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,9 +80,7 @@ final class InitCommand implements Callable<Integer> {
             credentials.issueCoordinator(number, hosts);
         }
         if (!servers.isEmpty()) {
-            Files.write(
-                    Credentials.servers(Credentials.clientFolder(folder)),
-                    servers.stream().map(URI::toString).toList());
+            Credentials.writeServers(Credentials.clientFolder(folder), servers);
         }
         Issued issued = new Issued(folder.toString(), created, wanted.size(), credentials.issueGateways(cells));
         output.result(issued, issued::text);

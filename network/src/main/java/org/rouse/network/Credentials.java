@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.rouse.wire.CellSecret;
 
@@ -112,6 +114,11 @@ public final class Credentials {
     /** The file in a client's folder that lists the coordinators' URLs, one a line. */
     public static Path servers(Path clientFolder) {
         return clientFolder.resolve("servers");
+    }
+
+    public static void writeServers(Path clientFolder, List<URI> urls) throws IOException {
+        SecretFiles.write(
+                servers(clientFolder), urls.stream().map(url -> url + "\n").collect(Collectors.joining()));
     }
 
     /** The token in a client's folder. */

@@ -90,9 +90,7 @@ public final class Fleet implements AutoCloseable {
                     .build();
             add(new Slot(briefing, java.of(job), logs.resolve(job.getName() + ".log"), listener));
         }
-        Files.write(
-                Credentials.servers(Credentials.clientFolder(credentials())),
-                apis().stream().map(URI::toString).toList());
+        Credentials.writeServers(Credentials.clientFolder(credentials()), apis());
         progress.accept("starting %d coordinator, %d gateway and %d device processes"
                 .formatted(
                         coordinators().size(),
