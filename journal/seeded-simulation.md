@@ -65,6 +65,7 @@ That guess was wrong: a removal only supplied the change of leader, or of member
 | 3093648 | A small battery overdrawn with no `safety` rule | A search for a window filled every frame, while the wake channel went on calling devices for spare frames that never came: 80 calls in 5 s. | No such calls during a search. |
 | 3102174 | Four of five restarted members, and no leader for 60 s | The fifth had the newest log and reached only two. It could not win, and its refusals kept the others waiting for it. | They wait 5 s, unless their logs are empty. Four of five is safe with one bad disk, which is all that is promised. |
 | 3035100, 3068822 | No outcome for 35 s at 30% loss between coordinators | A recovery needs all eight messages of two rounds, and each failed term doubled the wait. | Silent voters are asked again every 50 ms. With 70 s of such loss forced on seeds 1 to 200, 8 failed before and none after. Excusing the loss would have been one line. |
+| 8036071, the one failure in 98,000 from 8,000,001 | A client starved at a promised point | A `safety` rule with `then` set itself off again, and each firing passed the line. | A `safety` transaction that finds somebody who has been passed before waits 500 ms. The first is never slowed. |
 
 The sweep took batches of 10,000 from seed 3,000,001, each at the newest commit. Of the first 110,000, 8 failed: seven are above, and
 3008950 was the false alarm of 18129 again. Seeds 3,110,001 to 3,180,000, over seven commits from 1959313 to 377735f, all passed. Another

@@ -103,6 +103,29 @@ class WaitingTest {
                 .isLessThanOrEqualTo(played.commits("hog").get(2).decidedUs());
     }
 
+    @Test
+    void aSafetyRuleThatFiresWithoutPauseLetsAClientAtItsPromisedPoint() {
+        Played played = stage.actuators("a/fan", "a/valve", "a/lamp")
+                .rules("""
+                        rule hog
+                          priority safety
+                        when
+                          rd a/fan ("v", < 5)
+                        do
+                          put a/fan ("v", 8)
+                        then
+                          put a/valve ("v", 1)
+                        then
+                          put a/lamp ("v", 1)
+                        then
+                          put a/fan ("v", 3)
+                        end""")
+                .request(2_000, "mine", 3_000, "put a/fan (\"v\", 4)")
+                .play(6);
+
+        assertThat(played.result("mine").committed()).isTrue();
+    }
+
     /** The shelf is full, so each commit of the hog keeps the fan promised for as long as it may. */
     private Stage hogAndOther(int periodS, String hogAlsoDoes) {
         String fill = "put a/shelf (\"v\", 0)\n";
