@@ -110,7 +110,7 @@ class WaitingTest {
                         rule hog
                           priority safety
                         when
-                          rd a/fan ("v", < 5)
+                          none a/fan ("v", > 4)
                         do
                           put a/fan ("v", 8)
                         then
@@ -120,7 +120,7 @@ class WaitingTest {
                         then
                           put a/fan ("v", 3)
                         end""")
-                .request(2_000, "mine", 3_000, "put a/fan (\"v\", 4)")
+                .request(2_000, "mine", 1_500, "put a/fan (\"v\", 4)")
                 .play(6);
 
         assertThat(played.result("mine").committed()).isTrue();
