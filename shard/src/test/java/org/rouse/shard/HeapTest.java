@@ -79,6 +79,28 @@ class HeapTest {
         assertThat(kept.getMissed()).isEqualTo(40 - kept.getDecisionsCount());
     }
 
+    @Test
+    void aFollowedBagsChangesAreBoundedInBytesAndAFollowerThatIsFurtherBehindCatchesUp() {
+        campus.install("rule r\nwhen\n  rd b/count (\"n\", 0)\n  rd a/store (\"last\")\ndo\n  put b/store (1)\nend\n");
+        campus.pass(1_000);
+        campus.cutOff.add("b");
+        for (int count = 0; count < 30; count++) {
+            assertThat(run(("put a/store " + LARGE + "; get a/store (_)\n").repeat(50), Urgency.NORMAL)
+                            .getOutcome())
+                    .isEqualTo(COMMITTED);
+        }
+        run("put a/store (\"last\")", Urgency.NORMAL);
+        campus.log("a").electAnother();
+        campus.pass(100);
+
+        byte[] image = campus.log("a").shard().snapshot().get().get(2);
+        assertThat(image.length).isBetween(3 << 20, (4 << 20) + 50_000);
+        assertThat(campus.outcomes("r")).isEmpty();
+        campus.cutOff.clear();
+        campus.pass(2_000);
+        assertThat(campus.outcomes("r")).containsExactly(COMMITTED);
+    }
+
     private void share(Heap heap) {
         campus.heap = heap;
         List.of("a", "b").forEach(building -> campus.log(building).electAnother());

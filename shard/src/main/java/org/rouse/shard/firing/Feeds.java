@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.rouse.messages.Protos;
 import org.rouse.shard.leading.Peers;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.BagChange;
@@ -60,7 +59,7 @@ public final class Feeds {
             return;
         }
         Shelves shelves = tenure.state().shelves();
-        List<BagChange> changes = shelves.changesAfter(follow.getCursor());
+        List<BagChange> changes = shelves.feed().after(follow.getCursor());
         // Even a follower that lacks a bag gets the changes first, or it would miss a brief match in its other bags.
         if (changes != null) {
             send(follower, Feed.newBuilder().setAfter(follow.getCursor()).addAllChanges(changes));
@@ -68,10 +67,7 @@ public final class Feeds {
         if (changes == null || follow.getWhole()) {
             Feed.Builder feed = Feed.newBuilder().setWhole(true);
             for (String bag : follow.getBagsList()) {
-                feed.addChanges(BagChange.newBuilder()
-                        .setBag(bag)
-                        .addAllAdded(
-                                shelves.entries(bag).stream().map(Protos::data).toList()));
+                feed.addChanges(shelves.whole(bag));
             }
             send(follower, feed);
         }
@@ -106,7 +102,7 @@ public final class Feeds {
 
     private void push() {
         for (Map.Entry<String, Long> follower : List.copyOf(followers.entrySet())) {
-            List<BagChange> changes = tenure.state().shelves().changesAfter(follower.getValue());
+            List<BagChange> changes = tenure.state().shelves().feed().after(follower.getValue());
             if (changes != null && !changes.isEmpty()) {
                 send(
                         follower.getKey(),
@@ -116,7 +112,7 @@ public final class Feeds {
     }
 
     private void send(String follower, Feed.Builder feed) {
-        feed.setCursor(tenure.state().shelves().feedCursor());
+        feed.setCursor(tenure.state().shelves().feed().cursor());
         followers.put(follower, feed.getCursor());
         tenure.log()
                 .afterCommit(() -> peers.send(follower, PeerMessage.newBuilder().setFeed(feed)));

@@ -272,7 +272,7 @@ public final class Participant {
 
     private void reportDone(Branch branch) {
         Progress.Builder done =
-                branch.done().setFeedCursor(tenure.state().shelves().feedCursor());
+                branch.done().setFeedCursor(tenure.state().shelves().feed().cursor());
         if (branch.prepared) {
             done.addAllOps(branch.ops());
             tenure.log().afterCommit(() -> tell(done.build()));

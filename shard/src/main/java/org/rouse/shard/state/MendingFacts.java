@@ -56,8 +56,7 @@ final class MendingFacts {
         state.devices.values().forEach(device -> {
             device.nextNumber = Math.max(device.nextNumber, epoch.leastPartNumber());
         });
-        state.shelves.feed.clear();
-        state.shelves.feedCursor = Math.max(state.shelves.feedCursor + 1, epoch.leastFeedCursor());
+        state.shelves.feed().startAfresh(epoch.leastFeedCursor());
     }
 
     /** The first page empties the store bags. Whatever the site in force has no place for is passed over. */

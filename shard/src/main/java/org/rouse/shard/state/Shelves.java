@@ -1,6 +1,5 @@
 package org.rouse.shard.state;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -21,14 +20,12 @@ import org.rouse.tuples.Pattern;
 /** A shard's bags: its store bags, its mirrors of device bags and its copies of followed bags. */
 public final class Shelves implements Bags {
     private static final long UNWEIGHED = -1;
-    private static final int FEED_LENGTH = 4096;
+
     private static final int FEW_BAGS = 12;
 
     final Map<String, Bag> bags = new LinkedHashMap<>();
-    /** The latest changes to the bags that other shards follow. */
-    final ArrayDeque<BagChange> feed = new ArrayDeque<>();
+    private final FeedLog feed = new FeedLog();
 
-    long feedCursor;
     private long heapBytes = UNWEIGHED;
     Set<String> exported = Set.of();
     private Set<String> changed = new LinkedHashSet<>();
@@ -77,6 +74,13 @@ public final class Shelves implements Bags {
         return entries;
     }
 
+    /** All that a bag holds, for a shard that follows it. */
+    public BagChange.Builder whole(String name) {
+        return BagChange.newBuilder()
+                .setBag(name)
+                .addAllAdded(entries(name).stream().map(Protos::data).toList());
+    }
+
     /** Of the tuples in all bags. */
     public long heapBytes() {
         if (heapBytes == UNWEIGHED) {
@@ -92,23 +96,8 @@ public final class Shelves implements Bags {
         heapBytes = UNWEIGHED;
     }
 
-    public long feedCursor() {
-        return feedCursor;
-    }
-
-    /** The changes after a cursor, or null if some of them have been forgotten. */
-    public @Nullable List<BagChange> changesAfter(long cursor) {
-        ArrayDeque<BagChange> changes = new ArrayDeque<>();
-        for (Iterator<BagChange> newest = feed.descendingIterator(); newest.hasNext(); ) {
-            BagChange change = newest.next();
-            if (change.getCursor() <= cursor) {
-                break;
-            }
-            changes.addFirst(change);
-        }
-        long firstKnown =
-                changes.isEmpty() ? feedCursor + 1 : changes.getFirst().getCursor();
-        return firstKnown == cursor + 1 ? List.copyOf(changes) : null;
+    public FeedLog feed() {
+        return feed;
     }
 
     /** Makes the bag, or empties it. */
@@ -128,7 +117,7 @@ public final class Shelves implements Bags {
             grow(entry.tuple().heapBytes());
             changed.add(name);
             if (exported.contains(name)) {
-                feed.add(change(name).addAdded(Protos.data(entry)).build());
+                feed.add(name, BagChange.newBuilder().addAdded(Protos.data(entry)));
             }
         }
     }
@@ -140,7 +129,7 @@ public final class Shelves implements Bags {
             grow(-removed.tuple().heapBytes());
             changed.add(name);
             if (exported.contains(name)) {
-                feed.add(change(name).addRemoved(id).build());
+                feed.add(name, BagChange.newBuilder().addRemoved(id));
             }
         }
     }
@@ -157,23 +146,12 @@ public final class Shelves implements Bags {
 
     /** The feed has none of this bag's latest changes, so it starts afresh there. It goes on unbroken for the others. */
     void feedWhole(String name) {
-        feed.add(change(name)
-                .setWhole(true)
-                .addAllAdded(entries(name).stream().map(Protos::data).toList())
-                .build());
+        feed.add(name, whole(name).setWhole(true));
     }
 
     /** Ends a fact, and names the bags that it changed. */
     void endFact(Consumer<String> onChange) {
-        if (!feed.isEmpty() && feed.getLast().getCursor() > feedCursor) {
-            feedCursor++;
-            while (feed.size() > FEED_LENGTH) {
-                long oldest = feed.getFirst().getCursor();
-                while (!feed.isEmpty() && feed.getFirst().getCursor() == oldest) {
-                    feed.removeFirst();
-                }
-            }
-        }
+        feed.endFact();
         changed.forEach(onChange);
         if (changed.size() > FEW_BAGS) {
             // Clearing a set takes as long as its table is large, and that never shrinks.
@@ -184,9 +162,5 @@ public final class Shelves implements Bags {
 
     private void grow(int bytes) {
         heapBytes += heapBytes == UNWEIGHED ? 0 : bytes;
-    }
-
-    private BagChange.Builder change(String name) {
-        return BagChange.newBuilder().setCursor(feedCursor + 1).setBag(name);
     }
 }

@@ -43,9 +43,7 @@ public final class StateImages {
                 .addAllMarks(state.marks.values())
                 .addAllUndecided(state.undecided.values())
                 .addAllPrepared(state.prepared.values())
-                .addAllFeed(state.shelves.feed)
                 .addAllStaged(state.staged.all())
-                .setFeedCursor(state.shelves.feedCursor)
                 .setCommitted(state.committed)
                 .setAborted(state.aborted);
         state.deliveries.values().forEach(image::addAllDeliveries);
@@ -55,6 +53,7 @@ public final class StateImages {
         if (state.epoch.pause() != null) {
             image.setPause(state.epoch.pause());
         }
+        state.shelves.feed().writeTo(image);
         state.alarms.writeTo(image);
         state.notes.writeTo(image);
         state.followed.forEach((building, cursor) -> image.addFollowed(
@@ -66,8 +65,7 @@ public final class StateImages {
         ShardState state = new ShardState();
         state.plan = plan;
         state.shelves.exported = plan.exported();
-        state.shelves.feed.addAll(image.getFeedList());
-        state.shelves.feedCursor = image.getFeedCursor();
+        state.shelves.feed().readFrom(image);
         state.committed = image.getCommitted();
         state.aborted = image.getAborted();
         image.getDevicesList().forEach(device -> add(state, device.getName().intern(), new DeviceState(device)));

@@ -1,0 +1,77 @@
+package org.rouse.shard.state;
+
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rouse.shard.proto.BagChange;
+import org.rouse.shard.proto.StateImage;
+
+/**
+ * The latest changes to the bags that other shards follow. Those of one fact share a cursor, and are forgotten together.
+ * The limits are fixed, and not a part of the heap, because every replica must keep the same.
+ */
+public final class FeedLog {
+    private static final int MOST_CHANGES = 4_096;
+    private static final int MOST_BYTES = 4 << 20;
+
+    private final ArrayDeque<BagChange> changes = new ArrayDeque<>();
+    private long cursor;
+    private long keptBytes;
+
+    public long cursor() {
+        return cursor;
+    }
+
+    /** The changes after a cursor, or null if some of them have been forgotten. */
+    public @Nullable List<BagChange> after(long from) {
+        ArrayDeque<BagChange> found = new ArrayDeque<>();
+        for (Iterator<BagChange> newest = changes.descendingIterator(); newest.hasNext(); ) {
+            BagChange change = newest.next();
+            if (change.getCursor() <= from) {
+                break;
+            }
+            found.addFirst(change);
+        }
+        long firstKnown = found.isEmpty() ? cursor + 1 : found.getFirst().getCursor();
+        return firstKnown == from + 1 ? List.copyOf(found) : null;
+    }
+
+    void add(String bag, BagChange.Builder change) {
+        keep(change.setCursor(cursor + 1).setBag(bag).build());
+    }
+
+    void endFact() {
+        if (changes.isEmpty() || changes.getLast().getCursor() <= cursor) {
+            return;
+        }
+        cursor++;
+        while (changes.size() > MOST_CHANGES || keptBytes > MOST_BYTES) {
+            long oldest = changes.getFirst().getCursor();
+            while (!changes.isEmpty() && changes.getFirst().getCursor() == oldest) {
+                keptBytes -= changes.removeFirst().getSerializedSize();
+            }
+        }
+    }
+
+    /** Leaves every follower too far behind, so that each takes its bags whole. */
+    void startAfresh(long leastCursor) {
+        changes.clear();
+        keptBytes = 0;
+        cursor = Math.max(cursor + 1, leastCursor);
+    }
+
+    void writeTo(StateImage.Builder image) {
+        image.addAllFeed(changes).setFeedCursor(cursor);
+    }
+
+    void readFrom(StateImage image) {
+        image.getFeedList().forEach(this::keep);
+        cursor = image.getFeedCursor();
+    }
+
+    private void keep(BagChange change) {
+        changes.add(change);
+        keptBytes += change.getSerializedSize();
+    }
+}
