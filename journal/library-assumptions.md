@@ -45,6 +45,8 @@ both from snapshots a little older than the releases in use (5.2.0 and 4.2.8).
 | A connect that we gave up on has failed | The MQTT client waits 60 s for the broker's answer, and the bridge 15 s. A session that opened in between showed `online` with no subscription. | It is closed, and the bridge starts over. | `BrokerTest` |
 | The read timeout bounds a request | Nothing bounds a write, and with TLS even closing waits for it. | Another thread writes large bodies, and is left behind. | `FailoverTest` |
 | Counts bound the heap | 2,000,000 tuples, 1,024 pages of answers and 4,096 outcomes a shard, and 20,000 waiting requests, can each be gigabytes. | Each is bounded in bytes. | `HeapTest`, `AccessTest` |
+| 4,096 changes of followed bags are small | Each may hold a tuple of 128 KB, and a whole bag is one change. They are in every snapshot too. | At most 4 MiB. The limit is fixed, since replicas must agree. | `HeapTest` |
+| A cursor counts the same decisions for ever | A new epoch may have lost the log's end. A reader of the stream that was ahead of it silently skipped as many new outcomes. | The cursor names its epoch. | `WatchTest` |
 | A written file is on disk | `rouse init` synced nothing, and deleted a key before writing its successor. | Write aside, sync, rename, sync the folder. | none: it takes a power cut |
 
 For the heap, a fixed size for each building fits neither 2 GiB with 40 buildings nor one large building. An equal share would
@@ -75,7 +77,6 @@ From its source, Vert.x seemed to queue replies without bound for a client that 
 
 - A gateway, or the keys of three devices, can halt its buildings' shards by claiming numbers that their logs lack. Demanding
   a second gateway's word would blind a building with one cell to a log that has lost its end.
-- The last 4,096 changes of a bag that another building follows are bounded in number only.
 - Any operator may use the priority `manual`.
 - A cluster that starts from nothing with old secrets repeats nonces. The docs forbid it, and nothing enforces it. A mark in
   the credentials fails where they are read-only or copied afresh. Starting counters from the clock would mend the downlink, but an

@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.api.Rejection.Kind;
@@ -26,30 +28,36 @@ import org.rouse.messages.proto.Watch;
 final class OutcomeStream {
     private static final long TICK_MS = 250;
     private static final int TICKS_BETWEEN_COMMENTS = 4;
+    /** An event's id lists these: BUILDING=CURSOR, and after a new epoch @EPOCH. */
+    private static final Pattern PLACE = Pattern.compile("([^=]+)=([0-9]{1,18})(?:@([0-9]{1,18}))?");
+
+    private static final Watch FROM_THE_FIRST = Watch.newBuilder().setCursor(0).build();
 
     private final Coordinator coordinator;
     private final Gate gate;
     private final Call call;
     private final HttpServerResponse response;
     private final @Nullable String only;
-    private final Map<String, Long> cursors;
+    private final Map<String, Watch> cursors;
+    private final List<String> atOpening;
     private final Set<String> asked = new HashSet<>();
     private long ticks;
 
     private OutcomeStream(
-            Coordinator coordinator, Gate gate, Call call, @Nullable String only, Map<String, Long> cursors) {
+            Coordinator coordinator, Gate gate, Call call, @Nullable String only, Map<String, Watch> cursors) {
         this.coordinator = coordinator;
         this.gate = gate;
         this.call = call;
         this.only = only;
         this.cursors = cursors;
+        atOpening = coordinator.buildings();
         response = call.begin(200, "text/event-stream").setChunked(true);
     }
 
     static void open(Coordinator coordinator, Gate gate, Semaphore streams, Call call) {
         String only = call.query(List.of("building")).optionalText("building");
         List<String> buildings = Buildings.chosen(coordinator, only);
-        Map<String, Long> cursors = cursors(call.request().getHeader("last-event-id"));
+        Map<String, Watch> cursors = cursors(call.request().getHeader("last-event-id"));
         cursors.keySet().retainAll(buildings);
         if (!streams.tryAcquire()) {
             throw new Rejection(Kind.UNAVAILABLE, "this node has all the streams that it allows; ask another");
@@ -66,15 +74,16 @@ final class OutcomeStream {
         });
     }
 
-    private static Map<String, Long> cursors(@Nullable String eventId) {
-        Map<String, Long> cursors = new TreeMap<>();
+    private static Map<String, Watch> cursors(@Nullable String eventId) {
+        Map<String, Watch> cursors = new TreeMap<>();
         if (eventId != null && !eventId.isEmpty()) {
             for (String pair : eventId.split(",", -1)) {
-                if (!pair.matches("[^=]+=[0-9]{1,18}")) {
+                Matcher place = PLACE.matcher(pair);
+                if (!place.matches()) {
                     throw Rejection.invalid("Last-Event-ID must be an id that this stream gave");
                 }
-                int equals = pair.indexOf('=');
-                cursors.put(pair.substring(0, equals), Long.parseLong(pair.substring(equals + 1)));
+                long epoch = place.group(3) == null ? 0 : Long.parseLong(place.group(3));
+                cursors.put(place.group(1), after(Long.parseLong(place.group(2)), epoch));
             }
         }
         return cursors;
@@ -102,11 +111,8 @@ final class OutcomeStream {
         if (response.writeQueueFull() || !asked.add(building)) {
             return;
         }
-        Watch.Builder watch = Watch.newBuilder();
-        Long cursor = cursors.get(building);
-        if (cursor != null) {
-            watch.setCursor(cursor);
-        }
+        Watch watch = cursors.getOrDefault(
+                building, atOpening.contains(building) ? Watch.getDefaultInstance() : FROM_THE_FIRST);
         coordinator.request(building, ShardRequest.newBuilder().setWatch(watch).build(), reply -> call.thread()
                 .runOnContext(turn -> answered(building, reply)));
     }
@@ -127,14 +133,22 @@ final class OutcomeStream {
         for (Decision decision : decisions.getDecisionsList()) {
             event(events, "outcome", json -> Views.decision(json, building, decision));
         }
-        Long before = cursors.put(building, decisions.getCursor());
+        Watch before = cursors.put(building, after(decisions.getCursor(), decisions.getEpoch()));
         if (before == null || events.length() > 0) {
             String id = cursors.entrySet().stream()
-                    .map(cursor -> cursor.getKey() + "=" + cursor.getValue())
+                    .map(cursor -> place(cursor.getKey(), cursor.getValue()))
                     .collect(Collectors.joining(","));
             response.write(events.appendString("id: " + id + "\n\n"));
         }
         ask(building);
+    }
+
+    private static Watch after(long cursor, long epoch) {
+        return Watch.newBuilder().setCursor(cursor).setEpoch(epoch).build();
+    }
+
+    private static String place(String building, Watch next) {
+        return building + "=" + next.getCursor() + (next.getEpoch() == 0 ? "" : "@" + next.getEpoch());
     }
 
     private static Buffer event(Buffer events, String name, Json.Content content) {

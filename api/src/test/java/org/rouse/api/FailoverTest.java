@@ -22,6 +22,7 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.Watch;
 
 /** The Java client against two nodes. */
 class FailoverTest extends ApiFixture {
@@ -116,6 +117,31 @@ class FailoverTest extends ApiFixture {
         assertThat(first.request().getWatch().hasCursor()).isFalse();
         assertThat(resumed.request().getWatch().getCursor()).isEqualTo(7);
         assertThat(seen).containsExactly("purge in b2", "missed 4", "admit in b2");
+    }
+
+    @Test
+    void aStreamKeepsEachBuildingsEpochAndFollowsANewBuildingFromItsFirstOutcome() throws Exception {
+        cluster.buildings = List.of("b1");
+        var watching = CompletableFuture.runAsync(() -> client.watch(null, answer -> {
+            if ("purge".equals(answer.rule())) {
+                stopFirst();
+            }
+            return !"last".equals(answer.rule());
+        }));
+        Asked first = cluster.asked.take();
+        cluster.buildings = List.of("b1", "b2");
+        Asked added = cluster.asked.take();
+        ShardReply.Builder inALaterEpoch = decisions("purge", 7, 0);
+        inALaterEpoch.getDecisionsBuilder().setEpoch(222_000_000);
+        first.answer(inALaterEpoch);
+        Asked resumed = second.asked.take();
+        resumed.answer(decisions("last", 8, 0));
+        watching.get();
+
+        assertThat(added.request().getWatch())
+                .isEqualTo(Watch.newBuilder().setCursor(0).build());
+        assertThat(resumed.request().getWatch())
+                .isEqualTo(Watch.newBuilder().setCursor(7).setEpoch(222_000_000).build());
     }
 
     @Test

@@ -92,6 +92,7 @@ final class Ledger implements ShardState.Listener {
                 host.numbered(fact.getNumbered().getTxn(), fact.getNumbered().getPartsList());
             }
         }
+        recent.followEpoch(state.epoch().number());
         keys.forgetOld(steadyUs);
         host.heap().tuples().use(building, state.shelves().heapBytes());
         host.heap().answers().use(building, keys.bytes());
@@ -131,7 +132,7 @@ final class Ledger implements ShardState.Listener {
         state = StateImages.restore(
                 parse(BuildingPlan.parser(), chunks.get(1)), parse(StateImage.parser(), chunks.get(2)));
         keys = KeyBook.restore(chunks.subList(3, chunks.size()));
-        recent.restartAt(state.committed() + state.aborted());
+        recent.restartAt(state.committed() + state.aborted(), state.epoch().number());
     }
 
     private void reach(int format, long newSteadyUs, long newWallUs) {

@@ -42,7 +42,7 @@ import org.rouse.tuples.Value;
  * and {@code slot}, whose one point is named "v".
  */
 final class TestCampus implements ShardHost {
-    final VirtualClock clock = new VirtualClock(0);
+    final VirtualClock clock;
     final List<Decision> decisions = new ArrayList<>();
     /** Nodes whose messages are lost, both ways. */
     final Set<String> cutOff = new HashSet<>();
@@ -55,6 +55,11 @@ final class TestCampus implements ShardHost {
     private int version;
 
     TestCampus(String... rules) {
+        this(0, rules);
+    }
+
+    TestCampus(long wallUs, String... rules) {
+        clock = new VirtualClock(wallUs);
         for (String building : List.of("a", "b")) {
             logs.put(building, new TestLog(this, building));
             log(building).electAnother();

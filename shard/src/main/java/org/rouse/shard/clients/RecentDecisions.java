@@ -15,7 +15,10 @@ import org.rouse.messages.proto.Watch;
 import org.rouse.platform.Loop;
 import org.rouse.shard.state.Allowance;
 
-/** The latest committed decisions. A cursor counts the shard's decisions, so it means the same on every replica. */
+/**
+ * The latest committed decisions. A cursor counts the shard's decisions, so within an epoch it means the same on every
+ * replica. They are in no snapshot: a replica has only those that it has applied itself.
+ */
 public final class RecentDecisions {
     private static final int KEPT = 4_096;
     private static final int PAGE_BYTES = 4 << 20;
@@ -26,6 +29,9 @@ public final class RecentDecisions {
     private final Set<Runnable> watchers = new LinkedHashSet<>();
     private long cursor;
     private long keptBytes;
+    private int epoch;
+    /** Where the epoch began, or where this replica did if that is later. */
+    private long epochCursor;
 
     public RecentDecisions(Loop loop) {
         this.loop = loop;
@@ -57,10 +63,19 @@ public final class RecentDecisions {
         return found;
     }
 
-    public synchronized void restartAt(long decisions) {
+    public synchronized void restartAt(long decisions, int inEpoch) {
         recent.clear();
         keptBytes = 0;
         cursor = decisions;
+        epoch = inEpoch;
+        epochCursor = decisions;
+    }
+
+    public void followEpoch(int number) {
+        if (number != epoch) {
+            epoch = number;
+            epochCursor = cursor;
+        }
     }
 
     /** Answers those who are waiting. */
@@ -71,29 +86,47 @@ public final class RecentDecisions {
     }
 
     public void watch(Watch watch, Consumer<ShardReply> reply) {
-        long from = watch.hasCursor() ? watch.getCursor() : cursor;
-        if (from < cursor) {
-            reply.accept(after(from));
+        if (hasNewsFor(watch)) {
+            reply.accept(answer(watch));
             return;
         }
         Runnable watcher = new Runnable() {
             @Override
             public void run() {
-                if (from < cursor && watchers.remove(this)) {
-                    reply.accept(after(from));
+                if (hasNewsFor(watch) && watchers.remove(this)) {
+                    reply.accept(answer(watch));
                 }
             }
         };
         watchers.add(watcher);
         loop.after(WAIT_US, () -> {
             if (watchers.remove(watcher)) {
-                reply.accept(after(from));
+                reply.accept(answer(watch));
             }
         });
     }
 
+    /** A watcher without a cursor must get one before this leader can fail, or it would start again later. */
+    private boolean hasNewsFor(Watch watch) {
+        return !watch.hasCursor() || watch.getEpoch() != epoch || watch.getCursor() < cursor;
+    }
+
+    private ShardReply answer(Watch watch) {
+        Decisions.Builder page;
+        if (!watch.hasCursor()) {
+            page = pageAfter(cursor);
+        } else if (watch.getEpoch() == epoch) {
+            page = pageAfter(watch.getCursor());
+        } else {
+            // Nobody can count what the log has lost.
+            page = pageAfter(Math.min(watch.getCursor(), epochCursor));
+            page.setMissed(Math.max(1, page.getMissed()));
+        }
+        return ShardReply.newBuilder().setDecisions(page.setEpoch(epoch)).build();
+    }
+
     /** The oldest that fit in one reply. The watcher comes back for the rest. */
-    private ShardReply after(long from) {
+    private Decisions.Builder pageAfter(long from) {
         Decisions all = decisionsAfter(from);
         Decisions.Builder page = Decisions.newBuilder().setMissed(all.getMissed());
         for (int bytes = 0; bytes < PAGE_BYTES && page.getDecisionsCount() < all.getDecisionsCount(); ) {
@@ -101,8 +134,7 @@ public final class RecentDecisions {
             page.addDecisions(next);
             bytes += next.getSerializedSize();
         }
-        page.setCursor(all.getCursor() - (all.getDecisionsCount() - page.getDecisionsCount()));
-        return ShardReply.newBuilder().setDecisions(page).build();
+        return page.setCursor(all.getCursor() - (all.getDecisionsCount() - page.getDecisionsCount()));
     }
 
     public Decisions decisionsAfter(long from) {
