@@ -1,0 +1,51 @@
+package org.rouse.cli.mending;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.terminal.Output;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "backup", description = "Save the site and every bag to a file, while the cluster runs.")
+@SuppressWarnings("NullAway.Init")
+public final class BackupCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "FILE", description = "It is replaced only by a whole backup.")
+    private Path file;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException {
+        Path folder = file.toAbsolutePath().getParent();
+        if (folder == null || !Files.isDirectory(folder) || (Files.exists(file) && !Files.isRegularFile(file))) {
+            throw Exit.badInput(file + " is not a file in a folder that exists");
+        }
+        // A temporary file is readable by its owner alone.
+        Path part = Files.createTempFile(folder, ".backup", ".part");
+        long bytes;
+        try (FileChannel written = FileChannel.open(part, StandardOpenOption.WRITE)) {
+            bytes = cluster.client().maintenance().backUp(part);
+            written.force(true);
+            Files.move(part, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(part);
+        }
+        output.result(
+                Map.of("file", file.toString(), "bytes", bytes),
+                () -> "Saved " + Output.count(bytes, "byte") + " to " + file + ".");
+        return Exit.FINE;
+    }
+}

@@ -1,0 +1,50 @@
+package org.rouse.cli.mending;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.terminal.Output;
+import org.rouse.client.Maintenance;
+import org.rouse.client.Paused;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "restore",
+        description = "Put a backup's site and bags in force, paused, and compare them with the devices.")
+@SuppressWarnings("NullAway.Init")
+public final class RestoreCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "FILE", description = "What 'rouse backup' made.")
+    private Path file;
+
+    @Option(names = "--yes", description = "Needed if the cluster has a site: its bags are lost and its rules stop.")
+    private boolean yes;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
+            throw Exit.badInput(file + " is not a file that this user can read");
+        }
+        if (!cluster.client().versions().isEmpty() && !yes) {
+            throw Exit.badInput("the cluster has a site. A restore replaces it and every bag, and stops all rules,"
+                    + " safety rules too, until 'rouse resume'; add --yes to go ahead");
+        }
+        Maintenance maintenance = cluster.client().maintenance();
+        List<Paused> paused = maintenance.restore(file);
+        output.progress("Restored and paused " + Output.count(paused.size(), "building") + ".");
+        CompareCommand.show(CompareCommand.await(maintenance, null, true, output), output);
+        return Exit.FINE;
+    }
+}

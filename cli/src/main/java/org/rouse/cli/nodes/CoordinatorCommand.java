@@ -1,0 +1,103 @@
+package org.rouse.cli.nodes;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.rouse.api.ApiServer;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.terminal.Output;
+import org.rouse.launch.node.Addresses;
+import org.rouse.launch.node.ClusterWatch;
+import org.rouse.launch.node.CoordinatorShell;
+import org.rouse.launch.node.Threads;
+import org.rouse.network.NodeCredentials;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "coordinator",
+        description = "Run one coordinator, with the HTTP API.",
+        footer = "%nSIGTERM or Ctrl-C hands its leaderships over, and then stops it.")
+@SuppressWarnings("NullAway.Init")
+public final class CoordinatorCommand implements Callable<Integer> {
+    // Members that are merely slow to start must have their chance before anything is given up.
+    private static final long BEFORE_FORCING_MS = 15_000;
+
+    @Option(
+            names = "--credentials",
+            required = true,
+            paramLabel = "DIR",
+            description = "Its own folder from 'rouse init', such as credentials/coordinator-1.")
+    private Path credentials;
+
+    @Option(names = "--data", required = true, paramLabel = "DIR", description = "Where it keeps its log.")
+    private Path data;
+
+    @Option(
+            names = "--cluster",
+            required = true,
+            paramLabel = "FILE",
+            description = "A table of coordinator,address. It is read again while the node runs.")
+    private Path cluster;
+
+    @Option(
+            names = "--replicas",
+            paramLabel = "N",
+            defaultValue = "3",
+            description = "Members of each shard, the same on every node: 3 (the default), 5, or 1 for a lone node.")
+    private int replicas;
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            description = "Where other nodes connect, if not on its address in the cluster file.")
+    private @Nullable String listen;
+
+    @Option(
+            names = "--api",
+            paramLabel = "HOST:PORT",
+            defaultValue = "127.0.0.1:" + ApiServer.DEFAULT_PORT,
+            description = "Where clients connect (${DEFAULT-VALUE}). Beyond loopback it speaks only TLS.")
+    private String api;
+
+    @Option(
+            names = "--force-recovery",
+            description = "Let shards that still wait for lost members after 15 s go on from this node's log alone."
+                    + " Whatever only those members had is lost.")
+    private boolean forceRecovery;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        String name = NodeCredentials.load(credentials).identity().name();
+        Map<String, InetSocketAddress> coordinators = Addresses.readCluster(cluster);
+        InetSocketAddress listed = coordinators.get(name);
+        if (listed == null) {
+            throw Exit.badInput(credentials + " is for " + name + ", which " + cluster + " does not list");
+        }
+        InetSocketAddress own = listen == null ? listed : Addresses.parse(listen);
+        CoordinatorShell shell = CoordinatorShell.start(
+                new CoordinatorShell.Settings(
+                        credentials, data, coordinators, replicas, own, Addresses.parse(api), false),
+                new Threads(UnaryOperator.identity()),
+                CoordinatorShell::halt);
+        shell.handOverAtExit();
+        output.result(
+                Map.of("node", name, "api", shell.api().toString()), () -> name + " serves the API on " + shell.api());
+        if (forceRecovery) {
+            Thread.sleep(BEFORE_FORCING_MS);
+            List<String> forced = shell.node().forceRecovery().join();
+            output.progress(forced.isEmpty() ? "no group needed forcing" : "forced " + String.join(", ", forced));
+        }
+        ClusterWatch.follow(cluster, coordinators, shell.transport()::setCoordinators);
+        return Exit.FINE;
+    }
+}

@@ -1,0 +1,81 @@
+package org.rouse.cli.nodes;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.terminal.Output;
+import org.rouse.launch.node.Addresses;
+import org.rouse.launch.node.ClusterWatch;
+import org.rouse.launch.node.GatewayShell;
+import org.rouse.launch.node.Threads;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "gateway", description = "Run one gateway, or several.")
+@SuppressWarnings("NullAway.Init")
+public final class GatewayCommand implements Callable<Integer> {
+    private static final String ANY_CELL = "";
+
+    @Option(
+            names = "--credentials",
+            required = true,
+            arity = "1..*",
+            paramLabel = "DIR",
+            description = "A folder under credentials/gateways for each gateway to run.")
+    private List<Path> credentials;
+
+    @Option(
+            names = "--cluster",
+            required = true,
+            paramLabel = "FILE",
+            description = "A table of coordinator,address. It is read again while the node runs.")
+    private Path cluster;
+
+    @Option(
+            names = "--radio",
+            paramLabel = "[CELL=]HOST:PORT",
+            defaultValue = DevicesCommand.DEFAULT_RADIO,
+            description = "Where a cell's radio is, or every other cell's (${DEFAULT-VALUE}). It may be repeated.")
+    private List<String> radios;
+
+    @Mixin
+    private ProtocolOption protocol;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Map<String, InetSocketAddress> coordinators = Addresses.readCluster(cluster);
+        GatewayShell shell = GatewayShell.start(
+                new GatewayShell.Settings(credentials, coordinators, radios(), protocol.protocol()),
+                new Threads(UnaryOperator.identity()));
+        output.result(Map.of("gateways", shell.names()), () -> "running " + String.join(", ", shell.names()));
+        ClusterWatch.follow(cluster, coordinators, shell::setCoordinators);
+        return Exit.FINE;
+    }
+
+    private Function<String, InetSocketAddress> radios() {
+        Map<String, InetSocketAddress> byCell = new HashMap<>();
+        for (String radio : radios) {
+            int equals = radio.lastIndexOf('=');
+            byCell.put(
+                    equals < 0 ? ANY_CELL : radio.substring(0, equals), Addresses.parse(radio.substring(equals + 1)));
+        }
+        return cell -> {
+            InetSocketAddress address = byCell.getOrDefault(cell, byCell.get(ANY_CELL));
+            if (address == null) {
+                throw Exit.badInput("the cell " + cell + " has no radio; add --radio " + cell + "=HOST:PORT");
+            }
+            return address;
+        };
+    }
+}

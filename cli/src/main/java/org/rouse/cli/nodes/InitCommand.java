@@ -1,0 +1,106 @@
+package org.rouse.cli.nodes;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.terminal.Output;
+import org.rouse.coordinator.Token;
+import org.rouse.launch.node.GatewayShell;
+import org.rouse.network.Credentials;
+import org.rouse.network.Identity;
+import org.rouse.site.SiteFiles;
+import org.rouse.site.SiteLoader;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "init",
+        description = "Make a cluster's certificates, radio secrets and first admin token.",
+        footer = "%nRun it again on the same folder to issue for more coordinators or gateways.")
+@SuppressWarnings("NullAway.Init")
+public final class InitCommand implements Callable<Integer> {
+    private static final int MOST_COORDINATORS = 1_000;
+
+    @Parameters(paramLabel = "DIR", defaultValue = "credentials", description = "Where (./${DEFAULT-VALUE}).")
+    private Path folder;
+
+    @Option(
+            names = "--coordinators",
+            paramLabel = "N",
+            defaultValue = "3",
+            description = "How many (${DEFAULT-VALUE}).")
+    private int coordinators;
+
+    @Option(names = "--site", paramLabel = "SITE", description = "Issue for each gateway of this site.")
+    private @Nullable Path site;
+
+    @Option(
+            names = "--host",
+            split = ",",
+            paramLabel = "HOST",
+            description = "Names and addresses by which clients reach the coordinators, besides loopback.")
+    private List<String> hosts = new ArrayList<>();
+
+    @Option(names = "--renew", paramLabel = "N", description = "Give this coordinator a new certificate.")
+    private List<Integer> renewed = new ArrayList<>();
+
+    @Option(names = "--server", split = ",", paramLabel = "URL", description = "Where commands find the cluster.")
+    private List<URI> servers = new ArrayList<>();
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException {
+        if (coordinators < 1 || coordinators > MOST_COORDINATORS) {
+            throw Exit.badInput("--coordinators must be from 1 to " + MOST_COORDINATORS);
+        }
+        Set<Integer> wanted = new TreeSet<>(renewed);
+        wanted.forEach(Identity::coordinator);
+        hosts.forEach(Credentials::checkHost);
+        Map<String, Set<String>> cells =
+                site == null ? Map.of() : GatewayShell.cellsByGateway(SiteLoader.load(SiteFiles.read(site)));
+
+        boolean created = !Credentials.exist(folder);
+        Credentials credentials = created ? Credentials.create(folder, Token::hash) : Credentials.open(folder);
+        for (int number = 1; number <= coordinators; number++) {
+            if (!credentials.hasCoordinator(number)) {
+                wanted.add(number);
+            }
+        }
+        for (int number : wanted) {
+            credentials.issueCoordinator(number, hosts);
+        }
+        if (!servers.isEmpty()) {
+            Credentials.writeServers(Credentials.clientFolder(folder), servers);
+        }
+        Issued issued = new Issued(folder.toString(), created, wanted.size(), credentials.issueGateways(cells));
+        output.result(issued, issued::text);
+        return Exit.FINE;
+    }
+
+    private record Issued(String folder, boolean created, int coordinators, int gateways) {
+        String text() {
+            String summary = "Issued certificates for " + Output.count(coordinators, "coordinator") + " and "
+                    + Output.count(gateways, "gateway") + " in " + folder + ".";
+            return !created ? summary : summary + """
+
+
+                      authority/       issues more; keep it off the cluster's machines
+                      client/          the first admin token, for the other commands
+                      coordinator-N/   copy each to its coordinator alone
+                      gateways/NAME/   copy each to its gateway alone (made by --site)\
+                    """;
+        }
+    }
+}

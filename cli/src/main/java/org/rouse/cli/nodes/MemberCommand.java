@@ -1,0 +1,33 @@
+package org.rouse.cli.nodes;
+
+import java.io.IOException;
+import java.util.Map;
+import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.terminal.Output;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "member", description = "Add a coordinator to the cluster, or remove one.")
+public final class MemberCommand {
+    @Command(description = "Let a coordinator in. Replicas then move to it by themselves.")
+    int add(
+            @Parameters(paramLabel = "NAME", description = "Such as coordinator-4.") String name,
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output)
+            throws IOException {
+        cluster.client().addCoordinator(name);
+        output.result(Map.of("name", name), () -> "Added " + name + "; 'rouse status' shows replicas move to it.");
+        return Exit.FINE;
+    }
+
+    @Command(description = "Move a coordinator's replicas away.")
+    int remove(@Parameters(paramLabel = "NAME") String name, @Mixin ClusterOptions cluster, @Mixin Output output)
+            throws IOException {
+        cluster.client().removeCoordinator(name);
+        output.result(
+                Map.of("name", name), () -> name + " is leaving; stop it once 'rouse status' no longer lists it.");
+        return Exit.FINE;
+    }
+}

@@ -1,0 +1,63 @@
+package org.rouse.cli.nodes;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.terminal.Output;
+import org.rouse.mqtt.Bridge;
+import org.rouse.mqtt.BrokerSettings;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "mqtt", description = "Publish readings, outcomes and alarms to an MQTT 5 broker, until stopped.")
+@SuppressWarnings("NullAway.Init")
+public final class MqttCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "BROKER", description = "mqtts://HOST[:PORT], or mqtt:// for one on this machine.")
+    private URI broker;
+
+    @Option(
+            names = "--accept-transactions",
+            description =
+                    "Also run what is published on PREFIX/transactions/KEY, with the role of this command's token.")
+    private boolean acceptsTransactions;
+
+    @Option(names = "--prefix", defaultValue = "rouse", description = "The start of every topic (${DEFAULT-VALUE}).")
+    private String prefix;
+
+    @Option(names = "--user", description = "The bridge's user at the broker.")
+    private @Nullable String user;
+
+    @Option(names = "--password-file", paramLabel = "FILE", description = "That user's password.")
+    private @Nullable Path passwordFile;
+
+    @Option(
+            names = "--broker-ca",
+            paramLabel = "FILE",
+            description = "Whom to trust for the broker, if not the system's authorities.")
+    private @Nullable Path authority;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        BrokerSettings settings = new BrokerSettings(broker, authority, user, passwordFile, prefix);
+        new Bridge(
+                        cluster.client(),
+                        settings,
+                        acceptsTransactions,
+                        line -> output.result(Map.of("text", line), () -> line))
+                .run();
+        return Exit.FINE;
+    }
+}

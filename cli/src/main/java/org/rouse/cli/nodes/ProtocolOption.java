@@ -1,0 +1,24 @@
+package org.rouse.cli.nodes;
+
+import org.rouse.cli.terminal.Exit;
+import org.rouse.gateway.Protocol;
+import picocli.CommandLine.Option;
+
+/** How gateways use their radio. */
+@SuppressWarnings("NullAway.Init")
+public final class ProtocolOption {
+    @Option(
+            names = "--protocol",
+            paramLabel = "NAME",
+            defaultValue = "wake-aware",
+            description = "The gateways' radio protocol: wake-aware (the default) or textbook.")
+    private String name;
+
+    public Protocol protocol() {
+        return switch (name) {
+            case "wake-aware" -> Protocol.WAKE_AWARE;
+            case "textbook" -> Protocol.TEXTBOOK;
+            default -> throw Exit.badInput("--protocol must be wake-aware or textbook, not '" + name + "'");
+        };
+    }
+}

@@ -1,0 +1,105 @@
+package org.rouse.cli.scenarios;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.terminal.Output;
+import org.rouse.scenario.Fault;
+import org.rouse.scenario.Scenario;
+import org.rouse.scenario.ScenarioFolder;
+import org.rouse.scenario.generation.Generator;
+import org.rouse.scenario.generation.Recipe;
+import org.rouse.scenario.generation.Workload;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "generate", description = "Write one of the reference scenarios.")
+@SuppressWarnings("NullAway.Init")
+public final class GenerateCommand implements Callable<Integer> {
+    @Parameters(index = "0", paramLabel = "NAME", description = "campus-peak, failover-peak, storm or hot-tuple.")
+    private String name;
+
+    @Parameters(index = "1", paramLabel = "DIR", description = "Where the scenario goes.")
+    private Path folder;
+
+    @Option(
+            names = "--cells",
+            paramLabel = "N",
+            description = "Scales devices, rules and firings; 300 is the full campus.")
+    private @Nullable Integer cells;
+
+    @Option(names = "--buildings", paramLabel = "N", description = "Else in proportion to the cells.")
+    private int buildings;
+
+    @Option(
+            names = "--load",
+            paramLabel = "SHARE",
+            description = "Scales the firing rate alone; 1, the default, is the peak.")
+    private double load = 1;
+
+    @Option(names = "--seconds", paramLabel = "N", description = "How long it runs after its warm-up.")
+    private @Nullable Integer seconds;
+
+    @Option(names = "--surge", paramLabel = "LOAD,FROM_S,SECONDS", description = "A stretch of time at another load.")
+    private @Nullable String surge;
+
+    @Option(
+            names = "--fault",
+            paramLabel = "KIND",
+            description = "What failover-peak does: kill (the default), pause or isolate.")
+    private Fault.Action fault = Fault.Action.KILL;
+
+    @Option(names = "--allowance-ua", paramLabel = "UA", description = "Each device's battery allowance.")
+    private double allowanceUa;
+
+    @Option(names = "--seed", paramLabel = "N", description = "One seed gives one scenario (1).")
+    private long seed = 1;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() {
+        Workload workload = Workload.named(name);
+        Recipe recipe = new Recipe(
+                workload,
+                Objects.requireNonNullElse(cells, workload.defaultCells()),
+                buildings,
+                load,
+                Objects.requireNonNullElse(seconds, workload.defaultSeconds()),
+                surge == null ? null : surge(surge),
+                fault,
+                allowanceUa,
+                seed);
+        output.progress("Writing " + workload + " with " + Output.count(recipe.cells(), "cell") + "...");
+        Scenario scenario = Generator.generate(recipe);
+        ScenarioFolder.write(scenario, folder);
+        Written written = new Written(
+                folder.toString(),
+                scenario.site().devices().size(),
+                scenario.site().rules().size(),
+                scenario.stimuli().size());
+        output.result(
+                written,
+                () -> "Wrote " + Output.count(written.devices(), "device") + ", "
+                        + Output.count(written.rules(), "rule") + " and " + Output.count(written.stimuli(), "reading")
+                        + " to " + folder + ".");
+        return Exit.FINE;
+    }
+
+    private static Recipe.Surge surge(String text) {
+        if (!text.matches("[0-9]+(\\.[0-9]+)?(,[0-9]+(\\.[0-9]+)?){2}")) {
+            throw Exit.badInput("--surge takes three numbers, such as 3,40,30");
+        }
+        double[] numbers =
+                Arrays.stream(text.split(",")).mapToDouble(Double::parseDouble).toArray();
+        return new Recipe.Surge(numbers[0], numbers[1], numbers[2]);
+    }
+
+    private record Written(String folder, int devices, int rules, int stimuli) {}
+}

@@ -1,0 +1,25 @@
+package org.rouse.cli.scenarios;
+
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.rouse.cli.terminal.Output;
+import org.rouse.verification.Verifier;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "verify", description = "Check a record against every promise, and write its report.")
+@SuppressWarnings("NullAway.Init")
+public final class VerifyCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "DIR", description = "What 'rouse run' or 'rouse sim' wrote.")
+    private Path folder;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() {
+        output.progress("Checking " + folder + "...");
+        return output.verdict(Verifier.verifyFolder(folder));
+    }
+}

@@ -1,0 +1,5 @@
+/** Commands that write, play and check scenarios. */
+@NullMarked
+package org.rouse.cli.scenarios;
+
+import org.jspecify.annotations.NullMarked;

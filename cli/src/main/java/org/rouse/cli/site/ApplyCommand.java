@@ -1,0 +1,54 @@
+package org.rouse.cli.site;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.terminal.Output;
+import org.rouse.client.AppliedSite;
+import org.rouse.client.RouseClient;
+import org.rouse.site.SiteFiles;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "apply", description = "Put a site folder in force on the cluster.")
+@SuppressWarnings("NullAway.Init")
+public final class ApplyCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "SITE", description = "The folder that holds devices.csv.")
+    private Path folder;
+
+    @Option(names = "--why", defaultValue = "", paramLabel = "TEXT", description = "Kept with the site's version.")
+    private String why;
+
+    @Option(
+            names = "--base",
+            paramLabel = "VERSION",
+            description = "Refuse if another version than this, which plan shows, is in force.")
+    private long base;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException {
+        Map<String, String> files = SiteFiles.read(folder).files();
+        RouseClient client = cluster.client();
+        output.progress("Sending " + Output.count(files.size(), "file") + ", and waiting for every building...");
+        AppliedSite applied = client.apply(files, why, base);
+        applied.warnings().forEach(warning -> output.progress("warning: " + warning));
+        output.result(
+                applied,
+                () -> "Version " + applied.version() + (applied.changed() ? " is" : " was already") + " in force: "
+                        + Output.count(applied.buildings(), "building") + ", "
+                        + Output.count(applied.devices(), "device") + ", " + Output.count(applied.rules(), "rule")
+                        + ".");
+        return Exit.FINE;
+    }
+}

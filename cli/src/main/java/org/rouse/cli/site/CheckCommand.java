@@ -1,0 +1,51 @@
+package org.rouse.cli.site;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.terminal.Output;
+import org.rouse.site.Mistake;
+import org.rouse.site.Site;
+import org.rouse.site.SiteFiles;
+import org.rouse.site.SiteLoader;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "check", description = "Check a site folder, without a cluster.")
+@SuppressWarnings("NullAway.Init")
+public final class CheckCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "SITE", description = "The folder that holds devices.csv.")
+    private Path folder;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() {
+        Site site = SiteLoader.load(SiteFiles.read(folder));
+        Checked checked = new Checked(
+                site.buildings().size(),
+                site.gateways().size(),
+                site.devices().size(),
+                site.bags().size(),
+                site.rules().size(),
+                site.warnings().stream().map(Mistake::toString).toList());
+        checked.warnings().forEach(warning -> output.progress("warning: " + warning));
+        output.result(
+                checked,
+                () -> "No mistakes: "
+                        + String.join(
+                                ", ",
+                                Output.count(checked.buildings(), "building"),
+                                Output.count(checked.gateways(), "gateway"),
+                                Output.count(checked.devices(), "device"),
+                                Output.count(checked.bags(), "store bag"),
+                                Output.count(checked.rules(), "rule"))
+                        + ".");
+        return Exit.FINE;
+    }
+
+    private record Checked(int buildings, int gateways, int devices, int bags, int rules, List<String> warnings) {}
+}

@@ -1,0 +1,105 @@
+package org.rouse.cli.site;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.terminal.Output;
+import org.rouse.client.RouseClient;
+import org.rouse.site.Site;
+import org.rouse.site.SiteDifference;
+import org.rouse.site.SiteFiles;
+import org.rouse.site.SiteLoader;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "plan", description = "Show what applying a site folder would change, and what would fire at once.")
+@SuppressWarnings("NullAway.Init")
+public final class PlanCommand implements Callable<Integer> {
+    private static final int NAMES_SHOWN = 10;
+
+    @Parameters(paramLabel = "SITE", description = "The folder that holds devices.csv.")
+    private Path folder;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    private record Plan(long base, SiteDifference difference, Forecast forecast) {}
+
+    @Override
+    public Integer call() throws IOException {
+        Site site = SiteLoader.load(SiteFiles.read(folder));
+        site.warnings().forEach(warning -> output.progress("warning: " + warning));
+        RouseClient client = cluster.client();
+        long base = client.status().siteVersion();
+        SiteDifference difference =
+                SiteDifference.of(base == 0 ? null : SiteLoader.load(SiteFiles.of(client.source(base))), site);
+        Plan plan = new Plan(base, difference, Forecast.of(site, difference, client));
+        output.result(plan, () -> text(plan));
+        return Exit.FINE;
+    }
+
+    private String text(Plan plan) {
+        List<String> lines = new ArrayList<>();
+        describe(lines, "gateway", plan.difference.gateways());
+        describe(lines, "device", plan.difference.devices());
+        describe(lines, "bag", plan.difference.bags());
+        describe(lines, "rule", plan.difference.rules());
+        if (plan.difference.timeZone() != null) {
+            lines.add("Moves the clock that rules read to the time zone " + plan.difference.timeZone() + ".");
+        }
+        if (lines.isEmpty()) {
+            return "Nothing differs from version " + plan.base + ".";
+        }
+        if (!plan.difference.bags().removed().isEmpty()) {
+            lines.add("The tuples of a removed bag are lost.");
+        }
+        List<Forecast.Prospect> rules = plan.forecast.rules();
+        list(
+                lines,
+                "Fires at once",
+                "rule",
+                rules.stream()
+                        .filter(Forecast.Prospect::firesAtOnce)
+                        .map(Forecast.Prospect::rule)
+                        .toList());
+        if (plan.forecast.chargeUc() > 0) {
+            lines.add(String.format(
+                    Locale.ROOT, "That is likely to cost %,d µC over all devices.", plan.forecast.chargeUc()));
+        }
+        rules.stream()
+                .filter(rule -> rule.affordableADay() != null)
+                .min(Comparator.comparing(rule -> requireNonNull(rule.affordableADay())))
+                .ifPresent(rule -> lines.add("The tightest battery allowance pays for about " + rule.affordableADay()
+                        + " firings a day, of " + rule.rule() + "."));
+        lines.add("To apply just this: rouse apply " + folder + (plan.base == 0 ? "" : " --base " + plan.base));
+        return String.join("\n", lines);
+    }
+
+    private static void describe(List<String> lines, String noun, SiteDifference.Changes changes) {
+        list(lines, "Adds", noun, changes.added());
+        list(lines, "Changes", noun, changes.changed());
+        list(lines, "Removes", noun, changes.removed());
+    }
+
+    private static void list(List<String> lines, String verb, String noun, List<String> names) {
+        if (!names.isEmpty()) {
+            lines.add(verb + ": " + Output.count(names.size(), noun));
+            names.stream().limit(NAMES_SHOWN).forEach(name -> lines.add("  " + name));
+            if (names.size() > NAMES_SHOWN) {
+                lines.add("  and more; --json lists them all");
+            }
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package org.rouse.cli.site;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.terminal.Columns;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.terminal.Output;
+import org.rouse.client.AppliedSite;
+import org.rouse.client.RouseClient;
+import org.rouse.client.SiteVersion;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "rollback", description = "Put an earlier version of the site in force, as a new version.")
+@SuppressWarnings("NullAway.Init")
+public final class RollbackCommand implements Callable<Integer> {
+    @Parameters(arity = "0..1", paramLabel = "VERSION", description = "Else the one before the present.")
+    private @Nullable Long version;
+
+    @Option(names = "--list", description = "Only show the versions that are kept, with who and why.")
+    private boolean list;
+
+    @Option(names = "--why", defaultValue = "", paramLabel = "TEXT", description = "Kept with the new version.")
+    private String why;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException {
+        RouseClient client = cluster.client();
+        List<SiteVersion> versions = client.versions();
+        if (list) {
+            Columns rows = new Columns("version", "at", "who", "why");
+            versions.forEach(kept -> rows.add(kept.version(), kept.at(), kept.who(), kept.why()));
+            output.result(Map.of("versions", versions), rows::toString);
+            return Exit.FINE;
+        }
+        if (versions.size() < 2) {
+            throw Exit.badInput("the cluster has no earlier version of the site");
+        }
+        long wanted =
+                version != null ? version : versions.get(versions.size() - 2).version();
+        AppliedSite applied = client.apply(
+                client.source(wanted),
+                ("back to version " + wanted + " " + why).strip(),
+                versions.get(versions.size() - 1).version());
+        output.result(
+                applied,
+                () -> "Version " + applied.version() + " is in force, with the files of version " + wanted + ".");
+        return Exit.FINE;
+    }
+}

@@ -1,0 +1,61 @@
+package org.rouse.cli.terminal;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Objects;
+import org.rouse.client.Answer;
+import org.rouse.tuples.Tuple;
+import org.rouse.tuples.Value;
+
+/** Answers and tuples as people read them. */
+public final class Answers {
+    private Answers() {}
+
+    public static String tuple(List<Object> fields) {
+        return new Tuple(fields.stream().map(Answers::value).toList()).toString();
+    }
+
+    /** Its rule, its key or the commit that it follows. */
+    public static String cause(Answer answer) {
+        if (answer.follows() != null) {
+            return "then of " + answer.follows();
+        }
+        return Objects.requireNonNullElse(answer.rule(), "key " + answer.key());
+    }
+
+    public static String verdict(Answer answer) {
+        StringBuilder text = new StringBuilder(answer.outcome());
+        if (answer.txn() != null) {
+            text.append(' ').append(answer.txn());
+        }
+        if (answer.reason() != null) {
+            text.append(": ").append(answer.reason());
+        }
+        if (answer.bag() != null) {
+            text.append(" at ").append(answer.bag());
+        }
+        if (answer.detail() != null) {
+            text.append(" (").append(answer.detail()).append(')');
+        }
+        return text.toString();
+    }
+
+    public static String op(Answer.Op op) {
+        return (op.stage() == null ? "" : "then ") + op.op() + " " + op.bag()
+                + (op.tuple().isEmpty() ? "" : " " + tuple(op.tuple()));
+    }
+
+    public static String inFull(Answer answer) {
+        StringBuilder text = new StringBuilder(verdict(answer));
+        answer.ops().forEach(op -> text.append("\n  ").append(op(op)));
+        answer.parts().forEach(part -> text.append("\n  " + part.device() + " is " + part.state()));
+        return text.toString();
+    }
+
+    public static Value value(Object field) {
+        if (field instanceof BigDecimal number) {
+            return Value.of(number);
+        }
+        return field instanceof Boolean truth ? Value.of(truth) : Value.of(field.toString());
+    }
+}

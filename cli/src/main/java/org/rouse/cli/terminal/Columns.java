@@ -1,0 +1,38 @@
+package org.rouse.cli.terminal;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Rows of text, lined up under a heading. */
+public final class Columns {
+    private final List<List<String>> rows = new ArrayList<>();
+
+    public Columns(Object... heading) {
+        add(heading);
+    }
+
+    public void add(Object... cells) {
+        rows.add(Arrays.stream(cells).map(String::valueOf).toList());
+    }
+
+    @Override
+    public String toString() {
+        int[] widths = new int[rows.get(0).size()];
+        for (List<String> row : rows) {
+            for (int column = 0; column < row.size(); column++) {
+                widths[column] = Math.max(widths[column], row.get(column).length());
+            }
+        }
+        List<String> lines = new ArrayList<>();
+        for (List<String> row : rows) {
+            StringBuilder line = new StringBuilder();
+            for (int column = 0; column < row.size(); column++) {
+                line.append(row.get(column))
+                        .append(" ".repeat(widths[column] - row.get(column).length() + 2));
+            }
+            lines.add(line.toString().stripTrailing());
+        }
+        return String.join("\n", lines);
+    }
+}

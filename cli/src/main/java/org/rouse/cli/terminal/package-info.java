@@ -1,0 +1,5 @@
+/** What a command prints, and how it ends. */
+@NullMarked
+package org.rouse.cli.terminal;
+
+import org.jspecify.annotations.NullMarked;

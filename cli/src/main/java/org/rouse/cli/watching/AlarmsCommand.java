@@ -1,0 +1,82 @@
+package org.rouse.cli.watching;
+
+import java.io.IOException;
+import java.net.URI;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.terminal.Columns;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.terminal.Output;
+import org.rouse.client.NoAnswerException;
+import org.rouse.client.OpenAlarm;
+import org.rouse.client.RouseClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "alarms", description = "List the open alarms, acknowledge one, or keep a webhook told of them.")
+@SuppressWarnings("NullAway.Init")
+public final class AlarmsCommand implements Callable<Integer> {
+    private static final long LOOK_EVERY_MS = 1_000;
+
+    @Option(
+            names = "--acknowledge",
+            paramLabel = "ID",
+            description = "Clear an alarm that a rule raised, such as b01:3.")
+    private @Nullable String id;
+
+    @Option(
+            names = "--webhook",
+            paramLabel = "URL",
+            description = "Run until stopped, and POST each alarm as it opens and clears.")
+    private @Nullable URI url;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        RouseClient client = cluster.client();
+        if (id != null) {
+            int colon = id.lastIndexOf(':');
+            if (colon < 0) {
+                throw Exit.badInput("an alarm's id is BUILDING:NUMBER, as 'rouse alarms' shows it");
+            }
+            client.acknowledge(id.substring(0, colon), id.substring(colon + 1));
+        }
+        if (url != null) {
+            forward(client, new Webhook(url));
+        }
+        Collection<OpenAlarm> alarms = OpenAlarm.of(client.status()).values();
+        Columns rows = new Columns("id", "kind", "subject", "since", "");
+        alarms.forEach(alarm -> rows.add(
+                Objects.requireNonNullElse(alarm.id(), ""),
+                alarm.kind(),
+                alarm.subject(),
+                Objects.requireNonNullElse(alarm.since(), ""),
+                alarm.text()));
+        output.result(Map.of("alarms", alarms), () -> alarms.isEmpty() ? "No alarm is open." : rows.toString());
+        return Exit.FINE;
+    }
+
+    private void forward(RouseClient client, Webhook webhook) throws InterruptedException {
+        for (String trouble = ""; ; Thread.sleep(LOOK_EVERY_MS)) {
+            try {
+                webhook.tell(OpenAlarm.of(client.status()));
+                trouble = "";
+            } catch (IOException | NoAnswerException failure) {
+                if (!failure.toString().equals(trouble)) {
+                    trouble = failure.toString();
+                    output.progress("Trying again each second: " + trouble);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package org.rouse.cli.watching;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.terminal.Answers;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.terminal.Output;
+import org.rouse.client.Answer;
+import org.rouse.client.RouseClient;
+import org.rouse.client.Status;
+import org.rouse.rules.Names;
+import org.rouse.scenario.Settings;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "history", description = "Show past decisions, the newest last.")
+@SuppressWarnings("NullAway.Init")
+public final class HistoryCommand implements Callable<Integer> {
+    private static final int MOST = 200_000;
+
+    @Parameters(
+            arity = "0..1",
+            defaultValue = "",
+            paramLabel = "NAME",
+            description = "Only this rule, template, key, transaction, bag or zone.")
+    private String name;
+
+    @Option(
+            names = "--since",
+            defaultValue = "1h",
+            paramLabel = "WHEN",
+            description = "Such as 8h, for that long ago, or 2027-01-05T03:00:00Z (${DEFAULT-VALUE}).")
+    private String since;
+
+    @Option(names = "--until", paramLabel = "WHEN", description = "Likewise. Else now.")
+    private @Nullable String until;
+
+    @Option(
+            names = "--limit",
+            defaultValue = "50",
+            paramLabel = "N",
+            description = "At most the newest so many (${DEFAULT-VALUE}).")
+    private int limit;
+
+    @Option(names = "--csv", description = "Print a table for a spreadsheet.")
+    private boolean csv;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException {
+        if (limit < 1 || limit > MOST) {
+            throw Exit.badInput("--limit is from 1 to " + MOST + "; take more in stretches, with --since and --until");
+        }
+        Instant from = instant(since);
+        Instant to = until == null ? null : instant(until);
+        RouseClient client = cluster.client();
+        Recollection recalled = new Recollection(
+                client.status().buildings().stream().map(Status.Building::name).toList(),
+                limit,
+                (building, most, before) -> client.history(building, name, from, to, most, before));
+        recalled.missed()
+                .forEach((building, missed) -> output.progress("The leader of " + building + " does not have "
+                        + Output.count(missed, "earlier decision") + "."));
+        List<Answer> shown = recalled.decisions();
+        output.result(Map.of("decisions", shown), () -> csv ? AuditTable.of(shown) : text(shown));
+        return Exit.FINE;
+    }
+
+    private static String text(List<Answer> answers) {
+        return answers.isEmpty()
+                ? "Nothing was decided in that time."
+                : answers.stream()
+                        .map(answer -> answer.decided() + "  " + Answers.cause(answer) + "  " + Answers.inFull(answer))
+                        .collect(Collectors.joining("\n"));
+    }
+
+    private static Instant instant(String when) {
+        try {
+            return when.contains("T")
+                    ? OffsetDateTime.parse(when).toInstant()
+                    : Instant.now().minus(Settings.duration(when));
+        } catch (DateTimeParseException unreadable) {
+            throw Exit.badInput(Names.quoted(when) + " is not a time; write one such as 2027-01-05T03:00:00+01:00");
+        }
+    }
+}

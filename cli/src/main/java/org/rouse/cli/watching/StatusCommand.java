@@ -1,0 +1,94 @@
+package org.rouse.cli.watching;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.terminal.Columns;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.terminal.Output;
+import org.rouse.client.Status;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "status",
+        description = "Show the coordinators, the buildings and their alarms.",
+        footer = "%nIt exits with 1 if a building has no leader.")
+@SuppressWarnings("NullAway.Init")
+public final class StatusCommand implements Callable<Integer> {
+    private static final int ALARMS_SHOWN = 20;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException {
+        Status status = cluster.client().status();
+        output.result(status, () -> text(status));
+        return status.buildings().stream().allMatch(building -> building.leader() != null) ? Exit.FINE : Exit.FAILED;
+    }
+
+    private static String text(Status status) {
+        Columns nodes = new Columns("coordinator", "state", "replicas", "leads");
+        for (Status.Coordinator node : status.coordinators()) {
+            nodes.add(
+                    node.name(),
+                    (node.up() ? "up" : "DOWN") + (node.leaving() ? ", leaving" : ""),
+                    node.replicas(),
+                    node.leads());
+        }
+        String heading = "As " + status.node() + " sees it. The catalog's leader is "
+                + Objects.requireNonNullElse(status.catalogLeader(), "UNKNOWN") + ".\n\n" + nodes + "\n\n";
+        return status.siteVersion() == 0
+                ? heading + "There is no site yet; use 'rouse apply'."
+                : heading + "Site version " + status.siteVersion() + "\n" + buildings(status) + notes(status);
+    }
+
+    private static Columns buildings(Status status) {
+        Columns rows = new Columns(
+                "building", "leader", "devices", "cells", "rules", "undecided", "pending", "committed", "aborted");
+        for (Status.Building building : status.buildings()) {
+            String leader = building.leader();
+            if (leader == null) {
+                rows.add(building.name(), "NONE");
+            } else {
+                rows.add(
+                        building.name(),
+                        leader,
+                        building.joined() + "/" + building.devices(),
+                        building.cellsServed() + "/" + building.cells(),
+                        building.rules(),
+                        building.undecided(),
+                        building.pendingParts(),
+                        building.committed(),
+                        building.aborted());
+            }
+        }
+        return rows;
+    }
+
+    private static String notes(Status status) {
+        StringBuilder notes = new StringBuilder();
+        for (Status.Building building : status.buildings()) {
+            if (building.leader() == null && building.waitingFor() != null) {
+                notes.append("\n" + building.name() + ": " + building.waitingFor());
+            }
+        }
+        List<Status.Alarm> alarms = status.buildings().stream()
+                .flatMap(building -> building.alarms().stream())
+                .toList();
+        alarms.stream()
+                .limit(ALARMS_SHOWN)
+                .forEach(
+                        alarm -> notes.append("\nALARM " + alarm.kind() + " " + alarm.subject() + ": " + alarm.text()));
+        if (alarms.size() > ALARMS_SHOWN) {
+            notes.append("\n" + Output.count(alarms.size() - ALARMS_SHOWN, "more alarm") + "; --json lists them");
+        }
+        return notes.isEmpty() ? "" : "\n" + notes;
+    }
+}

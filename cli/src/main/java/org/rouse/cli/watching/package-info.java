@@ -1,0 +1,5 @@
+/** Commands that show what a cluster is doing and has done. */
+@NullMarked
+package org.rouse.cli.watching;
+
+import org.jspecify.annotations.NullMarked;
