@@ -1,17 +1,20 @@
 package org.rouse.api;
 
+import io.vertx.core.Future;
+import io.vertx.core.file.AsyncFile;
 import io.vertx.core.file.OpenOptions;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.concurrent.ForkJoinPool;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.Token;
 import org.rouse.coordinator.mending.BackupReader;
@@ -21,7 +24,8 @@ import org.rouse.messages.proto.Mended;
 
 /**
  * Backups and restores. Each passes through a temporary file, which only this user can read, so that its size does not
- * weigh on the heap and it has been checked whole before it is sent or loaded.
+ * weigh on the heap and it has been checked whole before it is sent or loaded. The file loses its name as soon as it is
+ * open, so neither a client that hangs up nor a killed node leaves it behind.
  */
 final class BackupFiles {
     private static final long MOST_BYTES = 8L << 30;
@@ -34,21 +38,28 @@ final class BackupFiles {
 
     void backUp(Call call) {
         Path file = temporaryFile();
-        BackupWriter writer = new BackupWriter(unchecked(() -> Files.newOutputStream(file)));
+        FileChannel saved;
+        BackupWriter writer;
+        try {
+            saved = unchecked(() -> FileChannel.open(file));
+            writer = new BackupWriter(unchecked(() -> Files.newOutputStream(file)));
+        } finally {
+            delete(file);
+        }
         CompletableFuture<Void> written = backups.take(
                         ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
                         page -> CompletableFuture.runAsync(() -> writer.add(page)))
-                .thenAcceptAsync(writer::finish)
+                .thenComposeAsync(rest -> writer.finish(rest, ForkJoinPool.commonPool()))
+                .whenComplete((done, failure) -> writer.close())
                 .whenComplete((done, failure) -> {
-                    writer.close();
                     if (failure != null) {
-                        delete(file);
+                        close(saved);
                     }
                 });
         call.keepAlive();
-        call.await(written, done -> call.begin(200, "application/gzip")
-                .sendFile(file.toString())
-                .onComplete(sent -> delete(file)));
+        call.await(written, done -> Future.succeededFuture(saved)
+                .compose(call.begin(200, "application/gzip")::sendFile)
+                .onComplete(sent -> close(saved)));
     }
 
     void restore(Call call, Token token) {
@@ -58,26 +69,27 @@ final class BackupFiles {
         }
         call.admitBody(MOST_BYTES);
         Path file = temporaryFile();
-        var body = request.pipe();
-        CompletableFuture<Map<String, Mended>> restored = call.thread()
-                .owner()
-                .fileSystem()
-                .open(file.toString(), new OpenOptions())
-                .compose(body::to)
+        BackupReader whole;
+        BackupReader pages;
+        AsyncFile received;
+        try {
+            whole = new BackupReader(unchecked(() -> Files.newInputStream(file)));
+            pages = new BackupReader(unchecked(() -> Files.newInputStream(file)));
+            received = call.thread().owner().fileSystem().openBlocking(file.toString(), new OpenOptions());
+        } finally {
+            delete(file);
+        }
+        CompletableFuture<Map<String, Mended>> restored = request.pipeTo(received)
                 .toCompletionStage()
                 .toCompletableFuture()
-                .thenComposeAsync(received -> load(file, token))
-                .whenComplete((done, failure) -> delete(file));
+                .thenComposeAsync(done -> backups.restore(
+                        whole.checkWhole(), () -> CompletableFuture.supplyAsync(pages::next), token.name()))
+                .whenComplete((done, failure) -> {
+                    whole.close();
+                    pages.close();
+                });
         call.keepAlive();
         Mending.answer(call, restored);
-    }
-
-    private CompletableFuture<Map<String, Mended>> load(Path file, Token token) {
-        Supplier<BackupReader> opened = () -> new BackupReader(unchecked(() -> Files.newInputStream(file)));
-        var backup = opened.get().checkWhole();
-        BackupReader pages = opened.get();
-        return backups.restore(backup, () -> CompletableFuture.supplyAsync(pages::next), token.name())
-                .whenComplete((done, failure) -> pages.close());
     }
 
     private static Path temporaryFile() {
@@ -86,6 +98,14 @@ final class BackupFiles {
 
     private static void delete(Path file) {
         var unused = unchecked(() -> Files.deleteIfExists(file));
+    }
+
+    private static void close(FileChannel file) {
+        try {
+            file.close();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
     }
 
     private static <T> T unchecked(FileWork<T> work) {

@@ -2,9 +2,9 @@ package org.rouse.client;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.HttpURLConnection;
-import java.nio.file.Files;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -24,13 +24,12 @@ public final class Maintenance {
         this.failover = failover;
     }
 
-    /** Writes a backup over this file, and gives its size. One that is disturbed is tried again for half a minute. */
-    public long backUp(Path file) {
+    /** Writes a backup over this file, which stays open, and gives its size. One that is disturbed is tried again for half a minute. */
+    public long backUp(SeekableByteChannel file) {
         return failover.run(WORK, server -> {
             HttpURLConnection http = server.open("GET", "/v1/backup", TRY);
-            try (InputStream in = Server.body(http);
-                    OutputStream out = Files.newOutputStream(file)) {
-                long bytes = in.transferTo(out);
+            try (InputStream in = Server.body(http)) {
+                long bytes = in.transferTo(Channels.newOutputStream(file.truncate(0)));
                 // The JDK takes a broken connection for the body's end.
                 if (bytes != http.getContentLengthLong()) {
                     throw new IOException("the backup was cut short");

@@ -1,11 +1,8 @@
 package org.rouse.cli.mending;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.rouse.cli.asking.ClusterOptions;
@@ -33,15 +30,10 @@ public final class BackupCommand implements Callable<Integer> {
         if (folder == null || !Files.isDirectory(folder) || (Files.exists(file) && !Files.isRegularFile(file))) {
             throw Exit.badInput(file + " is not a file in a folder that exists");
         }
-        // A temporary file is readable by its owner alone.
-        Path part = Files.createTempFile(folder, ".backup", ".part");
         long bytes;
-        try (FileChannel written = FileChannel.open(part, StandardOpenOption.WRITE)) {
-            bytes = cluster.client().maintenance().backUp(part);
-            written.force(true);
-            Files.move(part, file, StandardCopyOption.ATOMIC_MOVE);
-        } finally {
-            Files.deleteIfExists(part);
+        try (PartFile part = PartFile.in(folder)) {
+            bytes = cluster.client().maintenance().backUp(part.channel());
+            part.keepAs(file);
         }
         output.result(
                 Map.of("file", file.toString(), "bytes", bytes),

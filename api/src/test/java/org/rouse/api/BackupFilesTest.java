@@ -1,0 +1,93 @@
+package org.rouse.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.client.Maintenance;
+import org.rouse.client.Paused;
+import org.rouse.client.RouseClient;
+import org.rouse.messages.proto.Mended;
+import org.rouse.messages.proto.ShardReply;
+import org.rouse.network.Credentials;
+import org.rouse.site.SiteFiles;
+
+class BackupFilesTest extends ApiFixture {
+    private static final SiteFiles SITE = SiteFiles.of(Map.of(
+            SiteFiles.GATEWAYS,
+            "gateway\n",
+            SiteFiles.DEVICES,
+            "device,gateway,wake_period_s,on_demand\n",
+            SiteFiles.POINTS,
+            "device,point,role,type\n",
+            "rules/all.rules",
+            "bag b1/notes\n"));
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBackupIsTakenAndRestoredThroughFilesThatAKilledNodeCouldNotLeave(boolean tls) throws Exception {
+        cluster.buildings = List.of("b1");
+        cluster.site = SITE;
+        Maintenance maintenance = new RouseClient(
+                        List.of(start(cluster, tls, ApiLimits.DEFAULT).url()),
+                        "admin-secret",
+                        Credentials.authorityCertificate(Credentials.clientFolder(scratch.resolve("cluster"))))
+                .maintenance();
+        Path file = scratch.resolve("campus.backup");
+
+        try (SeekableByteChannel saved =
+                Files.newByteChannel(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            assertThat(whileObeying(() -> maintenance.backUp(saved))).isEqualTo(Files.size(file));
+        }
+        cluster.site = SiteFiles.of(Map.of());
+
+        assertThat(whileObeying(() -> maintenance.restore(file)))
+                .extracting(Paused::building)
+                .containsExactly("b1");
+        assertThat(cluster.site).isEqualTo(SITE);
+    }
+
+    /** Plays the shard, and at each order looks for a temporary file that this process has open under its name. */
+    private <T> T whileObeying(Supplier<T> request) throws Exception {
+        Mended.Builder answer = Mended.newBuilder().setTicket(1);
+        answer.getPauseBuilder().setEpoch(1);
+        answer.getImageBuilder().setBuilding("b1");
+        answer.getPageBuilder().setBuilding("b1").setLast(true).addBagsBuilder().setName("b1/notes");
+        CompletableFuture<T> done = CompletableFuture.supplyAsync(request, task -> new Thread(task).start());
+        while (!done.isDone()) {
+            FakeCoordinator.Asked order = cluster.asked.poll(10, TimeUnit.MILLISECONDS);
+            if (order != null) {
+                assertThat(openFiles()).noneMatch(name -> name.matches(".*/rouse-\\d+\\.backup"));
+                order.answer(ShardReply.newBuilder().setMended(answer));
+            }
+        }
+        return done.get();
+    }
+
+    /** Linux adds "(deleted)" to the name of one that is gone. Other systems show none. */
+    private static List<String> openFiles() throws IOException {
+        Path handles = Path.of("/proc/self/fd");
+        try (Stream<Path> open = Files.isDirectory(handles) ? Files.list(handles) : Stream.empty()) {
+            return open.map(BackupFilesTest::target).toList();
+        }
+    }
+
+    private static String target(Path handle) {
+        try {
+            return Files.readSymbolicLink(handle).toString();
+        } catch (IOException closedMeanwhile) {
+            return "";
+        }
+    }
+}
