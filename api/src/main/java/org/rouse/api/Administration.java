@@ -92,10 +92,17 @@ final class Administration {
     }
 
     private CompletableFuture<AppliedSite> apply(Buffer body, Token token) {
-        Fields fields = Fields.ofBody(body, List.of("files", "why", "base"));
+        Fields fields = Fields.ofBody(body, List.of("files", "files_of", "why", "base"));
         String why = Fields.why(Objects.requireNonNullElse(fields.optionalText("why"), ""));
-        return coordinator.apply(
-                SiteFiles.of(fields.texts("files")), token.name(), why, fields.number("base", 0, Long.MAX_VALUE));
+        long base = fields.number("base", 0, Long.MAX_VALUE);
+        long earlier = fields.number("files_of", 0, Long.MAX_VALUE);
+        if (earlier != 0 && fields.has("files")) {
+            throw Rejection.invalid("give files or files_of, not both");
+        }
+        CompletableFuture<SiteFiles> files = earlier == 0
+                ? CompletableFuture.completedFuture(SiteFiles.of(fields.texts("files")))
+                : coordinator.source(earlier);
+        return files.thenCompose(site -> coordinator.apply(site, token.name(), why, base));
     }
 
     private static void confirm(Call call, CompletableFuture<Void> change) {

@@ -59,6 +59,10 @@ final class Fields {
         return new Fields(values, known);
     }
 
+    boolean has(String name) {
+        return values.hasNonNull(name);
+    }
+
     String text(String name) {
         String text = optionalText(name);
         if (text == null) {

@@ -710,9 +710,9 @@ components:
               held_by: {type: array, items: {type: string}}
     Site:
       type: object
-      required: [files]
       properties:
         files: {type: object, description: "Each file's text, by its name in the site folder.", additionalProperties: {type: string}}
+        files_of: {type: integer, format: int64, description: "In place of files: those of this version."}
         why: {type: string, maxLength: 1000}
         base: {type: integer, format: int64, description: "If given, the change is refused unless this version is in force."}
     AppliedSite:

@@ -18,6 +18,18 @@ class AdministrationTest extends ApiFixture {
     }
 
     @Test
+    void aRollbackNamesAVersionInPlaceOfFiles() throws Exception {
+        client("admin").apply(Map.of("devices.csv", "kept"), "");
+
+        assertThat(client("admin").rollBack(1, "back", 0).warnings()).containsExactly("admin: back");
+        assertThat(cluster.site.files()).containsEntry("devices.csv", "kept");
+        assertThat(send("admin", "PUT", "/v1/site", "{\"files\": {}, \"files_of\": 1}")
+                        .get()
+                        .body())
+                .contains("not both");
+    }
+
+    @Test
     void everyMistakeOfASiteIsReported() {
         assertThatThrownBy(() -> client("admin").apply(Map.of(), ""))
                 .isInstanceOfSatisfying(RejectedException.class, rejected -> assertThat(rejected.mistakes())

@@ -3,11 +3,16 @@ package org.rouse.cli;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.Writer;
+import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
+import org.rouse.cli.terminal.Exit;
 
 /**
  * Run once by the launcher for each build or archive, so that the JVM can archive the classes that client commands load. They
@@ -19,7 +24,8 @@ public final class Rehearsal {
              "entries": [{"tuple": [1]}], "site_version": 1, "coordinators": [{}],
              "buildings": [{"name": "b", "leader": "a", "alarms": [{"kind": "k", "subject": "s", "text": "t"}]}],
              "decisions": [{"outcome": "committed", "decided": "2027-01-05T00:00:00Z", "ops": [{"op": "put"}]}],
-             "items": [{"line": "l"}], "rows": [{"device": "d"}]}
+             "items": [{"line": "l"}], "rows": [{"device": "d"}], "versions": [{"version": 1}, {"version": 2}],
+             "paused": [{"building": "b", "findings": [{"device": "d"}]}]}
             """;
 
     private static final List<String> COMMANDS = List.of(
@@ -33,7 +39,11 @@ public final class Rehearsal {
             "why b/x",
             "batteries",
             "history",
-            "history --csv");
+            "history --csv",
+            "rollback",
+            "replace b/x",
+            "pause b --why rehearsal",
+            "resume --yes");
 
     private Rehearsal() {}
 
@@ -42,20 +52,43 @@ public final class Rehearsal {
                 HttpServer.create(new InetSocketAddress(InetAddress.getByAddress(new byte[] {127, 0, 0, 1}), 0), 0);
         server.createContext("/", exchange -> {
             try (exchange) {
-                exchange.sendResponseHeaders(200, 0);
-                exchange.getResponseBody().write(ANSWER.getBytes(StandardCharsets.UTF_8));
+                // A site's summary counts the buildings that a status lists.
+                byte[] answer = (exchange.getRequestURI().getPath().equals("/v1/site") ? "{}" : ANSWER)
+                        .getBytes(StandardCharsets.UTF_8);
+                exchange.getRequestBody().readAllBytes();
+                exchange.sendResponseHeaders(200, answer.length);
+                exchange.getResponseBody().write(answer);
             }
         });
         server.start();
-        String cluster =
-                " --token none --server http://127.0.0.1:" + server.getAddress().getPort();
-        PrintWriter nowhere = new PrintWriter(Writer.nullWriter());
+        List<String> cluster = List.of(
+                "--token=none",
+                "--server=http://127.0.0.1:" + server.getAddress().getPort());
+        Path folder = Files.createTempDirectory("rouse-rehearsal-");
         try {
-            for (String command : COMMANDS) {
-                Main.run(nowhere, nowhere, (command + cluster).split(" "));
-            }
+            COMMANDS.forEach(command -> run(cluster, command.split(" ")));
+            String site = folder.resolve("site").toString();
+            String backup = folder.resolve("backup").toString();
+            run(List.of("--cells=1", "--seconds=1"), "generate", "campus-peak", folder.toString());
+            run(List.of(), "check", site);
+            run(cluster, "apply", site);
+            run(cluster, "backup", backup);
+            run(cluster, "restore", backup, "--yes");
         } finally {
             server.stop(0);
+            try (Stream<Path> written = Files.walk(folder)) {
+                for (Path path : written.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(path);
+                }
+            }
+        }
+    }
+
+    private static void run(List<String> options, String... words) {
+        StringWriter said = new StringWriter();
+        PrintWriter out = new PrintWriter(said);
+        if (Main.run(out, out, Stream.concat(Stream.of(words), options.stream()).toArray(String[]::new)) != Exit.FINE) {
+            throw new IllegalStateException("the rehearsal of " + words[0] + " failed: " + said);
         }
     }
 }

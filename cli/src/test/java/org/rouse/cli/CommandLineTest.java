@@ -1,6 +1,7 @@
 package org.rouse.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -129,6 +130,11 @@ class CommandLineTest {
         Ran ran = rouse("put", "b1/log", "(1); get b1/census (_, _)", "--credentials", scratch.resolve("absent"));
         assertThat(ran.code()).isEqualTo(2);
         assertThat(ran.err()).contains("one bag and one tuple");
+    }
+
+    @Test
+    void everyCommandOfTheRehearsalSucceeds() {
+        assertThatCode(() -> Rehearsal.main(new String[0])).doesNotThrowAnyException();
     }
 
     @Test

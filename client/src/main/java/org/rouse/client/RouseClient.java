@@ -124,8 +124,17 @@ public final class RouseClient {
 
     /** The same, but rejected if {@code base} is not zero and another version is in force. */
     public AppliedSite apply(Map<String, String> files, String why, long base) {
+        return apply("files", files, why, base);
+    }
+
+    /** The same, with the files of a version that is kept, which so need not travel. */
+    public AppliedSite rollBack(long version, String why, long base) {
+        return apply("files_of", version, why, base);
+    }
+
+    private AppliedSite apply(String field, Object files, String why, long base) {
         Map<String, Object> site =
-                base == 0 ? Map.of("files", files, "why", why) : Map.of("files", files, "why", why, "base", base);
+                base == 0 ? Map.of(field, files, "why", why) : Map.of(field, files, "why", why, "base", base);
         return call("PUT", "/v1/site", site, APPLY_TRY, CATALOG_TRY, AppliedSite.class);
     }
 

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Glob;
 import org.rouse.rules.Limits;
@@ -31,19 +30,13 @@ final class RuleBook {
     private final Map<String, String> rulePlaces = new HashMap<>();
     private @Nullable NameTree allBags;
 
-    RuleBook(SiteFiles files, Inventory inventory, Findings mistakes, Findings warnings) {
+    RuleBook(SortedMap<String, RuleFile> parsed, Inventory inventory, Findings mistakes, Findings warnings) {
         this.inventory = inventory;
         this.mistakes = mistakes;
         this.warnings = warnings;
         this.globs = new Globs(inventory, mistakes, warnings);
         this.templates = new Templates(globs, mistakes);
         this.contested = new ContestedPoints(inventory, warnings);
-        SortedMap<String, RuleFile> parsed = new TreeMap<>();
-        files.files().forEach((file, text) -> {
-            if (SiteFiles.isRules(file)) {
-                parsed.put(file, RuleFile.parse(text));
-            }
-        });
         parsed.forEach((file, read) -> read.mistakes().forEach(bad -> mistakes.add(file, bad.line(), bad.problem())));
         // Without the devices every glob and name would be reported, and would bury the one real mistake.
         if (inventory.deviceNames().isComplete()) {

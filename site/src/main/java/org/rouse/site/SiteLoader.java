@@ -1,6 +1,11 @@
 package org.rouse.site;
 
 import java.time.ZoneId;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.rouse.rules.RuleFile;
 
 /** Checks a site's files and expands its rules. */
 public final class SiteLoader {
@@ -8,15 +13,32 @@ public final class SiteLoader {
 
     /** Throws {@link SiteMistakes} with everything that is wrong, in the order of files and lines. */
     public static Site load(SiteFiles files) {
+        return load(files, Runnable::run);
+    }
+
+    /** The same, but the helper parses the rules while this thread reads the tables. */
+    public static Site load(SiteFiles files, Executor helper) {
+        CompletableFuture<SortedMap<String, RuleFile>> rules =
+                CompletableFuture.supplyAsync(() -> parseRules(files), helper);
         Findings mistakes = new Findings();
         Findings warnings = new Findings();
         ZoneId timeZone = SiteSettings.timeZone(files, mistakes);
         Inventory inventory = new Inventory(files, mistakes, warnings);
-        RuleBook book = new RuleBook(files, inventory, mistakes, warnings);
+        RuleBook book = new RuleBook(rules.join(), inventory, mistakes, warnings);
         if (!mistakes.isEmpty()) {
             throw new SiteMistakes(mistakes.inOrder());
         }
         return new Site(
                 inventory.gateways(), inventory.devices(), book.bags(), book.rules(), timeZone, warnings.inOrder());
+    }
+
+    private static SortedMap<String, RuleFile> parseRules(SiteFiles files) {
+        SortedMap<String, RuleFile> parsed = new TreeMap<>();
+        files.files().forEach((file, text) -> {
+            if (SiteFiles.isRules(file)) {
+                parsed.put(file, RuleFile.parse(text));
+            }
+        });
+        return parsed;
     }
 }

@@ -18,8 +18,8 @@ import picocli.CommandLine.Parameters;
 @Command(name = "compare", description = "Ask the devices of paused buildings whether they hold what the store says.")
 @SuppressWarnings("NullAway.Init")
 public final class CompareCommand implements Callable<Integer> {
-    private static final long POLL_MS = 250;
-    private static final int POLLS_A_REPORT = 20;
+    private static final long POLL_MS = 100;
+    private static final int POLLS_A_REPORT = 50;
 
     @Parameters(arity = "0..1", paramLabel = "BUILDING", description = "Else all that are paused.")
     private @Nullable String building;

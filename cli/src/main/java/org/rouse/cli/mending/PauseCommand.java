@@ -32,6 +32,7 @@ public final class PauseCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Maintenance maintenance = cluster.client().maintenance();
         maintenance.pause(building, why);
+        output.progress("Paused " + building + "; asking its devices...");
         CompareCommand.show(CompareCommand.await(maintenance, building, true, output), output);
         return Exit.FINE;
     }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.asking.Together;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.Maintenance;
@@ -40,8 +41,10 @@ public final class ResumeCommand implements Callable<Integer> {
             throw Exit.failed("nothing was resumed. These devices would be set to what the store says; add --yes"
                     + " if they may be");
         }
-        paused.forEach(maintenance::resume);
-        List<String> resumed = paused.stream().map(Paused::building).toList();
+        List<String> resumed = Together.map(paused, one -> {
+            maintenance.resume(one);
+            return one.building();
+        });
         output.result(
                 Map.of("resumed", resumed),
                 () -> resumed.isEmpty() ? "Nothing is paused." : "Resumed " + String.join(", ", resumed) + ".");

@@ -3,6 +3,7 @@ package org.rouse.cli.site;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ForkJoinPool;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.site.Mistake;
@@ -24,7 +25,7 @@ public final class CheckCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Site site = SiteLoader.load(SiteFiles.read(folder));
+        Site site = SiteLoader.load(SiteFiles.read(folder), ForkJoinPool.commonPool());
         Checked checked = new Checked(
                 site.buildings().size(),
                 site.gateways().size(),

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ForkJoinPool;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
@@ -39,7 +40,7 @@ public final class PlanCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Site site = SiteLoader.load(SiteFiles.read(folder));
+        Site site = SiteLoader.load(SiteFiles.read(folder), ForkJoinPool.commonPool());
         site.warnings().forEach(warning -> output.progress("warning: " + warning));
         RouseClient client = cluster.client();
         long base = client.status().siteVersion();

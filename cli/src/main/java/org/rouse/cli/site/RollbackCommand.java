@@ -50,8 +50,8 @@ public final class RollbackCommand implements Callable<Integer> {
         }
         long wanted =
                 version != null ? version : versions.get(versions.size() - 2).version();
-        AppliedSite applied = client.apply(
-                client.source(wanted),
+        AppliedSite applied = client.rollBack(
+                wanted,
                 ("back to version " + wanted + " " + why).strip(),
                 versions.get(versions.size() - 1).version());
         output.result(

@@ -4,14 +4,18 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.rouse.coordinator.peers.Caller;
 import org.rouse.coordinator.plans.CompiledSite;
 import org.rouse.coordinator.plans.Packing;
 import org.rouse.coordinator.plans.PlanCompiler;
+import org.rouse.coordinator.plans.Refit;
 import org.rouse.coordinator.proto.CatalogReply;
 import org.rouse.coordinator.proto.CellEntry;
+import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.SiteChange;
 import org.rouse.coordinator.proto.SiteSummary;
@@ -70,11 +74,15 @@ final class SiteEditor {
         if (edit == null) {
             return;
         }
-        long version = state.directory().getSiteVersion() + 1;
+        Directory directory = state.directory();
+        long version = directory.getSiteVersion() + 1;
+        boolean onlyUnits = edit.site.getUnitsCount() > 0 && hasFilesInForce(edit);
         List<StoredPlan> plans = state.plans();
         List<CellEntry> book = state.book();
         background.execute(() -> {
-            Runnable next = compile(edit, version, plans, book);
+            Runnable next = compile(
+                    edit,
+                    () -> onlyUnits ? refitted(edit, directory, plans, book) : compiled(edit, version, plans, book));
             loop.execute(() -> {
                 if (!stopped) {
                     next.run();
@@ -84,24 +92,44 @@ final class SiteEditor {
     }
 
     // This runs in the background, and gives back what is to be done on the loop.
-    private Runnable compile(Edit edit, long version, List<StoredPlan> plans, List<CellEntry> book) {
+    private Runnable compile(Edit edit, Supplier<Draft> work) {
         try {
-            Site site = SiteLoader.load(Packing.files(edit.site.getSource()));
-            checkFitsCluster(site);
-            CompiledSite compiled = PlanCompiler.compile(site, version, plans, book, edit.site.getUnitsList());
-            SortedSet<String> buildings = site.buildings();
-            SiteSummary.Builder summary = SiteSummary.newBuilder()
-                    .setBuildings(buildings.size())
-                    .setDevices(site.devices().size())
-                    .setRules(site.rules().size())
-                    .addAllWarnings(texts(site.warnings()));
-            return () -> log(edit, version, buildings, compiled, summary);
+            Draft draft = work.get();
+            return () -> log(edit, draft);
         } catch (SiteMistakes mistakes) {
             return () -> refuse(edit, CatalogLeader.mistakes(texts(mistakes.mistakes())));
         } catch (RuntimeException e) {
             LOG.error("a site could not be compiled", e);
             return () -> refuse(edit, CatalogLeader.mistakes(List.of("the site could not be compiled: " + e)));
         }
+    }
+
+    private static Draft compiled(Edit edit, long version, List<StoredPlan> plans, List<CellEntry> book) {
+        Site site = SiteLoader.load(Packing.files(edit.site.getSource()));
+        checkFitsCluster(site);
+        return new Draft(
+                version,
+                site.buildings(),
+                PlanCompiler.compile(site, version, plans, book, edit.site.getUnitsList()),
+                SiteSummary.newBuilder()
+                        .setDevices(site.devices().size())
+                        .setRules(site.rules().size())
+                        .addAllWarnings(texts(site.warnings())));
+    }
+
+    private static Draft refitted(Edit edit, Directory directory, List<StoredPlan> plans, List<CellEntry> book) {
+        long version = directory.getSiteVersion() + 1;
+        Refit refit = Refit.of(version, plans, book, edit.site.getUnitsList());
+        return new Draft(
+                version,
+                new TreeSet<>(directory.getBuildingsList()),
+                new CompiledSite(refit.changedPlans(), refit.book(), directory.getCellsList()),
+                SiteSummary.newBuilder().setDevices(refit.devices()).setRules(refit.rules()));
+    }
+
+    private boolean hasFilesInForce(Edit edit) {
+        List<StoredSite> sites = state.sites();
+        return !sites.isEmpty() && sites.get(sites.size() - 1).getSource().equals(edit.site.getSource());
     }
 
     private static void checkFitsCluster(Site site) {
@@ -113,14 +141,12 @@ final class SiteEditor {
         }
     }
 
-    private void log(
-            Edit edit, long version, SortedSet<String> buildings, CompiledSite compiled, SiteSummary.Builder summary) {
-        List<StoredSite> sites = state.sites();
+    private void log(Edit edit, Draft draft) {
+        long version = draft.version;
+        CompiledSite compiled = draft.compiled;
+        SiteSummary.Builder summary = draft.summary.setBuildings(draft.buildings.size());
         boolean repeated = state.hasServed(edit.request);
-        if (repeated
-                || (compiled.changedPlans().isEmpty()
-                        && !sites.isEmpty()
-                        && sites.get(sites.size() - 1).getSource().equals(edit.site.getSource()))) {
+        if (repeated || (compiled.changedPlans().isEmpty() && hasFilesInForce(edit))) {
             install(edit, summary.setVersion(version - 1).setChanged(repeated));
             return;
         }
@@ -136,13 +162,14 @@ final class SiteEditor {
                 .addAllPlans(compiled.changedPlans())
                 .addAllCells(compiled.book())
                 .build();
-        leader.change(edit.request, d -> Directories.withSite(d, version, buildings, compiled), change, result -> {
-            if (CatalogLeader.isSuccess(result)) {
-                install(edit, summary.setVersion(version).setChanged(true));
-            } else {
-                refuse(edit, result);
-            }
-        });
+        leader.change(
+                edit.request, d -> Directories.withSite(d, version, draft.buildings, compiled), change, result -> {
+                    if (CatalogLeader.isSuccess(result)) {
+                        install(edit, summary.setVersion(version).setChanged(true));
+                    } else {
+                        refuse(edit, result);
+                    }
+                });
     }
 
     private void install(Edit edit, SiteSummary.Builder summary) {
@@ -164,6 +191,9 @@ final class SiteEditor {
     private static List<String> texts(List<Mistake> mistakes) {
         return mistakes.stream().map(Mistake::toString).toList();
     }
+
+    private record Draft(
+            long version, SortedSet<String> buildings, CompiledSite compiled, SiteSummary.Builder summary) {}
 
     private record Edit(long request, StoredSite site, Consumer<Result> answer) {}
 }

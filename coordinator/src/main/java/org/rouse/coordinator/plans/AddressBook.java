@@ -11,8 +11,8 @@ import java.util.TreeMap;
 import org.rouse.coordinator.proto.CellEntry;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.DeviceSpecOrBuilder;
 import org.rouse.messages.proto.Unit;
-import org.rouse.site.Device;
 
 /**
  * Device addresses and cell keepers, carried from one version of the site to the next. An address is never given out
@@ -45,34 +45,41 @@ final class AddressBook {
                 .getKeeper();
     }
 
-    int replacements(Device device) {
-        return Math.max(
-                known.getOrDefault(device.name(), DeviceSpec.getDefaultInstance())
+    boolean hasNewUnit(DeviceSpec device) {
+        return named.getOrDefault(device.getName(), Unit.getDefaultInstance()).getReplacements()
+                > device.getReplacements();
+    }
+
+    /** Gives a device that has its name and cell the number of its unit, and its address. */
+    void fit(DeviceSpec.Builder device) {
+        int replacements = Math.max(
+                known.getOrDefault(device.getName(), DeviceSpec.getDefaultInstance())
                         .getReplacements(),
-                named.getOrDefault(device.name(), Unit.getDefaultInstance()).getReplacements());
+                named.getOrDefault(device.getName(), Unit.getDefaultInstance()).getReplacements());
+        device.setReplacements(replacements).setAddress(address(device));
     }
 
     /** A new unit gets a new address, or the old one would go on obeying. A backup's unit keeps the one in its flash. */
-    int address(Device device) {
-        DeviceSpec before = known.get(device.name());
+    private int address(DeviceSpecOrBuilder device) {
+        DeviceSpec before = known.get(device.getName());
         if (before != null
-                && before.getCell().equals(device.cell())
-                && before.getReplacements() == replacements(device)) {
+                && before.getCell().equals(device.getCell())
+                && before.getReplacements() == device.getReplacements()) {
             return before.getAddress();
         }
-        CellEntry.Builder cell = cells.get(device.cell());
+        CellEntry.Builder cell = cells.get(device.getCell());
         if (cell == null) {
-            throw new IllegalStateException("the cell " + device.cell() + " has no keeper yet");
+            throw new IllegalStateException("the cell " + device.getCell() + " has no keeper yet");
         }
-        Unit unit = named.getOrDefault(device.name(), Unit.getDefaultInstance());
-        if (unit.getCell().equals(device.cell())
-                && unit.getReplacements() == replacements(device)
-                && inUse.add(Map.entry(device.cell(), unit.getAddress()))) {
+        Unit unit = named.getOrDefault(device.getName(), Unit.getDefaultInstance());
+        if (unit.getCell().equals(device.getCell())
+                && unit.getReplacements() == device.getReplacements()
+                && inUse.add(Map.entry(device.getCell(), unit.getAddress()))) {
             cell.setLastAddress(Math.max(cell.getLastAddress(), unit.getAddress() + SKIPPED_AFTER_A_RESTORE));
             return unit.getAddress();
         }
         cell.setLastAddress(cell.getLastAddress() + 1);
-        inUse.add(Map.entry(device.cell(), cell.getLastAddress()));
+        inUse.add(Map.entry(device.getCell(), cell.getLastAddress()));
         return cell.getLastAddress();
     }
 

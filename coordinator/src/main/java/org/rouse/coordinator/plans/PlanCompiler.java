@@ -94,8 +94,6 @@ public final class PlanCompiler {
             DeviceSpec.Builder spec = DeviceSpec.newBuilder()
                     .setName(device.name())
                     .setCell(device.cell())
-                    .setAddress(book.address(device))
-                    .setReplacements(book.replacements(device))
                     .setWakePeriodMs(Math.toIntExact(device.wakePeriod().toMillis()))
                     .setOnDemand(device.onDemand())
                     .setAllowanceUa(device.allowanceUa())
@@ -103,6 +101,7 @@ public final class PlanCompiler {
                     .setWidestRule(company.widestRule(device))
                     .putAllLabels(device.labels())
                     .setOutOfService(device.outOfService());
+            book.fit(spec);
             device.points().forEach(point -> spec.addPoints(spec(point)));
             plan(device.building()).addDevices(spec);
         }

@@ -17,6 +17,8 @@ import org.rouse.coordinator.proto.CellEntry;
 import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.Unit;
+import org.rouse.site.Site;
 import org.rouse.site.SiteLoader;
 
 class PlanCompilerTest {
@@ -33,6 +35,31 @@ class PlanCompilerTest {
         assertThat(plan("a").getDevicesList())
                 .extracting(DeviceSpec::getAddress)
                 .containsExactly(4, 1, 5);
+    }
+
+    @Test
+    void aRefitGivesThePlansThatCompilingTheSameFilesWould() {
+        compile("", "a/x", "a/y", "b/x", "c/x");
+        List<StoredPlan> earlier = List.copyOf(plans.values());
+        List<Unit> units = List.of(
+                Unit.newBuilder().setDevice("a/y").setReplacements(1).build(),
+                Unit.newBuilder().setDevice("b/x").setCell("gw").setAddress(77).build(),
+                Unit.newBuilder()
+                        .setDevice("c/x")
+                        .setCell("gw")
+                        .setAddress(9)
+                        .setReplacements(2)
+                        .build(),
+                Unit.newBuilder().setDevice("gone/x").setReplacements(1).build());
+
+        Refit refit = Refit.of(2, earlier, book, units);
+
+        CompiledSite whole = PlanCompiler.compile(site("", "a/x", "a/y", "b/x", "c/x"), 2, earlier, book, units);
+        assertThat(refit).isEqualTo(new Refit(whole.changedPlans(), whole.book(), 4, 0));
+        assertThat(refit.changedPlans()).extracting(StoredPlan::getBuilding).containsExactly("a", "c");
+        assertThat(Packing.plan(refit.changedPlans().get(0)).getDevicesList())
+                .extracting(DeviceSpec::getAddress)
+                .containsExactly(1, 5);
     }
 
     @Test
@@ -115,16 +142,16 @@ class PlanCompilerTest {
     }
 
     private CompiledSite compile(String rules, String... devices) {
-        CompiledSite site = PlanCompiler.compile(
-                SiteLoader.load(
-                        Sites.of("gw,\n", rows(devices, ",gw,10,yes"), rows(devices, ",s,sensor,number,,,7"), rules)),
-                ++version,
-                List.copyOf(plans.values()),
-                book,
-                List.of());
+        CompiledSite site =
+                PlanCompiler.compile(site(rules, devices), ++version, List.copyOf(plans.values()), book, List.of());
         book = site.book();
         site.changedPlans().forEach(plan -> plans.put(plan.getBuilding(), plan));
         return site;
+    }
+
+    private static Site site(String rules, String... devices) {
+        return SiteLoader.load(
+                Sites.of("gw,\n", rows(devices, ",gw,10,yes"), rows(devices, ",s,sensor,number,,,7"), rules));
     }
 
     private BuildingPlan plan(String building) {
