@@ -26,6 +26,7 @@ public record Fault(
     /** What it does. {@code toString} gives the word in scenario.yaml. */
     public enum Action {
         KILL,
+        STOP,
         PAUSE,
         ISOLATE,
         WIPE,

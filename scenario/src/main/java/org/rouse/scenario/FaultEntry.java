@@ -140,7 +140,7 @@ final class FaultEntry {
         }
         return target instanceof Fault.Devices
                 ? List.of(KILL, WIPE, JAM, OVERRIDE, Fault.Action.FAULT, Fault.Action.LOW_BATTERY)
-                : List.of(KILL, PAUSE, ISOLATE, WIPE, ROLLBACK);
+                : List.of(KILL, Fault.Action.STOP, PAUSE, ISOLATE, WIPE, ROLLBACK);
     }
 
     private static Fault.Action action(String text, List<Fault.Action> allowed) {

@@ -241,6 +241,14 @@ public final class SimulatedCampus implements Cluster {
             case JAM -> cell(name).jam(begins);
             case PAUSE -> node.setPaused(begins);
             case ISOLATE -> network.isolate(name, begins);
+            case STOP -> {
+                if (begins) {
+                    CompletableFuture<Void> unused = node(name).map(CoordinatorNode::handOver).orElse(null);
+                } else {
+                    node.kill();
+                    node.revive();
+                }
+            }
             case KILL, WIPE, ROLLBACK -> {
                 if (begins) {
                     kill(node, action);

@@ -29,7 +29,7 @@ final class Child {
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private volatile boolean killed;
 
-    /** {@code died} hears the exit code if the process ends without having been killed by {@link #kill}. */
+    /** {@code died} hears the exit code if the process ends without {@link #kill} or {@link #stop}. */
     Child(List<String> command, Path log, Briefing briefing, Consumer<Report> news, IntConsumer died)
             throws IOException {
         ProcessBuilder builder =
@@ -77,6 +77,12 @@ final class Child {
         tell(order.clone().setId(id));
         return answer.orTimeout(ANSWER_PATIENCE_S, TimeUnit.SECONDS)
                 .whenComplete((report, failure) -> asked.remove(id));
+    }
+
+    /** Sends SIGTERM. */
+    void stop() {
+        killed = true;
+        process.toHandle().destroy();
     }
 
     /** Sends SIGKILL. */

@@ -16,12 +16,12 @@ import org.rouse.scenario.Fault;
 
 /**
  * One job of a fleet, through all the lives of its process. Faults may overlap, so the process follows the set of those
- * in force: it is dead during any kill, wipe or rollback, and a life that begins during a pause or an isolation starts
+ * in force: it is dead during any kill, stop, wipe or rollback, and a life that begins during a pause or an isolation starts
  * that way. Any thread may call it.
  */
 public final class Slot {
     private static final Set<Fault.Action> DEADLY =
-            EnumSet.of(Fault.Action.KILL, Fault.Action.WIPE, Fault.Action.ROLLBACK);
+            EnumSet.of(Fault.Action.KILL, Fault.Action.STOP, Fault.Action.WIPE, Fault.Action.ROLLBACK);
 
     private final Briefing briefing;
     private final List<String> command;
@@ -82,9 +82,12 @@ public final class Slot {
             inForce.remove(action);
         }
         try {
-            if (DEADLY.contains(action) && begins) {
+            if (action == Fault.Action.STOP && begins) {
+                child.stop();
+            } else if (DEADLY.contains(action) && begins) {
                 child.kill();
             } else if (DEADLY.contains(action)) {
+                child.kill();
                 child.awaitEnd();
                 changeDisk(action);
             } else if (action == Fault.Action.ISOLATE) {

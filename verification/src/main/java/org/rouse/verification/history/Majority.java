@@ -13,7 +13,7 @@ import org.rouse.record.FaultLine;
  *
  * <pre>
  * serving --pause, isolate--> away      --undone--> serving
- * serving --kill, wipe, rollback--> away --undone--> restarted
+ * serving --kill, stop, wipe, rollback--> away --undone--> restarted
  * restarted --5 s beside a serving majority, or beside all of three or four of five--> serving
  * </pre>
  *
@@ -22,7 +22,7 @@ import org.rouse.record.FaultLine;
  */
 final class Majority {
     private static final long REJOINING_US = 5 * Times.SECOND_US;
-    private static final Set<String> RESTARTS = Set.of("kill", "wipe", "rollback");
+    private static final Set<String> RESTARTS = Set.of("kill", "stop", "wipe", "rollback");
     private static final Set<String> ABSENCES = Set.of("pause", "isolate");
 
     private final int replicas;

@@ -1,5 +1,6 @@
 package org.rouse.verification.report;
 
+import java.util.NavigableMap;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -34,6 +35,7 @@ final class Waits {
         group(expected, firing -> firing.rule().name().split(":", 2)[0])
                 .forEach((rule, firings) -> waits(firings).writeTo(byRule.putObject(rule)));
         writeWorstCell(history, expected, json);
+        writeWorstStretch(expected, json);
         writeOverTime(history, expected, json.putObject("over_time"));
         NodeFaults.write(history, json.putArray("node_faults"));
     }
@@ -52,6 +54,24 @@ final class Waits {
                 worstUs = waits.percentileUs(990);
                 waits.writeTo(
                         json.putObject("worst_cell").put("cell", cell.getKey()).putObject("wait_ms"));
+            }
+        }
+    }
+
+    /** Of all stretches of five whole seconds, which overlap. */
+    private static void writeWorstStretch(List<Expected> expected, ObjectNode json) {
+        json.putNull("worst_5s");
+        NavigableMap<Long, List<Expected>> bySecond = expected.stream()
+                .collect(Collectors.groupingBy(
+                        firing -> firing.stimulus().atUs() / Times.SECOND_US, TreeMap::new, Collectors.toList()));
+        long worstUs = Long.MIN_VALUE;
+        for (long from : bySecond.keySet()) {
+            Distribution waits = waits(bySecond.subMap(from, from + 5).values().stream()
+                    .flatMap(List::stream)
+                    .toList());
+            if (from + 4 <= bySecond.lastKey() && waits.percentileUs(990) > worstUs) {
+                worstUs = waits.percentileUs(990);
+                waits.writeTo(json.putObject("worst_5s").put("from_s", from).putObject("wait_ms"));
             }
         }
     }
