@@ -31,7 +31,10 @@ the first two to the next leader, which is why it never ended. The shares are fr
   lateness of the last 2 s (`Lateness`). A stall that begins after the proposal can still delay a commit.
 - **A second thread.** The committed copy, history and Raft were about two fifths of the leader's work. They stay on the log's loop and
   the leader gets its own (`Office`), if the node has loops to spare. Half of the simulated nodes take that path.
-  If the leader's own loop hung for good, its log would keep the office: nothing watches for that.
+- **A leader's own loop that hangs** would leave its log in office for good. The log's loop sends it ten probes a second, and
+  hands over once fifty in a row have gone without any being run (`Pulse`). Timing each probe would depose a leader with a backlog, and a
+  clock would count a collector's pause. Ending the process is simpler, but if the cause is in the shard's state, each next leader would
+  hang too and take every other building down with it. The heartbeat names the group, or the leadership would come back every 10 s.
 
 ## Every run
 

@@ -35,3 +35,13 @@ weak on these narrow orders. The final code passed seeds 0 to 5,999.
 
 **The override** raises an epoch that every message carries, and not only the term. A returning member may have
 committed entries that the new log lacks, so it must drop its log rather than reconcile it.
+
+## A move that was called off
+
+A newcomer deletes its replica once a leader has reported the voters settled without it. A later leader whose directory was still
+old could then promote that newcomer and drop a good member, and one more failure left the shard without a majority for good. No
+seed showed it; `ClusterTest` now scripts it.
+
+Waiting until every voter has the new directory needs no log entry, but a voter can lose it again with its disk. So the leader
+logs the directory's version as a **fence** before it reports, and a leader below the fence changes no members. It costs one entry for
+each version of the directory during a move.

@@ -83,9 +83,6 @@ neighbours. It fits the restarted deadline, but that is not proved. 1054224 and 
 A device past its overdraft still ends transactions `unreachable`. That is right: it is silent, so `budget` would be a guess
 from an old hint, and would tell an operator to wait when the device may be dead.
 
-One narrow race remains in a move. A new leader whose directory is two versions old could promote a node whose own directory is
-also old, and a second failure would have to follow before the leader hears of the newer one. No seed has shown it.
-
 ## False alarms
 
 | check | change |

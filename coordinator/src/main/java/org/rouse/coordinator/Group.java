@@ -1,6 +1,7 @@
 package org.rouse.coordinator;
 
-import java.util.Comparator;
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -10,7 +11,6 @@ import org.rouse.coordinator.peers.Caller;
 import org.rouse.coordinator.peers.GuardedTransport;
 import org.rouse.coordinator.peers.Peers;
 import org.rouse.coordinator.peers.ReplicatedService;
-import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.Lead;
 import org.rouse.coordinator.proto.Placement;
 import org.rouse.coordinator.proto.Question;
@@ -26,18 +26,12 @@ import org.rouse.replication.ReplicaNode;
  *
  * <pre>
  * absent --the directory lists this node as a holder--> member --elected--> leader
- * leader: steers the voters to the wanted members, and the leadership to the first of them
  * member --no longer a holder--> absent, with its files deleted
  * </pre>
  *
- * A holder is dropped only after the group's leader has reported committed voters without it, so a replica that still counts is
- * never deleted.
+ * {@link Steering} says why a replica that still counts is never deleted.
  */
 final class Group {
-    private static final long STEER_US = 100_000;
-    // A node that has only just come back may be about to fail again, and its code is not yet compiled.
-    private static final long PROBATION_US = 10_000_000;
-
     private final String name;
     private final Loop loop;
     private final Node node;
@@ -45,12 +39,10 @@ final class Group {
     private final Caller caller;
     private final Callee callee;
     private volatile Placement placement;
-    private volatile @Nullable Lead lead;
+    private volatile @Nullable Steering steering;
+    private volatile @Nullable ReplicatedService service;
     private volatile @Nullable Member member;
     private long directoryVersion;
-    private Runnable onOverride = () -> {};
-    private long unfitUntilUs;
-    private Loop.Timer steering = () -> {};
 
     /** What the groups of one node share. */
     record Node(GuardedTransport transport, ReplicaNode replicas, Peers peers) {}
@@ -77,6 +69,7 @@ final class Group {
             Member held = member;
             if (held != null && !holds) {
                 member = null;
+                service = null;
                 held.remove();
             }
         });
@@ -96,7 +89,7 @@ final class Group {
             Member held = member;
             boolean waited = held != null && held.forceRecovery();
             if (waited) {
-                onOverride.run();
+                requireNonNull(service).overridden();
             }
             forced.accept(waited);
         });
@@ -118,7 +111,19 @@ final class Group {
     /** Null unless this node leads. */
     @Nullable
     Lead lead() {
-        return lead;
+        Steering leading = steering;
+        return leading == null ? null : leading.lead();
+    }
+
+    /** Whether this node could not serve if it led. */
+    boolean isHung() {
+        ReplicatedService held = service;
+        return held != null && held.isHung();
+    }
+
+    /** Only on the loop. {@link #placement} may be newer for a moment, and is never older. */
+    long directoryVersion() {
+        return directoryVersion;
     }
 
     /** Whether this node votes in the group, or is not meant to. */
@@ -142,76 +147,17 @@ final class Group {
     }
 
     private void open(Placement place) {
-        ReplicatedService service = services.get();
+        ReplicatedService fresh = services.get();
         boolean founder = place.getFoundersList().contains(self())
                 && !place.getDepartedList().contains(self());
         List<String> others =
                 place.getHoldersList().stream().filter(n -> !n.equals(self())).toList();
         Member opened = founder
-                ? node.replicas.start(name, place.getFoundersList(), loop, new Watched(service))
-                : node.replicas.join(name, others, loop, new Watched(service));
-        service.attach(opened);
-        onOverride = service::overridden;
+                ? node.replicas.start(name, place.getFoundersList(), loop, new Watched(fresh))
+                : node.replicas.join(name, others, loop, new Watched(fresh));
+        fresh.attach(opened);
+        service = fresh;
         member = opened;
-    }
-
-    private void steer(ReplicatedService service, long term) {
-        Member held = member;
-        if (held == null) {
-            return;
-        }
-        List<String> wanted = placement.getWantedList();
-        // Even when the voters are as wanted: the member may still be carrying out an earlier wish.
-        held.changeMembers(wanted);
-        boolean settled = !held.isChangingMembers()
-                && held.members().size() == wanted.size()
-                && held.members().containsAll(wanted);
-        lead = Lead.newBuilder()
-                .setGroup(name)
-                .setTerm(term)
-                .setSettledIn(settled && held.status().ready().containsAll(others(wanted)) ? directoryVersion : 0)
-                .build();
-        steering = loop.after(STEER_US, () -> steer(service, term));
-        String successor = successor(held, wanted);
-        if (successor != null && service.drain()) {
-            held.transferLeadership(successor);
-        }
-    }
-
-    private @Nullable String successor(Member held, List<String> wanted) {
-        List<String> fit = others(held.status().ready()).stream()
-                .filter(held.members()::contains)
-                .filter(this::isStaying)
-                .toList();
-        List<String> quick = fit.stream().filter(n -> !isSlow(n)).toList();
-        String preferred = wanted.get(0);
-        if (!quick.contains(preferred)) {
-            unfitUntilUs = loop.nowUs() + PROBATION_US;
-        }
-        Heartbeat own = node.peers.heartbeat(self());
-        if (own != null && (own.getStopping() || own.getSlow())) {
-            List<String> heirs = quick.isEmpty() && own.getStopping() ? fit : quick;
-            // Each group starts from another member, so that one node does not inherit everything.
-            return heirs.stream()
-                    .min(Comparator.comparing((String n) -> !n.equals(preferred))
-                            .thenComparing(n -> Math.floorMod(fit.indexOf(n) + name.hashCode(), fit.size())))
-                    .orElse(null);
-        }
-        return loop.nowUs() >= unfitUntilUs ? preferred : null;
-    }
-
-    private boolean isStaying(String peer) {
-        Heartbeat beat = node.peers.heartbeat(peer);
-        return beat != null && !beat.getStopping();
-    }
-
-    private boolean isSlow(String peer) {
-        Heartbeat beat = node.peers.heartbeat(peer);
-        return beat != null && beat.getSlow();
-    }
-
-    private List<String> others(List<String> nodes) {
-        return nodes.stream().filter(n -> !n.equals(self())).toList();
     }
 
     /** Passes everything on, and notices when the leadership begins and ends. */
@@ -241,15 +187,16 @@ final class Group {
         public void startedLeading(long term) {
             service.startedLeading(term);
             callee.startServing(service);
-            unfitUntilUs = loop.nowUs() + PROBATION_US;
-            steer(service, term);
+            Steering begun = new Steering(Group.this, loop, node, requireNonNull(member), service, term);
+            steering = begun;
+            begun.steer();
             node.peers.announce();
         }
 
         @Override
         public void stoppedLeading() {
-            steering.cancel();
-            lead = null;
+            requireNonNull(steering).stop();
+            steering = null;
             // First, so that the "unavailable" of each open request is not passed on: its caller asks the next leader.
             callee.stopServing();
             service.stoppedLeading();

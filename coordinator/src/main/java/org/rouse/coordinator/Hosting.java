@@ -219,6 +219,7 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
                         new Shard(name, own, leaders, transport, this, seeds.split()),
                         new History(name, own, resources.disk(), resources.background(), HISTORY_FILES),
                         own,
+                        leaders,
                         resources.background()));
     }
 
@@ -253,6 +254,11 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
             }
         }
         return leads;
+    }
+
+    @Override
+    public List<String> hung() {
+        return groups.stream().filter(Group::isHung).map(Group::name).toList();
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.history.History;
 import org.rouse.coordinator.peers.ReplicatedService;
 import org.rouse.coordinator.plans.Packing;
@@ -23,10 +24,13 @@ final class ShardService implements ReplicatedService {
 
     private final Shard shard;
     private final History history;
+    private final Pulse pulse;
     private final Loop loop;
     private final Executor background;
 
-    ShardService(Shard shard, History history, Loop loop, Executor background) {
+    /** {@code leadersLoop} is the one that the shard was given for its leader, if any. */
+    ShardService(Shard shard, History history, Loop loop, @Nullable Loop leadersLoop, Executor background) {
+        pulse = new Pulse(leadersLoop == null ? Runnable::run : leadersLoop::execute);
         this.history = history;
         this.shard = shard;
         this.loop = loop;
@@ -73,6 +77,16 @@ final class ShardService implements ReplicatedService {
             result.accept(
                     Result.newBuilder().setInstalled(shard.installedVersion()).build());
         }
+    }
+
+    @Override
+    public void probe() {
+        pulse.probe();
+    }
+
+    @Override
+    public boolean isHung() {
+        return pulse.hasStopped();
     }
 
     @Override

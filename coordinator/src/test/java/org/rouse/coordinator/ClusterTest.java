@@ -6,8 +6,10 @@ import static org.rouse.coordinator.TestCluster.name;
 import static org.rouse.coordinator.TestCluster.number;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.rouse.coordinator.mending.Repairs;
@@ -227,6 +229,98 @@ class ClusterTest {
         cluster.clock.advance(2 * SECOND_US);
 
         assertThat(sentToNewcomer).isEmpty();
+    }
+
+    /** The newcomer deletes its replica once it hears, and one more failure would then leave no majority. */
+    @Test
+    void aLeaderWithAnOldDirectoryDoesNotCarryOutAMoveThatWasCalledOff() {
+        TestCluster cluster = started(3, 3, 1);
+        int first = leader(cluster, "b1");
+        String follower = name(first % 3 + 1);
+        String heir = name((first + 1) % 3 + 1);
+        String newcomer = name(4);
+        Set<String> unreplicated = new HashSet<>(Set.of(newcomer));
+        Set<String> uninformed = new HashSet<>();
+        cluster.losesTo = (node, mailbox) -> switch (mailbox) {
+            case "raft/b1" -> unreplicated.contains(node);
+            case "raft/(catalog)" -> uninformed.contains(node) || node.equals(newcomer);
+            default -> mailbox.equals("peers") && uninformed.contains(node);
+        };
+        cluster.start(4);
+        cluster.await(cluster.node(first).addCoordinator(newcomer));
+        cluster.await(cluster.node(first).removeCoordinator(follower));
+
+        uninformed.addAll(List.of(heir, newcomer));
+        CompletableFuture<Void> unusedAdding = cluster.node(first).addCoordinator(follower);
+        CompletableFuture<Void> unusedRemoving = cluster.node(first).removeCoordinator(newcomer);
+        cluster.runUntil(() -> !cluster.node(first).membersOf("b1").contains(newcomer), 5);
+        assertThat(cluster.node(number(heir)).membersOf("b1")).contains(newcomer);
+
+        unreplicated.add(follower);
+        cluster.clock.advance(SECOND_US);
+        CompletableFuture<Void> unusedHanding = cluster.node(first).handOver();
+        cluster.runUntil(() -> name(leader(cluster, "b1")).equals(heir), 5);
+        unreplicated.clear();
+        cluster.clock.advance(3 * SECOND_US);
+
+        uninformed.remove(newcomer);
+        cluster.runUntil(() -> !cluster.node(4).membersOf("b1").contains(newcomer), 5);
+        cluster.kill(first);
+        uninformed.clear();
+        cluster.clock.advance(2 * SECOND_US);
+        assertCommits(cluster, number(heir), "b1", "k");
+    }
+
+    @Test
+    void aLeaderWhoseOwnLoopHangsGivesUpOfficeAndGetsItBackOnlyOnceThatRunsAgain() {
+        TestCluster cluster = withSpareLoops();
+        int first = leader(cluster, "b1");
+        long term = terms(cluster).get(0);
+        cluster.spareLoop(first).hang();
+        cluster.runUntil(() -> leader(cluster, "b1") != first, 6);
+        assertCommits(cluster, first, "b1", "k");
+        cluster.clock.advance(60 * SECOND_US);
+        assertThat(terms(cluster)).containsExactly(term + 1);
+
+        cluster.spareLoop(first).resume();
+        cluster.runUntil(() -> leader(cluster, "b1") == first, 20);
+        assertCommits(cluster, first, "b1", "later");
+        assertThat(notes(cluster, first, "b1")).isEqualTo(2);
+    }
+
+    @Test
+    void aLeaderWhoseOwnLoopIsFarBehindOrHeldUpForSecondsKeepsOffice() {
+        TestCluster cluster = withSpareLoops();
+        int first = leader(cluster, "b1");
+        SpareLoop own = cluster.spareLoop(first);
+        own.hang();
+        cluster.clock.advance(4 * SECOND_US);
+        own.resume();
+        for (int second = 0; second < 20; second++) {
+            own.lagUs = second * SECOND_US;
+            cluster.clock.advance(SECOND_US);
+            assertThat(leader(cluster, "b1")).isEqualTo(first);
+        }
+    }
+
+    @Test
+    void aPauseOfTheWholeProcessIsNotTakenForAHungLeader() {
+        TestCluster cluster = withSpareLoops();
+        List<Long> terms = terms(cluster);
+        SpareLoop own = cluster.spareLoop(leader(cluster, "b1"));
+        own.hang();
+        cluster.clock.advance(SECOND_US / 2);
+        cluster.skippedUs += 10 * SECOND_US;
+        cluster.clock.advance(SECOND_US / 2);
+        own.resume();
+        cluster.clock.advance(SECOND_US);
+        assertThat(terms(cluster)).isEqualTo(terms);
+    }
+
+    private static TestCluster withSpareLoops() {
+        TestCluster cluster = new TestCluster(3, 3, true);
+        cluster.await(cluster.node(1).apply(Sites.of(1, ""), "ann", "a test"));
+        return cluster;
     }
 
     private static TestCluster started(int coordinators, int replicas, int buildings) {

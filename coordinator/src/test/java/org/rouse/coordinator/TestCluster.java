@@ -33,13 +33,24 @@ final class TestCluster {
     /** The same, by the node that it is for too. */
     BiPredicate<String, String> losesTo = (node, mailbox) -> false;
 
+    /** Moves the nodes' clocks on without running anything, as a pause of their processes does. */
+    long skippedUs;
+
     private final SplittableRandom random = new SplittableRandom(1);
+    private final Map<Integer, SpareLoop> spareLoops = new HashMap<>();
+    private final boolean hasSpareLoops;
     private final NodeSettings settings;
     private final Map<String, Life> lives = new HashMap<>();
     private final Map<Integer, CoordinatorNode> nodes = new HashMap<>();
     private final Map<Integer, SimulatedDisk> disks = new HashMap<>();
 
     TestCluster(int founders, int replicas) {
+        this(founders, replicas, false);
+    }
+
+    /** With spare loops, the leader of a site's only building has one to itself. */
+    TestCluster(int founders, int replicas, boolean hasSpareLoops) {
+        this.hasSpareLoops = hasSpareLoops;
         List<String> names =
                 IntStream.rangeClosed(1, founders).mapToObj(TestCluster::name).toList();
         settings = new NodeSettings(names, replicas, Token.hash(ADMIN_SECRET));
@@ -63,10 +74,15 @@ final class TestCluster {
         return disks.computeIfAbsent(number, n -> new SimulatedDisk(clock, random.split()));
     }
 
+    SpareLoop spareLoop(int number) {
+        return Objects.requireNonNull(spareLoops.get(number));
+    }
+
     void start(int number) {
         Life life = connect(name(number));
-        NodeResources resources =
-                new NodeResources(List.of(life, life), life::execute, life, disk(number), random.split());
+        spareLoops.put(number, new SpareLoop(life));
+        List<Loop> loops = hasSpareLoops ? List.of(life, life, spareLoop(number)) : List.of(life, life);
+        NodeResources resources = new NodeResources(loops, life::execute, life, disk(number), random.split());
         nodes.put(number, CoordinatorNode.start(settings, resources, why -> {
             throw new AssertionError(why);
         }));
@@ -126,7 +142,7 @@ final class TestCluster {
 
         @Override
         public long nowUs() {
-            return clock.nowUs();
+            return clock.nowUs() + skippedUs;
         }
 
         @Override

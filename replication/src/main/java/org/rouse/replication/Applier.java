@@ -25,6 +25,7 @@ final class Applier {
     private final Boot boot;
     private final TreeMap<String, Rejoined> rejoined = new TreeMap<>();
     private ByteString fragments = ByteString.EMPTY;
+    private long fence;
     private int lastTerm;
     private long snapshotBytes;
     private long bytesSinceSnapshot;
@@ -55,6 +56,8 @@ final class Applier {
             fragments = fragments.concat(entry.getFragment());
         } else if (entry.hasRejoined()) {
             note(entry.getRejoined(), raft);
+        } else if (entry.hasFence()) {
+            fence = Math.max(fence, entry.getFence());
         }
         bytesSinceSnapshot += weight(entry);
         long least = sizes.snapshotAfterBytes();
@@ -63,6 +66,10 @@ final class Applier {
                 || index % sizes.snapshotEveryEntries() == 0) {
             compact(raft, index);
         }
+    }
+
+    long fence() {
+        return fence;
     }
 
     /** The log is being replaced, so a snapshot that is still being encoded is of no use. */
@@ -74,7 +81,7 @@ final class Applier {
     Supplier<Snapshot> snapshot(SnapshotHeader.Builder header) {
         ByteString unfinished = fragments;
         Supplier<List<byte[]>> captured = machine.snapshot();
-        header.addAllRejoined(rejoined.values());
+        header.addAllRejoined(rejoined.values()).setFence(fence);
         return () -> {
             List<ByteString> chunks = new ArrayList<>();
             chunks.add(unfinished);
@@ -88,6 +95,7 @@ final class Applier {
         fragments = chunks.get(0);
         lastTerm = snapshot.header().getLast().getTerm();
         snapshot.header().getRejoinedList().forEach(record -> note(record, raft));
+        fence = snapshot.header().getFence();
         snapshotBytes = snapshot.bytes();
         machine.restore(chunks.stream().skip(1).map(ByteString::toByteArray).toList());
     }

@@ -121,6 +121,19 @@ final class GroupMember implements Member {
     }
 
     @Override
+    public long fence() {
+        return roles.fence();
+    }
+
+    @Override
+    public void raiseFence(long to) {
+        Leader leader = roles.serving();
+        if (leader != null && to > fence()) {
+            leader.raiseFence(to);
+        }
+    }
+
+    @Override
     public boolean forceRecovery() {
         if (roles.isClosed() || leader() != null || roles.raft().lastIndex() == 0) {
             return false;

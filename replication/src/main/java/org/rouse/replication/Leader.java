@@ -175,6 +175,10 @@ final class Leader {
         wantedVoters = voters;
     }
 
+    void raiseFence(long to) {
+        queue.add(Entry.newBuilder().setFence(to));
+    }
+
     List<String> ready() {
         List<String> ready = new ArrayList<>(List.of(seat.self()));
         feeds.forEach((node, feed) -> {

@@ -26,6 +26,14 @@ public interface Member extends Replica {
     void changeMembers(List<String> voters);
 
     /**
+     * A number in the log, which only rises. By it one leader tells all later ones that older wishes for members are void.
+     */
+    long fence();
+
+    /** Proposes that, if this member leads. Safe to repeat. */
+    void raiseFence(long to);
+
+    /**
      * An operator's override for a group that waits for members that will never return: go on from this member's log,
      * with it as the only voter, in a term above every earlier one. Entries that only the others had are lost.
      *

@@ -76,6 +76,10 @@ final class Roles {
         return raft;
     }
 
+    long fence() {
+        return applier.fence();
+    }
+
     /** Null unless the machine has been told that it leads. */
     @Nullable
     Leader serving() {

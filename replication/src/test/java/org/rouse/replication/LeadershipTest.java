@@ -168,6 +168,18 @@ class LeadershipTest {
     }
 
     @Test
+    void aFenceNeverFallsAndOutlivesSnapshotsAndRestarts() {
+        Cluster cluster = Cluster.running(3, 9, Cluster.SMALL);
+        cluster.leader().member().raiseFence(7);
+        cluster.leader().member().raiseFence(5);
+        cluster.load(3_000 * MS, MS, 200);
+        cluster.hosts.forEach(Host::kill);
+        cluster.hosts.forEach(Host::start);
+        cluster.settle();
+        assertThat(cluster.hosts).allMatch(host -> host.member().fence() == 7);
+    }
+
+    @Test
     void aNewcomerThatIsDownNeverBecomesAVoter() {
         Cluster cluster = Cluster.running(1, 9, Cluster.SMALL);
         cluster.leader().member().changeMembers(List.of("coordinator-1", "coordinator-2"));

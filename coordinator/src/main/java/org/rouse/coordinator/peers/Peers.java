@@ -38,6 +38,8 @@ public final class Peers {
 
         List<Lead> leads();
 
+        List<String> hung();
+
         void heardLead(String from, Lead lead);
 
         void offered(Directory directory);
@@ -92,7 +94,8 @@ public final class Peers {
                         .setSentUs(loop.nowUs())
                         .setRoundTripUs(roundTripUs)
                         .setSlow(RoundTrips.isSlow(roundTripUs, othersUs))
-                        .addAllLeads(node.leads()))
+                        .addAllLeads(node.leads())
+                        .addAllHung(node.hung()))
                 .build();
         for (Seat seat : directory.getCoordinatorsList()) {
             post.send(seat.getNode(), beat);

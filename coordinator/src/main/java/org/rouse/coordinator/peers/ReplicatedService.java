@@ -10,6 +10,14 @@ public interface ReplicatedService extends Replica.Machine, Service {
     /** An operator has forced this member to go on alone, so its log may have lost its end. */
     default void overridden() {}
 
+    /** Called ten times a second while this member leads. */
+    default void probe() {}
+
+    /** Whether a thread that it needs in order to lead has stopped answering probes. Any thread may ask. */
+    default boolean isHung() {
+        return false;
+    }
+
     /** Called often while the leadership is to be handed over. True once that would fail no request. */
     default boolean drain() {
         return true;

@@ -1,0 +1,142 @@
+package org.rouse.coordinator;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.rouse.coordinator.peers.Peers;
+import org.rouse.coordinator.peers.ReplicatedService;
+import org.rouse.coordinator.proto.Heartbeat;
+import org.rouse.coordinator.proto.Lead;
+import org.rouse.coordinator.proto.Placement;
+import org.rouse.platform.Loop;
+import org.rouse.replication.Member;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * For one term in which this node leads a group: steers the voters to the wanted members, and the leadership to the first
+ * of them that is fit. It runs on the group's loop.
+ *
+ * <p>A holder is dropped only after a leader has reported that the voters are committed without it. That leader first
+ * logs its directory's version as a fence, and no leader with an older directory changes the members. So a replica that
+ * counts, or may yet be made to, is never deleted.
+ */
+final class Steering {
+    private static final Logger LOG = LoggerFactory.getLogger(Steering.class);
+    private static final long STEER_US = 100_000;
+    // A node that has only just come back may be about to fail again, and its code is not yet compiled.
+    private static final long PROBATION_US = 10_000_000;
+
+    private final Group group;
+    private final Loop loop;
+    private final Peers peers;
+    private final String self;
+    private final Member member;
+    private final ReplicatedService service;
+    private final long term;
+    private volatile @Nullable Lead lead;
+    private long unfitUntilUs;
+    private Loop.Timer timer = () -> {};
+
+    Steering(Group group, Loop loop, Group.Node node, Member member, ReplicatedService service, long term) {
+        this.group = group;
+        this.loop = loop;
+        this.member = member;
+        this.service = service;
+        this.term = term;
+        peers = node.peers();
+        self = node.transport().self();
+        unfitUntilUs = loop.nowUs() + PROBATION_US;
+    }
+
+    /** Any thread may ask. */
+    @Nullable
+    Lead lead() {
+        return lead;
+    }
+
+    /** Repeats itself until it is stopped. */
+    void steer() {
+        Placement placement = group.placement();
+        lead = Lead.newBuilder()
+                .setGroup(group.name())
+                .setTerm(term)
+                .setSettledIn(steerMembers(placement) ? group.directoryVersion() : 0)
+                .build();
+        timer = loop.after(STEER_US, this::steer);
+        boolean wasHung = service.isHung();
+        service.probe();
+        if (service.isHung() && !wasHung) {
+            LOG.error(
+                    "{}: the leader's thread on {} hangs. Take a thread dump for a report, and restart this node.",
+                    group.name(),
+                    self);
+            peers.announce();
+        }
+        String successor = successor(placement.getWanted(0));
+        if (successor != null && (service.isHung() || service.drain())) {
+            member.transferLeadership(successor);
+        }
+    }
+
+    void stop() {
+        timer.cancel();
+    }
+
+    /** True if a move is over for good. */
+    private boolean steerMembers(Placement placement) {
+        long version = group.directoryVersion();
+        if (version < member.fence()) {
+            return false;
+        }
+        List<String> wanted = placement.getWantedList();
+        // Even when the voters are as wanted: the member may still be carrying out an earlier wish.
+        member.changeMembers(wanted);
+        if (placement.getHoldersCount() > wanted.size()) {
+            member.raiseFence(version);
+        }
+        return member.fence() == version
+                && !member.isChangingMembers()
+                && member.members().size() == wanted.size()
+                && member.members().containsAll(wanted)
+                && member.status().ready().containsAll(others(wanted));
+    }
+
+    private @Nullable String successor(String preferred) {
+        List<String> fit = others(member.status().ready()).stream()
+                .filter(member.members()::contains)
+                .filter(peer -> says(peer, beat -> !mustLeave(beat)))
+                .toList();
+        List<String> quick =
+                fit.stream().filter(peer -> !says(peer, Heartbeat::getSlow)).toList();
+        if (!quick.contains(preferred)) {
+            unfitUntilUs = loop.nowUs() + PROBATION_US;
+        }
+        boolean leaving = says(self, this::mustLeave);
+        if (leaving || says(self, Heartbeat::getSlow)) {
+            List<String> heirs = quick.isEmpty() && leaving ? fit : quick;
+            // Each group starts from another member, so that one node does not inherit everything.
+            return heirs.stream()
+                    .min(Comparator.comparing((String heir) -> !heir.equals(preferred))
+                            .thenComparing(heir -> Math.floorMod(
+                                    fit.indexOf(heir) + group.name().hashCode(), fit.size())))
+                    .orElse(null);
+        }
+        return loop.nowUs() >= unfitUntilUs ? preferred : null;
+    }
+
+    private boolean mustLeave(Heartbeat beat) {
+        return beat.getStopping() || beat.getHungList().contains(group.name());
+    }
+
+    /** False of a node that is down. */
+    private boolean says(String node, Predicate<Heartbeat> claim) {
+        Heartbeat beat = peers.heartbeat(node);
+        return beat != null && claim.test(beat);
+    }
+
+    private List<String> others(List<String> nodes) {
+        return nodes.stream().filter(node -> !node.equals(self)).toList();
+    }
+}
