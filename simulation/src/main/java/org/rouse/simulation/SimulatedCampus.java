@@ -243,7 +243,8 @@ public final class SimulatedCampus implements Cluster {
             case ISOLATE -> network.isolate(name, begins);
             case STOP -> {
                 if (begins) {
-                    CompletableFuture<Void> unused = node(name).map(CoordinatorNode::handOver).orElse(null);
+                    CompletableFuture<Void> unused =
+                            node(name).map(CoordinatorNode::handOver).orElse(null);
                 } else {
                     node.kill();
                     node.revive();

@@ -1,12 +1,12 @@
 package org.rouse.verification.report;
 
-import java.util.NavigableMap;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongToIntFunction;
