@@ -72,9 +72,18 @@ The sweep took batches of 10,000 from seed 3,000,001, each at the newest commit.
 19,000 were played with a changed generator that made spare nodes, long faults, cuts or small batteries common. Four of those failed,
 so a bias finds rare faults faster than more seeds do.
 
-**Still open:** 7102393 at ef747d5, with small batteries in every seed. A device allowed 1.4 s a day spent 3.6 s with no `safety` rule. It
-appears that a deposed gateway, back from a pause and cut off, called it for its 3 s of grace while the device ignored its old epoch.
-I did not confirm that.
+7102393 (at ef747d5, with three devices in ten frugal in every seed) was the last one open. A device allowed 1.4 s a day spent 3.6 s
+with no `safety` rule. A trace showed 112 calls in 3 s from a deposed gateway, back from a pause and cut off, while the device dropped
+its frames for their old epoch. The device listened to any call until its overdraft was gone.
+
+| option | |
+|---|---|
+| A shorter grace for a gateway that has lost its shard | It mends one caller only, and outcomes need the grace during an election. |
+| Mask calls once the bucket is empty | Then no `safety` part could reach the overdraft. |
+| Give calls a fixed share of the overdraft | Once that is spent, one lost frame costs a `safety` part a minute, for hours after. |
+| **Double a pause after each call that brings nothing** | Chosen. The cost grows with the logarithm of the spate, and one frame of the true gateway clears it. |
+
+`BatteryTest` plays an hour of such calls.
 
 443059 (an outcome 15.2 s into a 10 s deadline) cannot be played again: its commit was rebased away, and the seed passes at both
 neighbours. It fits the restarted deadline, but that is not proved. 1054224 and 18129 were false alarms; see

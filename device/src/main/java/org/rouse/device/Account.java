@@ -55,7 +55,7 @@ final class Account {
     void settle(boolean onTransactions) {
         long nowUs = board.uptimeUs();
         long spentUs = board.extraAwakeUs() - settledAwakeUs;
-        double refillUs = (nowUs - settledAtUs) * refillRate;
+        double refillUs = refillUs(nowUs - settledAtUs);
         settledAtUs = nowUs;
         settledAwakeUs += spentUs;
         balanceUs = Math.min(fullUs, balanceUs + refillUs);
@@ -66,6 +66,11 @@ final class Account {
             unavoidableBalanceUs = Math.max(-fullUs / 100, unavoidableBalanceUs - spentUs);
             board.log().unavoidable(spentUs);
         }
+    }
+
+    /** What the allowance pays for over this long. */
+    double refillUs(long elapsedUs) {
+        return elapsedUs * refillRate;
     }
 
     /** Mostly this rides with a record that is being written anyway. */

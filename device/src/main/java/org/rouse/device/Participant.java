@@ -36,6 +36,7 @@ public final class Participant implements Firmware {
     private final Reporter reporter;
     private final Waiter waiter;
     private final Attention attention;
+    private final IdleCalls idleCalls;
     private final Sampler sampler;
     private final Voter voter;
     private final Stamps stamps;
@@ -68,6 +69,7 @@ public final class Participant implements Firmware {
         stamps = new Stamps(board);
         waiter = new Waiter(board, memory, outbox, account, stamps);
         attention = new Attention(board, account);
+        idleCalls = new IdleCalls(board, account);
         sampler = new Sampler(board, memory, journal, waiter);
         readiness = new Readiness(board, memory);
         voter = new Voter(board, memory, journal, outbox, waiter, attention, account, sampler, readiness);
@@ -114,6 +116,7 @@ public final class Participant implements Firmware {
     public void wakeCall() {
         onTransactions = true;
         turn(() -> {
+            idleCalls.called();
             if (readiness.heedsCall()) {
                 attention.expect(Timing.AFTER_CALL_US);
             }
@@ -203,17 +206,17 @@ public final class Participant implements Firmware {
                 board.sleep();
             }
         }
-        if (hearsCalls != account.mayListen()) {
+        if (hearsCalls != (account.mayListen() && !idleCalls.areMasked())) {
             hearsCalls = !hearsCalls;
             board.hearWakeCalls(hearsCalls);
         }
         long nextUs = Math.min(attention.nextUs(), Math.min(waiter.nextUs(), outbox.nextUs()));
         nextUs = Math.min(nextUs, joiner != null ? joiner.nextUs() : Math.min(sampler.nextUs(), reporter.nextUs()));
-        nextUs = Math.min(nextUs, holdTimers.nextUs());
+        nextUs = Math.min(nextUs, Math.min(holdTimers.nextUs(), idleCalls.nextUs()));
         if (asked) {
 
             nextUs = Math.min(nextUs, board.uptimeUs() + Math.min(Account.SETTLE_EVERY_US, account.listenableUs()));
-        } else if (!hearsCalls) {
+        } else if (!account.mayListen()) {
             nextUs = Math.min(nextUs, account.hearsAgainAtUs());
         }
         // Samples only put the heartbeat off, so its timer is left to run out instead of being set at each of them.
@@ -239,6 +242,7 @@ public final class Participant implements Firmware {
             epoch = frame.epoch();
             stamps.forget();
         }
+        idleCalls.answered();
         for (Downlink item : frame.items()) {
             take(item, frame);
         }

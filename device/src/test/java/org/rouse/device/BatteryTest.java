@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Downlink;
+import org.rouse.wire.Frame;
 import org.rouse.wire.Hints;
 import org.rouse.wire.Uplink.Answer;
 
@@ -68,6 +69,36 @@ class BatteryTest {
     }
 
     @Test
+    void anHourOfCallsFromADeposedGatewayLeavesTheOverdraftToSafety() {
+        Frame deposed = rig.seal(prepare(1, 1, put(DAMPER, 1)));
+        rig.epoch = 2;
+        rig.tell(new Downlink.Floor(ME, 1));
+        long joiningUs = rig.board.awakeUs;
+        for (int call = 0; call < 180_000; call++) {
+            rig.board.call();
+            rig.deliver(deposed);
+        }
+        assertThat(rig.board.awakeUs - joiningUs).isBetween(DAY_US, DAY_US + DAY_US / 24 + 1_500_000);
+        assertThat(rig.ask(safety(1))).isEqualTo(Answer.OK);
+    }
+
+    @Test
+    void anOverdrawnDeviceHearsCallsAgainSoonAfterABriefSpateAndAtOnceAfterAFrame() {
+        spendSeconds(90);
+        rig.board.runMs(100);
+        for (int call = 0; call < 150; call++) {
+            rig.board.call();
+            rig.board.runMs(20);
+        }
+        assertThat(isWokenByACall()).isFalse();
+        rig.board.runMs(3_000);
+        for (int call = 0; call < 20; call++) {
+            assertThat(isWokenByACall()).as("call %d", call).isTrue();
+            rig.tell(new Downlink.Linger(ME, 0));
+        }
+    }
+
+    @Test
     void aReportThatNobodyAnswersForAnHourCostsAFractionOfADay() {
         rig.sense(PPM, 600);
         rig.board.runMs(3_600_000);
@@ -89,6 +120,13 @@ class BatteryTest {
         }
         assertThat(rig.frames).as("frames in 100 s").isBetween(40, 60);
         assertThat(rig.ask(prepare(1, 1, put(DAMPER, 1)))).isEqualTo(Answer.OK);
+    }
+
+    private boolean isWokenByACall() {
+        rig.board.runMs(100);
+        rig.board.call();
+        rig.board.runMs(5);
+        return rig.board.listening;
     }
 
     private void spendSeconds(int seconds) {
