@@ -282,7 +282,7 @@ public final class Participant implements Firmware {
             attention.served();
             voter.release(release.number());
             if (release.confirmed() && memory.isOver(release.number()) && account.mayAnswer()) {
-                outbox.say(new Uplink.Applied(release.number()), 1);
+                outbox.say(new Uplink.Applied(release.number()), memory.path().reportCopies());
             }
         } else if (item instanceof Downlink.Floor floor) {
             voter.raiseFloor(floor.floor());

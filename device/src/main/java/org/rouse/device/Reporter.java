@@ -9,7 +9,8 @@ import org.rouse.wire.Uplink;
  * Decides when unlogged samples go out.
  *
  * <pre>
- * idle --a sample--> due --> sending --> listening --no answer--> (asleep, once the quick tries are used) --> due
+ * idle --a sample--> due --> sending --> asleep while no answer can come --> listening
+ * listening --no answer--> (asleep, once the quick tries are used) --> due
  * listening --a wake call--> listening for longer;   any --logged--> idle
  * </pre>
  *
@@ -29,6 +30,7 @@ final class Reporter {
     private int copies = 1;
     private boolean sending;
     private long lastReportUs = Long.MIN_VALUE / 2;
+    private long listenFromUs;
     private long listenUntilUs;
     private long retryAtUs;
 
@@ -54,7 +56,7 @@ final class Reporter {
     }
 
     void called() {
-        if (!sending && listens() && tries < Timing.quickReports(memory.path())) {
+        if (!sending && awaitsAnswer() && tries < Timing.quickReports(memory.path())) {
             listenUntilUs = Math.max(listenUntilUs, board.uptimeUs() + Timing.REPORT_AFTER_CALL_US);
             retryAtUs = Math.max(retryAtUs, listenUntilUs);
         }
@@ -68,9 +70,8 @@ final class Reporter {
 
     void tick() {
         if (dueUs() <= board.uptimeUs()) {
-            int wanted = hasOnlyAHeartbeat()
-                    ? Timing.heartbeatCopies(tries)
-                    : tries == 0 ? memory.path().reportCopies() : 1;
+            int wanted =
+                    hasOnlyAHeartbeat() ? Timing.heartbeatCopies(tries) : Timing.reportCopies(memory.path(), tries);
             copies = account.samplesCostTooMuch() ? 1 : wanted;
             outbox.speak(copies);
         }
@@ -99,16 +100,24 @@ final class Reporter {
     }
 
     boolean listens() {
-        return reported > answered() && (sending || board.uptimeUs() < listenUntilUs);
+        return awaitsAnswer() && (sending || board.uptimeUs() >= listenFromUs);
     }
 
     long nextUs() {
-        return Math.min(dueUs(), !sending && listens() ? listenUntilUs : NEVER);
+        if (sending || !awaitsAnswer()) {
+            return dueUs();
+        }
+        return Math.min(dueUs(), listens() ? listenUntilUs : listenFromUs);
+    }
+
+    private boolean awaitsAnswer() {
+        return reported > answered() && (sending || board.uptimeUs() < listenUntilUs);
     }
 
     private void sent() {
         sending = false;
         long tookUs = (board.uptimeUs() - lastReportUs) / copies;
+        listenFromUs = board.uptimeUs() + Timing.napUs(memory.path());
         listenUntilUs = board.uptimeUs()
                 + Timing.reportListenUs(memory.path(), memory.hasOffer(), hasOnlyAHeartbeat() ? 1 : tries, tookUs);
         long pauseUs =

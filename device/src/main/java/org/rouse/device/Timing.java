@@ -58,12 +58,23 @@ final class Timing {
     private static final double QUEUES_A_HOP = 2.1;
     private static final double OFFER_QUEUES_A_HOP = 5;
     private static final long HOP_US = 3 * MS;
+    private static final long SHORTEST_HOP_US = 2_300;
 
     private Timing() {}
 
     /** From a frame's leaving until its answer is overdue: both ways over the path, a log write and some queueing. */
     static long answerUs(Downlink.Path path) {
         return ANSWER_US + ANSWER_A_HOP_US * path.hops();
+    }
+
+    /** How long to sleep after a frame has left: it has its other hops to go, and the answer all but its last. */
+    static long napUs(Downlink.Path path) {
+        return Math.max(0, 2 * (path.hops() - 1) * SHORTEST_HOP_US - WAKING_US);
+    }
+
+    /** A copy costs a tenth of the wait for an answer, but after a few tries loss is no longer the likely cause. */
+    static int reportCopies(Downlink.Path path, int tries) {
+        return tries < 4 ? path.reportCopies() : 1;
     }
 
     /** How many reports go out one on the heels of the other before the gateway counts as silent. */

@@ -42,6 +42,11 @@ final class Advice {
         timesTold = 0;
     }
 
+    /** An offer shows that the device has missed the end of its invitation, if that was told. */
+    void offered() {
+        timesTold = told != null && told.clock() == 0 ? 0 : timesTold;
+    }
+
     /** What to add to a frame for the device, unless it has been told often enough. */
     Optional<Downlink> next(double load, long nowUs) {
         Downlink.Path path = path(load, nowUs);

@@ -236,6 +236,7 @@ final class Contact {
     }
 
     private void offered(Uplink.Vote vote, long nowUs) {
+        advice.offered();
         if (peer.part(vote.number()) == null && !isExpected(nowUs)) {
             // Its "logged" can wait for the frame that the rest of its room is about to be woken for.
             expectedUs = nowUs;
