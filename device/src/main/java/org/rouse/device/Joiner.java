@@ -2,9 +2,11 @@ package org.rouse.device;
 
 import static org.rouse.device.Timing.NEVER;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.rouse.wire.DeviceLink;
 import org.rouse.wire.Downlink;
+import org.rouse.wire.Frame;
 import org.rouse.wire.Op;
 import org.rouse.wire.Uplink;
 
@@ -12,7 +14,8 @@ import org.rouse.wire.Uplink;
  * A blank device's request to join.
  *
  * <pre>
- * asking --a challenge for its nonce--> asking with the token --a welcome for its nonce--> joined
+ * asking --a challenge for its nonce--> asleep until its turn --> asking with the token
+ * asking with the token --a welcome for its nonce--> joined
  * </pre>
  *
  * The nonce is drawn afresh each time the device finds itself blank, so no earlier welcome can be played to it.
@@ -27,6 +30,7 @@ final class Joiner {
     private int token;
     private long count;
     private int tries;
+    private long queuedUs;
     private long askAtUs;
     private long listenUntilUs;
 
@@ -48,15 +52,18 @@ final class Joiner {
             address = challenge.device();
             token = challenge.token();
             tries = 0;
-            askAtUs = 0;
+            queuedUs = 0;
+            listenUntilUs = 0;
+            askAtUs = board.uptimeUs() + Math.min(challenge.waitMs() * Timing.MS, Timing.LONGEST_JOIN_WAIT_US);
         }
     }
 
-    /** A gateway has spoken to the device that this one was, so there is one to hear it, and a part may be waiting. */
-    void sought() {
-        if (askAtUs != NEVER && tries > Timing.JOIN_TRIES_WHEN_SOUGHT) {
-            tries = Timing.JOIN_TRIES_WHEN_SOUGHT;
-            askAtUs = Math.min(askAtUs, listenUntilUs + Timing.SECOND);
+    /** A gateway takes the device for joined, so there is one to hear it, and a part may be waiting. */
+    void sought(int soughtAddress) {
+        if (askAtUs != NEVER && (address < 0 || soughtAddress == address)) {
+            tries = Math.min(tries, Timing.JOIN_TRIES_WHEN_SOUGHT);
+            queuedUs = 0;
+            askAtUs = Math.min(askAtUs, listenUntilUs);
         }
     }
 
@@ -84,15 +91,16 @@ final class Joiner {
     }
 
     void tick(int windowInMs) {
-        if (askAtUs <= board.uptimeUs() && !outbox.isSending()) {
-            long askedUs = board.uptimeUs();
-            askAtUs = NEVER;
-            outbox.send(List.of(link.sealJoin(count++, new Uplink.Join(nonce, token, windowInMs))), () -> {
-                listenUntilUs = board.uptimeUs() + Timing.joinListenUs(board.uptimeUs() - askedUs);
-                long pauseUs = Timing.joinPauseUs(++tries, board.uptimeUs() - askedUs);
-                askAtUs = Math.min(askAtUs, listenUntilUs + pauseUs / 2 + Math.floorMod(board.random(), pauseUs));
-            });
+        long askedUs = board.uptimeUs();
+        if (askAtUs > askedUs || outbox.isSending()) {
+            return;
         }
+        askAtUs = NEVER;
+        List<Frame> copies = new ArrayList<>();
+        while (copies.size() < Timing.joinCopies(tries)) {
+            copies.add(link.sealJoin(count++, new Uplink.Join(nonce, token, windowInMs)));
+        }
+        outbox.send(copies, () -> sent((board.uptimeUs() - askedUs) / copies.size()));
     }
 
     boolean listens() {
@@ -101,5 +109,16 @@ final class Joiner {
 
     long nextUs() {
         return outbox.isSending() ? NEVER : Math.min(askAtUs, listens() ? listenUntilUs : NEVER);
+    }
+
+    private void sent(long tookUs) {
+        if (askAtUs != NEVER) {
+            // A challenge came while the request waited for the channel.
+            return;
+        }
+        listenUntilUs = board.uptimeUs() + Timing.joinListenUs(tookUs);
+        queuedUs += Timing.queuedUs(tookUs);
+        long pauseUs = Timing.joinPauseUs(++tries, queuedUs);
+        askAtUs = listenUntilUs + pauseUs / 2 + Math.floorMod(board.random(), pauseUs);
     }
 }

@@ -264,8 +264,8 @@ public final class Participant implements Firmware {
             blank.challenged(challenge);
         } else if (item instanceof Downlink.Welcome welcome && blank.accepts(welcome)) {
             join(welcome, frame);
-        } else if (item instanceof Downlink.Commit || item instanceof Downlink.Floor) {
-            blank.sought();
+        } else if (!(item instanceof Downlink.Welcome)) {
+            blank.sought(item.device());
         }
     }
 

@@ -117,7 +117,8 @@ final class Reporter {
     private void sent() {
         sending = false;
         long tookUs = (board.uptimeUs() - lastReportUs) / copies;
-        listenFromUs = board.uptimeUs() + Timing.napUs(memory.path());
+        // If the path is shorter than it was told, a nap after every try would miss every answer.
+        listenFromUs = board.uptimeUs() + (tries == 1 ? Timing.napUs(memory.path()) : 0);
         listenUntilUs = board.uptimeUs()
                 + Timing.reportListenUs(memory.path(), memory.hasOffer(), hasOnlyAHeartbeat() ? 1 : tries, tookUs);
         long pauseUs =

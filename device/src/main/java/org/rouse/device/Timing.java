@@ -42,6 +42,7 @@ final class Timing {
     static final int MOST_PONG_COPIES = 3;
     static final int JOIN_TRIES_WHEN_SOUGHT = 5;
     static final long FIRST_JOIN_JITTER_US = 2 * SECOND;
+    static final long LONGEST_JOIN_WAIT_US = MINUTE;
     /** Events that occur before the device has joined are kept in RAM for this long. */
     static final long BLANK_EVENT_US = 10 * SECOND;
 
@@ -72,9 +73,9 @@ final class Timing {
         return Math.max(0, 2 * (path.hops() - 1) * SHORTEST_HOP_US - WAKING_US);
     }
 
-    /** A copy costs a tenth of the wait for an answer, but after a few tries loss is no longer the likely cause. */
+    /** A copy costs far less than a wait in vain, but after a few tries loss is no longer the likely cause. */
     static int reportCopies(Downlink.Path path, int tries) {
-        return tries < 4 ? path.reportCopies() : 1;
+        return tries == 0 ? path.reportCopies() : tries < 4 ? Math.max(1, path.reportCopies() - 1) : 1;
     }
 
     /** How many reports go out one on the heels of the other before the gateway counts as silent. */
@@ -93,7 +94,7 @@ final class Timing {
 
     /** How much longer to listen after an unasked vote that took this long to leave. No hint has allowed for the queue. */
     static long offerPatienceUs(Downlink.Path path, long tookUs) {
-        return Math.min((long) (OFFER_QUEUES_A_HOP * path.hops() * Math.max(0, tookUs - 2 * HOP_US)), SECOND);
+        return Math.min((long) (OFFER_QUEUES_A_HOP * path.hops() * queuedUs(tookUs)), SECOND);
     }
 
     /** How long to sleep after that. */
@@ -133,17 +134,28 @@ final class Timing {
         return waitedUs < MINUTE ? 1 : 2;
     }
 
+    /** How much of the time that a frame took to leave shows a queue. */
+    static long queuedUs(long tookUs) {
+        return Math.max(0, tookUs - 2 * HOP_US);
+    }
+
+    /** A request to join that has gone unanswered is likely to have a bad path. */
+    static int joinCopies(int tries) {
+        return tries == 0 ? 1 : 2;
+    }
+
     /** How long to listen after a request to join that took this long to leave. */
     static long joinListenUs(long tookUs) {
-        return Math.min(30 * MS + 6 * tookUs, 300 * MS);
+        return Math.min(30 * MS + 4 * tookUs, 300 * MS);
     }
 
     /**
-     * How long to sleep after the {@code tries}th unanswered request to join. On an empty channel a loss is chance, and
-     * the next try comes soon. A queue means that the whole cell is joining, and waiting lets it drain.
+     * How long to sleep after the {@code tries}th unanswered request to join, when they have queued this long in all. On
+     * an empty channel a loss is chance, and the next try comes soon. Queue after queue means that the whole cell is
+     * joining, and waiting lets it drain.
      */
-    static long joinPauseUs(int tries, long tookUs) {
+    static long joinPauseUs(int tries, long queuedUs) {
         long leastUs = tries > 100 ? 15 * SECOND : tries > 40 ? 500 * MS : 40 * MS;
-        return leastUs + Math.min(12 * Math.max(0, tookUs - 2 * HOP_US), SECOND);
+        return leastUs + Math.min(30 * queuedUs, 2 * SECOND);
     }
 }

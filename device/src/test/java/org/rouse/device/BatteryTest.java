@@ -73,12 +73,12 @@ class BatteryTest {
         Frame deposed = rig.seal(prepare(1, 1, put(DAMPER, 1)));
         rig.epoch = 2;
         rig.tell(new Downlink.Floor(ME, 1));
-        long joiningUs = rig.board.awakeUs;
+        
         for (int call = 0; call < 180_000; call++) {
             rig.board.call();
             rig.deliver(deposed);
         }
-        assertThat(rig.board.awakeUs - joiningUs).isBetween(DAY_US, DAY_US + DAY_US / 24 + 1_500_000);
+        assertThat(rig.board.awakeUs - rig.board.log.unavoidableUs).isBetween(DAY_US, DAY_US + DAY_US / 24 + 1_500_000);
         assertThat(rig.ask(safety(1))).isEqualTo(Answer.OK);
     }
 

@@ -57,6 +57,31 @@ class JoinTest {
     }
 
     @Test
+    void aChallengedDeviceSleepsUntilItsTurnWhateverOthersAreTold() {
+        Rig rig = new Rig();
+        rig.board.runMs(2500);
+        long nonce = rig.last(Uplink.Join.class).nonce();
+        rig.tell(new Downlink.Challenge(ME, nonce, 77, 5000), new Downlink.Floor(ME + 1, 1));
+        rig.forgetHistory();
+        long awakeUs = rig.board.awakeUs;
+        rig.board.runMs(4900);
+        assertThat(rig.board.awakeUs).isEqualTo(awakeUs);
+        rig.board.runMs(100);
+        assertThat(rig.last(Uplink.Join.class).token()).isEqualTo(77);
+    }
+
+    @Test
+    void aBlankDeviceThatHasBackedOffAsksAtOnceWhenItIsSentAPrepare() {
+        Rig rig = new Rig();
+        rig.board.runMs(120_000);
+        rig.forgetHistory();
+        rig.board.runMs(100);
+        assertThat(rig.heard).isEmpty();
+        rig.tell(prepare(1, 1, put(DAMPER, 100)));
+        assertThat(rig.heard).isNotEmpty();
+    }
+
+    @Test
     void aSnapshotLargerThanAFrameIsRestored() {
         Rig rig = new Rig();
         rig.join(

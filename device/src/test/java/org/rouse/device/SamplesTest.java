@@ -36,6 +36,20 @@ class SamplesTest {
     }
 
     @Test
+    void aFarSensorSleepsUntilAnAnswerCanComeButNotAfterARepeat() {
+        rig.tell(new Downlink.Path(ME, 3, 49, 1, 3));
+        rig.board.sample(PPM, Value.of(600));
+        rig.board.runMs(8);
+        assertThat(rig.frames).isOne();
+        assertThat(rig.board.listening).isFalse();
+        rig.board.runMs(6);
+        while (rig.frames < 3) {
+            assertThat(rig.board.listening).isTrue();
+            rig.board.runMs(1);
+        }
+    }
+
+    @Test
     void aSampleThatBreaksALockIsHeldReportedAndWithdrawsTheVote() {
         rig.sense(PPM, 1200);
         rig.logAll();

@@ -206,7 +206,7 @@ final class TestCell {
         };
     }
 
-    private <T> List<T> all(Class<T> type) {
+    <T> List<T> all(Class<T> type) {
         return recorder.lines().stream()
                 .filter(type::isInstance)
                 .map(type::cast)

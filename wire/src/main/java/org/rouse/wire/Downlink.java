@@ -107,8 +107,16 @@ public sealed interface Downlink {
         }
     }
 
-    /** Tells the blank device that asked with this nonce its address, and to ask again with this token, never zero. */
-    record Challenge(int device, long nonce, int token) implements Downlink {}
+    /**
+     * Tells the blank device that asked with this nonce its address, and to ask again with this token, never zero.
+     *
+     * @param waitMs how long it sleeps first, at most a minute
+     */
+    record Challenge(int device, long nonce, int token, int waitMs) implements Downlink {
+        public Challenge(int device, long nonce, int token) {
+            this(device, nonce, token, 0);
+        }
+    }
 
     /** The snapshot for the blank device that asked with this nonce. Its BOOT sample acknowledges it. */
     record Welcome(int device, long nonce, int incarnation, long floor, List<Integer> groups, List<Held> tuples)

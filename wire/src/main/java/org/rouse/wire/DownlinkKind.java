@@ -28,6 +28,7 @@ final class DownlinkKind {
     static final int COMMIT_LAZY = 1;
     static final int COMMIT_VALUE = 2;
     static final int RELEASE_CONFIRMED = 1;
+    static final int CHALLENGE_WAIT = 1;
     static final int ATTEND_SAFETY = 0x01;
 
     static final int HINT_SAFETY = 0x80;

@@ -3,6 +3,7 @@ package org.rouse.wire;
 import static org.rouse.wire.DownlinkKind.ATTEND;
 import static org.rouse.wire.DownlinkKind.ATTEND_SAFETY;
 import static org.rouse.wire.DownlinkKind.CHALLENGE;
+import static org.rouse.wire.DownlinkKind.CHALLENGE_WAIT;
 import static org.rouse.wire.DownlinkKind.COMMIT;
 import static org.rouse.wire.DownlinkKind.COMMIT_LAZY;
 import static org.rouse.wire.DownlinkKind.COMMIT_VALUE;
@@ -114,7 +115,7 @@ public final class DownlinkPacker {
             head(GROUPS, item);
             writeGroups(groups.groups());
         } else if (item instanceof Downlink.Challenge challenge) {
-            head(CHALLENGE, item).fixed(challenge.nonce(), 8).fixed(challenge.token(), 4);
+            writeChallenge(challenge);
         } else if (item instanceof Downlink.Welcome welcome) {
             writeWelcome(welcome);
         } else if (item instanceof Downlink.Rejoin rejoin) {
@@ -158,6 +159,15 @@ public final class DownlinkPacker {
                 commit.number());
         if (value != null) {
             ValueCodec.write(out, value);
+        }
+    }
+
+    private void writeChallenge(Downlink.Challenge challenge) {
+        head(CHALLENGE | (challenge.waitMs() != 0 ? CHALLENGE_WAIT : 0), challenge)
+                .fixed(challenge.nonce(), 8)
+                .fixed(challenge.token(), 4);
+        if (challenge.waitMs() != 0) {
+            out.varint(challenge.waitMs());
         }
     }
 

@@ -3,6 +3,7 @@ package org.rouse.wire;
 import static org.rouse.wire.DownlinkKind.ATTEND;
 import static org.rouse.wire.DownlinkKind.ATTEND_SAFETY;
 import static org.rouse.wire.DownlinkKind.CHALLENGE;
+import static org.rouse.wire.DownlinkKind.CHALLENGE_WAIT;
 import static org.rouse.wire.DownlinkKind.COMMIT;
 import static org.rouse.wire.DownlinkKind.COMMIT_LAZY;
 import static org.rouse.wire.DownlinkKind.COMMIT_VALUE;
@@ -88,7 +89,7 @@ final class DownlinkParser {
                         (head & PATH_ANSWERS_CALLS) != 0);
             }
             case GROUPS -> new Downlink.Groups(device, groups());
-            case CHALLENGE -> new Downlink.Challenge(device, in.fixed(8), (int) in.fixed(4));
+            case CHALLENGE -> new Downlink.Challenge(device, in.fixed(8), (int) in.fixed(4), (head & CHALLENGE_WAIT) == 0 ? 0 : in.natural());
             case WELCOME -> welcome();
             case REJOIN -> new Downlink.Rejoin(device, in.natural());
             case FRAGMENT -> fragment();

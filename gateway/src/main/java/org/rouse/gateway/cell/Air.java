@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import org.rouse.platform.Loop;
 import org.rouse.wire.DownlinkPacker;
+import org.rouse.wire.Frame;
 import org.rouse.wire.GatewayLink;
 import org.rouse.wire.GatewayRadio;
 import org.rouse.wire.WakeAddress;
@@ -16,7 +17,7 @@ public final class Air {
 
     private static final long ACCESS_US = 1_300;
     private static final long BYTE_US = 32;
-    private static final int HEADER_BYTES = 27;
+    
     private static final long REPORT_LOST_AFTER_US = 400_000;
 
     private final Loop loop;
@@ -41,7 +42,7 @@ public final class Air {
 
     /** How long a frame takes the data channel for each hop. */
     public static long hopUs(int payloadBytes) {
-        return ACCESS_US + BYTE_US * (HEADER_BYTES + payloadBytes);
+        return ACCESS_US + BYTE_US * (Frame.HEADER_BYTES + payloadBytes);
     }
 
     public void send(DownlinkPacker items, Collection<Peer> peers, Sent sent) {

@@ -40,6 +40,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     private final GatewayLink link;
     private final Air air;
     private final RadioPolicy policy;
+    private final JoinTurns joinTurns = new JoinTurns();
     private final Map<Integer, Peer> byAddress = new TreeMap<>();
     private final Map<Long, Peer> byHardwareId = new HashMap<>();
     /** Devices' hops, noted on standby, so that a backup starts out knowing them. A forged one costs only time. */
@@ -205,7 +206,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         peer.path().heard(hops, received.count());
         peer.staleIncarnation = incarnation < peer.incarnation ? incarnation : 0;
         if (incarnation == 0) {
-            peer.joining.asked(peer, (Uplink.Join) received.items().get(0), nowUs, random);
+            peer.joining.asked(peer, (Uplink.Join) received.items().get(0), nowUs, random, joinTurns);
         } else if (incarnation < peer.incarnation) {
             peer.reply(new Downlink.Rejoin(peer.address(), incarnation));
         } else if (incarnation > peer.incarnation) {

@@ -16,6 +16,9 @@ final class Advice {
     private static final int UNHEARD_TRIES = 12;
     /** Below this load for each hop past the first, reports go twice. */
     private static final double TWICE_BELOW_LOAD_A_HOP = 0.22;
+    /** Below this, the longest paths send them three times, and repeat them in pairs. */
+    private static final double THRICE_BELOW_LOAD = 0.08;
+
     /** On a fuller channel votes must wait their turn, which only a prepare can make them do. */
     private static final double ANSWERS_CALLS_BELOW_LOAD = 0.55;
 
@@ -70,6 +73,8 @@ final class Advice {
                 || peer.spec().getWidestRule() > 0;
         boolean twice =
                 inRules && isBelow(load, TWICE_BELOW_LOAD_A_HOP * (hops - 1), told != null && told.reportCopies() > 1);
+        boolean idle = isBelow(load, THRICE_BELOW_LOAD, told != null && told.reportCopies() > 2);
+        int copies = !twice ? 1 : idle && hops > 2 ? 3 : 2;
         // An offer is a vote with no hints, and would keep its device awake through all of a wide transaction.
         boolean offers = inRules && !habits.servesWide();
         boolean answers = offers
@@ -82,7 +87,7 @@ final class Advice {
                 ? told.lossPercent()
                 : (int) (100 * (1 - peer.path().delivery()));
         int clock = offers ? OfferClock.at(peer.offerTimeUs(nowUs)) + 1 : 0;
-        return new Downlink.Path(peer.address(), hops, lossPercent, twice ? 2 : 1, Habits.QUICK_ASKS, clock, answers);
+        return new Downlink.Path(peer.address(), hops, lossPercent, copies, Habits.QUICK_ASKS, clock, answers);
     }
 
     /** If it hears and is not heard, each call would leave it locked under a number that nobody knows to release. */
