@@ -12,7 +12,7 @@ import static org.rouse.device.Timing.MS;
  * below that           answers nothing but outcomes
  * </pre>
  *
- * What the device cannot avoid drains a second bucket, which only slows its reports. Flash is never more than {@link
+ * {@link IdleCalls} keeps strangers out of the overdraft. What the device cannot avoid drains a second bucket, which only slows its reports. Flash is never more than {@link
  * #UNRECORDED_US} behind, and each boot takes that off, so power cuts cannot refill the account.
  */
 final class Account {

@@ -26,9 +26,10 @@ public interface Firmware {
     /** The oldest unfinished write is in flash. */
     void flashWritten();
 
-    void windowOpens();
+    /** Only after {@link Board#watchWindows}. The board listens in its windows by itself. */
+    default void windowOpens() {}
 
-    void windowCloses();
+    default void windowCloses() {}
 
     /** {@link Board#fitness} has changed. */
     void fitnessChanged();

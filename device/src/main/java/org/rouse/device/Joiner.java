@@ -48,7 +48,7 @@ final class Joiner {
     }
 
     void challenged(Downlink.Challenge challenge) {
-        if (challenge.nonce() == nonce && challenge.token() != token) {
+        if (challenge.nonce() == nonce && (challenge.token() != token || challenge.waitMs() > 0)) {
             address = challenge.device();
             token = challenge.token();
             tries = 0;

@@ -149,16 +149,6 @@ public final class Participant implements Firmware {
     }
 
     @Override
-    public void windowOpens() {
-        // The board listens in its windows by itself.
-    }
-
-    @Override
-    public void windowCloses() {
-        // As above.
-    }
-
-    @Override
     public void fitnessChanged() {
         turn(sampler::fitnessChanged);
     }

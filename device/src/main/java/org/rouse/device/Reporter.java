@@ -70,9 +70,7 @@ final class Reporter {
 
     void tick() {
         if (dueUs() <= board.uptimeUs()) {
-            int wanted =
-                    hasOnlyAHeartbeat() ? Timing.heartbeatCopies(tries) : Timing.reportCopies(memory.path(), tries);
-            copies = account.samplesCostTooMuch() ? 1 : wanted;
+            copies = account.samplesCostTooMuch() ? 1 : wantedCopies();
             outbox.speak(copies);
         }
     }
@@ -121,14 +119,29 @@ final class Reporter {
         listenFromUs = board.uptimeUs() + (tries == 1 ? Timing.napUs(memory.path()) : 0);
         listenUntilUs = board.uptimeUs()
                 + Timing.reportListenUs(memory.path(), memory.hasOffer(), hasOnlyAHeartbeat() ? 1 : tries, tookUs);
-        long pauseUs =
-                hasOnlyAHeartbeat() ? Timing.heartbeatPauseUs(tries) : Timing.reportPauseUs(memory.path(), tries);
+        long pauseUs = pauseUs();
         retryAtUs = listenUntilUs + pauseUs - Math.floorMod(board.random(), pauseUs / 4 + 1);
         long periodUs = board.provisioning().wakePeriodUs();
         if (hasOnlyAHeartbeat() && pauseUs >= 2 * periodUs) {
             // Back to the window before, in which the try is free.
             retryAtUs -= Math.floorMod(retryAtUs - board.nextWindowUs(), periodUs);
         }
+    }
+
+    private int wantedCopies() {
+        if (hasOnlyAHeartbeat()) {
+            return Timing.heartbeatCopies(tries);
+        }
+        // Until its first answer a device has not been told its path.
+        return answered() == 0 ? Timing.joinCopies(tries) : Timing.reportCopies(memory.path(), tries);
+    }
+
+    private long pauseUs() {
+        if (hasOnlyAHeartbeat()) {
+            return Timing.heartbeatPauseUs(tries);
+        }
+        return Math.max(
+                Timing.reportPauseUs(memory.path(), tries), answered() == 0 ? Timing.firstReportPauseUs(tries) : 0);
     }
 
     private long dueUs() {

@@ -3,7 +3,7 @@ package org.rouse.device;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Pacing;
 
-/** Every time and retry count of the firmware. They decide speed and charge; no safety rests on any. */
+/** The times and retry counts of the firmware's radio. They decide speed and charge; no safety rests on any. */
 final class Timing {
     static final long NEVER = Long.MAX_VALUE;
     static final long MS = 1_000;
@@ -70,7 +70,7 @@ final class Timing {
 
     /** How long to sleep after a frame has left: it has its other hops to go, and the answer all but its last. */
     static long napUs(Downlink.Path path) {
-        return Math.max(0, 2 * (path.hops() - 1) * SHORTEST_HOP_US - WAKING_US);
+        return Math.max(0, 2L * (path.hops() - 1) * SHORTEST_HOP_US - WAKING_US);
     }
 
     /** A copy costs far less than a wait in vain, but after a few tries loss is no longer the likely cause. */
@@ -83,8 +83,10 @@ final class Timing {
         return 8 + path.lossPercent() / 10;
     }
 
-    /** How long to listen after the {@code tries}th unanswered report. It grows with the tries, and with the time
-     * that the report took to leave, so that a busy channel can drain. */
+    /**
+     * How long to listen after the {@code tries}th unanswered report. It grows with the tries, and with the time that the
+     * report took to leave, so that a busy channel can drain.
+     */
     static long reportListenUs(Downlink.Path path, boolean offers, int tries, long tookUs) {
         long queuedUs = Math.max(0, tookUs - HOP_US);
         return (offers ? OFFER_ANSWER_US + OFFER_ANSWER_A_HOP_US * path.hops() : answerUs(path))
@@ -101,6 +103,11 @@ final class Timing {
     static long reportPauseUs(Downlink.Path path, int tries) {
         int slow = tries - quickReports(path);
         return slow < 0 ? 0 : Math.min((20 * MS) << Math.min(slow / 3, 10), 20 * SECOND);
+    }
+
+    /** The report that follows a join often finds a shard that has only just started, with every other device's. */
+    static long firstReportPauseUs(int tries) {
+        return Math.min(25 * MS * (tries - 1) * (tries - 1), SECOND);
     }
 
     /** Nobody waits for a heartbeat, and during an outage every device has one, so it is repeated more slowly. */
@@ -139,7 +146,7 @@ final class Timing {
         return Math.max(0, tookUs - 2 * HOP_US);
     }
 
-    /** A request to join that has gone unanswered is likely to have a bad path. */
+    /** A request to join, or the report after it, that has gone unanswered is likely to have a bad path. */
     static int joinCopies(int tries) {
         return tries == 0 ? 1 : 2;
     }

@@ -73,7 +73,7 @@ class BatteryTest {
         Frame deposed = rig.seal(prepare(1, 1, put(DAMPER, 1)));
         rig.epoch = 2;
         rig.tell(new Downlink.Floor(ME, 1));
-        
+
         for (int call = 0; call < 180_000; call++) {
             rig.board.call();
             rig.deliver(deposed);

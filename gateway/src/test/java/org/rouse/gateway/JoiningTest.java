@@ -17,9 +17,8 @@ class JoiningTest {
     @Test
     void aFullCellJoinsInTurnsAndNoDevicePaysAFiftiethOfADay() {
         cell.clock.advance(SECOND);
-        assertThat(cell.all(RecordLine.ColdStart.class))
-                .singleElement()
-                .satisfies(dearest -> assertThat(dearest.days()).isLessThan(0.02));
+        assertThat(cell.all(RecordLine.ColdStart.class)).singleElement().satisfies(dearest -> assertThat(dearest.days())
+                .isLessThan(0.02));
     }
 
     @Test

@@ -20,6 +20,7 @@ import org.rouse.record.Energy;
 import org.rouse.scenario.Fault.Action;
 import org.rouse.scenario.Link;
 import org.rouse.scenario.Settings;
+import org.rouse.scenario.Stimulus;
 import org.rouse.site.Point.Role;
 import org.rouse.tuples.Value;
 import org.rouse.wire.HardwareId;
@@ -52,6 +53,29 @@ class SchedulerTest {
             assertThat(energy.wakeCalls()).isLessThan(20);
             assertThat(energy.extraAwakeMs()).isLessThan(600);
         });
+    }
+
+    @Test
+    void aDeviceThatMissedTheEndOfItsInvitationIsToldAgainWhenItOffers() {
+        Link perfect = new Link(1, 0);
+        List<TestCell.Installed> devices = new ArrayList<>(List.of(device("s", Role.EVENT, perfect, true)));
+        IntStream.range(0, 30).forEach(index -> devices.add(device("a" + index, Role.ACTUATOR, perfect, true)));
+        devices.set(0, new TestCell.Installed(devices.get(0).device(), perfect, List.of(1)));
+        TestCell cell = new TestCell(Protocol.WAKE_AWARE, 1, Settings.Radio.DEFAULT, devices);
+
+        cell.deaf.add(HardwareId.of("s"));
+        raise(cell, 0);
+        cell.clock.advance(5_000);
+        cell.command(0, 30, 1);
+        cell.clock.advance(2 * SECOND);
+        cell.deaf.clear();
+        int offers = cell.lines(DeviceLine.Event.OFFER).size();
+        for (int event = 1; event < 10; event++) {
+            cell.clock.advance(5 * SECOND);
+            raise(cell, event);
+        }
+
+        assertThat(cell.lines(DeviceLine.Event.OFFER).size() - offers).isLessThan(2);
     }
 
     @Test
@@ -175,5 +199,9 @@ class SchedulerTest {
             sumUs += (double) (transaction.decidedUs - transaction.begunUs);
         }
         return sumUs / 200;
+    }
+
+    private static void raise(TestCell cell, int event) {
+        cell.hardware.devices().stimulate(new Stimulus(0, 0, "s", "p", Value.of(event), List.of()));
     }
 }

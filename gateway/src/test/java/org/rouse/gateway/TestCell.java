@@ -52,6 +52,9 @@ final class TestCell {
     /** The hardware ids of the devices whose frames never reach a gateway. */
     final Set<Long> unheard = new HashSet<>();
 
+    /** The hardware ids of the devices that no gateway's frame reaches. */
+    final Set<Long> deaf = new HashSet<>();
+
     /** Each frame that has reached a gateway. Running one delivers it again. */
     final List<Runnable> echoes = new ArrayList<>();
 
@@ -196,7 +199,10 @@ final class TestCell {
             @Override
             public void send(long ticket, Frame frame, List<Long> hardwareIds) {
                 framesSent++;
-                radio.send(ticket, frame, hardwareIds);
+                radio.send(
+                        ticket,
+                        frame,
+                        hardwareIds.stream().filter(id -> !deaf.contains(id)).toList());
             }
 
             @Override

@@ -79,7 +79,8 @@ public sealed interface Downlink {
      * What the gateway has measured of the device's path, from which the device sets its retry timers.
      *
      * @param lossPercent over the whole path, one way
-     * @param reportCopies how many times a report, or the confirmation of a release, is sent at once, from 1 to 4
+     * @param reportCopies how many times a new report, or the confirmation of a release, is sent at once, from 1 to 4.
+     *     The first repeats of a report have one fewer.
      * @param voteRetries how often a vote is repeated in quick succession when the hinted listening has brought no
      *     outcome, at most 3
      * @param clock one more than the gateway's {@link OfferClock}, which invites offers; or zero
@@ -115,6 +116,10 @@ public sealed interface Downlink {
     record Challenge(int device, long nonce, int token, int waitMs) implements Downlink {
         public Challenge(int device, long nonce, int token) {
             this(device, nonce, token, 0);
+        }
+
+        public Challenge after(long waitUs) {
+            return new Challenge(device, nonce, token, (int) (Math.max(0, waitUs) / 1_000));
         }
     }
 

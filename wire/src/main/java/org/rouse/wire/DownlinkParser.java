@@ -89,7 +89,9 @@ final class DownlinkParser {
                         (head & PATH_ANSWERS_CALLS) != 0);
             }
             case GROUPS -> new Downlink.Groups(device, groups());
-            case CHALLENGE -> new Downlink.Challenge(device, in.fixed(8), (int) in.fixed(4), (head & CHALLENGE_WAIT) == 0 ? 0 : in.natural());
+            case CHALLENGE ->
+                new Downlink.Challenge(
+                        device, in.fixed(8), (int) in.fixed(4), (head & CHALLENGE_WAIT) == 0 ? 0 : in.natural());
             case WELCOME -> welcome();
             case REJOIN -> new Downlink.Rejoin(device, in.natural());
             case FRAGMENT -> fragment();

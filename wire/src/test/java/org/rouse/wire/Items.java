@@ -38,7 +38,9 @@ final class Items {
                 new Downlink.Path(
                         device, random.nextInt(20), random.nextInt(110), random.nextInt(6), random.nextInt(5));
             case 10 -> new Downlink.Groups(device, some(0, 4, random::nextInt));
-            case 11 -> new Downlink.Challenge(device, random.nextLong(), random.nextInt(), random.nextInt(2) * random.nextInt(60_000));
+            case 11 ->
+                new Downlink.Challenge(
+                        device, random.nextLong(), random.nextInt(), random.nextInt(2) * random.nextInt(60_000));
             case 12 -> welcome(device, 2);
             case 13 -> new Downlink.Rejoin(device, natural());
             default -> prepare(device, 3);

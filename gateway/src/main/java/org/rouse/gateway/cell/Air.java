@@ -17,7 +17,7 @@ public final class Air {
 
     private static final long ACCESS_US = 1_300;
     private static final long BYTE_US = 32;
-    
+
     private static final long REPORT_LOST_AFTER_US = 400_000;
 
     private final Loop loop;

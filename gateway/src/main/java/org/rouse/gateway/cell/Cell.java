@@ -40,9 +40,10 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     private final GatewayLink link;
     private final Air air;
     private final RadioPolicy policy;
-    private final JoinTurns joinTurns = new JoinTurns();
+
     private final Map<Integer, Peer> byAddress = new TreeMap<>();
     private final Map<Long, Peer> byHardwareId = new HashMap<>();
+    private final JoinTurns joinTurns = new JoinTurns(byAddress.values());
     /** Devices' hops, noted on standby, so that a backup starts out knowing them. A forged one costs only time. */
     private final Map<Long, Integer> overheard = new HashMap<>();
 

@@ -15,21 +15,26 @@ import org.rouse.wire.Uplink;
 final class Joining {
     private static final long TOKEN_LASTS_US = 120_000_000;
 
+    /** Past this, a new device that asks again is sent to sleep instead of being left to listen. */
+    private static final long SHARD_IS_SLOW_US = 50_000;
+
+    private static final long LONGEST_WAIT_FOR_SHARD_US = 2_000_000;
+
     private Downlink.@Nullable Challenge challenge;
     private Downlink.@Nullable Welcome welcome;
     private long challengedUs;
     private long turnUs;
+    private long passedOnUs;
 
     void asked(Peer peer, Uplink.Join join, long nowUs, RandomGenerator random, JoinTurns turns) {
         if (challenge == null || challenge.nonce() != join.nonce() || nowUs - challengedUs > TOKEN_LASTS_US) {
             challenge = new Downlink.Challenge(peer.address(), join.nonce(), random.nextInt() | 1);
             challengedUs = nowUs;
-            // One that has joined before may have parts pending, which must not wait.
-            turnUs = peer.incarnation == 0 ? turns.next(peer.path().hops(), nowUs) : nowUs;
+            turnUs = turns.book(peer, nowUs);
+            passedOnUs = Long.MAX_VALUE;
         }
         if (join.token() != challenge.token()) {
-            int waitMs = (int) (Math.max(0, turnUs - nowUs) / 1_000);
-            peer.reply(new Downlink.Challenge(peer.address(), challenge.nonce(), challenge.token(), waitMs));
+            peer.reply(challenge.after(turnUs - nowUs));
             return;
         }
         peer.silence().end();
@@ -38,6 +43,10 @@ final class Joining {
             peer.reply(welcome);
         } else {
             peer.tell(peer.item().setJoin(join.nonce()));
+            passedOnUs = Math.min(passedOnUs, nowUs);
+            if (peer.incarnation == 0 && nowUs - passedOnUs > SHARD_IS_SLOW_US) {
+                peer.reply(challenge.after(Math.min(2 * (nowUs - passedOnUs), LONGEST_WAIT_FOR_SHARD_US)));
+            }
         }
     }
 

@@ -105,13 +105,6 @@ public final class Session {
         fallSilent();
     }
 
-    /** Asks for a new Roster. */
-    public void reopen() {
-        id = 0;
-        outgoing.clear();
-        sendTo(leader == null ? members : List.of(leader));
-    }
-
     /** Sends the item with the others of this loop turn. It is dropped while the session is closed. */
     public void send(GatewayItem item) {
         if (id == 0) {
@@ -167,6 +160,13 @@ public final class Session {
         } else {
             reopen();
         }
+    }
+
+    /** Asks for a new Roster. */
+    private void reopen() {
+        id = 0;
+        outgoing.clear();
+        sendTo(leader == null ? members : List.of(leader));
     }
 
     private void standBy(String from) {
