@@ -65,17 +65,19 @@ class SchedulerTest {
 
         cell.deaf.add(HardwareId.of("s"));
         raise(cell, 0);
-        cell.clock.advance(5_000);
+        cell.clock.advance(SECOND / 100);
         cell.command(0, 30, 1);
         cell.clock.advance(2 * SECOND);
         cell.deaf.clear();
-        int offers = cell.lines(DeviceLine.Event.OFFER).size();
+        int locks = cell.lines(DeviceLine.Event.LOCK).size();
         for (int event = 1; event < 10; event++) {
             cell.clock.advance(5 * SECOND);
             raise(cell, event);
         }
 
-        assertThat(cell.lines(DeviceLine.Event.OFFER).size() - offers).isLessThan(2);
+        assertThat(cell.lines(DeviceLine.Event.LOCK).size() - locks)
+                .as("offers")
+                .isLessThan(2);
     }
 
     @Test
