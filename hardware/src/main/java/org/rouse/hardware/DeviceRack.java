@@ -89,7 +89,7 @@ public final class DeviceRack {
         agenda.input(() -> device.stimulate(stimulus.point(), stimulus.value(), stimulus.row()));
     }
 
-    /** Begins or ends a kill, wipe, jam or override. */
+    /** Begins or ends any fault that a scenario may aim at a device. */
     public void fault(String name, Fault.Action action, boolean begins) {
         SimulatedDevice device = named(name);
         agenda.input(() -> device.fault(action, begins));

@@ -18,6 +18,7 @@ import org.rouse.rules.Names;
 import org.rouse.rules.RuleText;
 import org.rouse.rules.SyntaxException;
 import org.rouse.scenario.Request;
+import org.rouse.simulation.play.Cluster;
 import org.rouse.simulation.play.Cluster.Reply;
 import org.rouse.simulation.play.RecordingListener;
 import org.rouse.site.Site;
@@ -56,13 +57,7 @@ final class SimulatedClient {
                     if (!reply.hasContents()) {
                         throw new NoAnswer();
                     }
-                    return reply.getContents().getBagsList().stream()
-                            .map(bag -> new RecordLine.Bag(
-                                    bag.getName(),
-                                    bag.getEntriesList().stream()
-                                            .map(entry -> Protos.tuple(entry.getTuple()))
-                                            .toList()))
-                            .toList();
+                    return Cluster.bags(reply.getContents());
                 });
     }
 

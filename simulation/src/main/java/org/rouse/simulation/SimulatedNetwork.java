@@ -11,8 +11,9 @@ import org.rouse.platform.VirtualClock;
 
 /** The campus's wired network. Messages between two nodes keep their order, and die with the connection. */
 public final class SimulatedNetwork {
+    public static final long USUAL_JITTER_US = 200;
+
     private static final long LEAST_LATENCY_US = 100;
-    private static final long USUAL_JITTER_US = 200;
     /** A killed process's memory is freed before its sockets close, and then its peers have to dial again. */
     private static final long NOTICE_DEATH_US = 50_000;
 

@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -45,8 +44,7 @@ public final class Simulation {
         this.clock = new VirtualClock(firstWallUs);
         this.campus = new SimulatedCampus(
                 clock, scenario, protocol, economy.sizes(), recorder, this::lockChanged, this::decided);
-        String protocolName = protocol.name().toLowerCase(Locale.ROOT).replace('_', '-');
-        this.play = new Play(clock, scenario, campus, recorder, new Play.Label("sim", protocolName), progress);
+        this.play = new Play(clock, scenario, campus, recorder, Play.Label.of("sim", protocol), progress);
         if (economy.hasty()) {
             play.hasten();
         }

@@ -5,9 +5,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 
@@ -52,6 +54,17 @@ public final class Site {
 
     public @Nullable Device device(String name) {
         return devicesByName.get(name);
+    }
+
+    /** Those that a rule's lines name, each once. */
+    public List<Device> devicesOf(Rule rule) {
+        return rule.lines().stream()
+                .map(Line::bag)
+                .filter(Objects::nonNull)
+                .distinct()
+                .map(this::device)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     public List<StoreBag> bags() {

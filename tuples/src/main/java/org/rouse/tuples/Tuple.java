@@ -2,6 +2,7 @@ package org.rouse.tuples;
 
 import static java.util.stream.Collectors.joining;
 
+import java.math.BigDecimal;
 import java.util.List;
 
 /** An ordered list of values. */
@@ -12,6 +13,18 @@ public record Tuple(List<Value> fields) {
 
     public static Tuple of(Value... fields) {
         return new Tuple(List.of(fields));
+    }
+
+    /** From the strings, booleans and {@link BigDecimal}s that a client is given. */
+    public static Tuple ofPlain(List<Object> fields) {
+        return new Tuple(fields.stream().map(Tuple::value).toList());
+    }
+
+    private static Value value(Object field) {
+        if (field instanceof BigDecimal number) {
+            return Value.of(number);
+        }
+        return field instanceof Boolean truth ? Value.of(truth) : Value.of(field.toString());
     }
 
     /** A tuple of a device bag. */

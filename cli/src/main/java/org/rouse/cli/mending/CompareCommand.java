@@ -1,16 +1,11 @@
 package org.rouse.cli.mending;
 
 import java.io.IOException;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
-import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
-import org.rouse.client.Maintenance;
-import org.rouse.client.Paused;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -18,9 +13,6 @@ import picocli.CommandLine.Parameters;
 @Command(name = "compare", description = "Ask the devices of paused buildings whether they hold what the store says.")
 @SuppressWarnings("NullAway.Init")
 public final class CompareCommand implements Callable<Integer> {
-    private static final long POLL_MS = 100;
-    private static final int POLLS_A_REPORT = 50;
-
     @Parameters(arity = "0..1", paramLabel = "BUILDING", description = "Else all that are paused.")
     private @Nullable String building;
 
@@ -32,52 +24,7 @@ public final class CompareCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        show(await(cluster.client().maintenance(), building, true, output), output);
+        Comparisons.show(Comparisons.await(cluster.client().maintenance(), building, true, output), output);
         return Exit.FINE;
-    }
-
-    /** It ends because a shard gives up on each device that does not answer. */
-    static List<Paused> await(Maintenance maintenance, @Nullable String building, boolean afresh, Output output)
-            throws InterruptedException {
-        for (int poll = 1; ; poll++) {
-            List<Paused> paused = maintenance.compare(building, afresh && poll == 1);
-            int waiting = paused.stream().mapToInt(Paused::waiting).sum();
-            if (waiting == 0) {
-                return paused;
-            }
-            if (poll % POLLS_A_REPORT == 0) {
-                output.progress("waiting for " + Output.count(waiting, "device"));
-            }
-            Thread.sleep(POLL_MS);
-        }
-    }
-
-    static void show(List<Paused> paused, Output output) {
-        output.result(
-                Map.of("paused", paused),
-                () -> paused.isEmpty()
-                        ? "Nothing is paused."
-                        : findings(paused) + "No rule fires until 'rouse resume', which sets every device to what the"
-                                + " store says.");
-    }
-
-    static String findings(List<Paused> paused) {
-        Columns rows = new Columns("device", "finding", "point", "the store says");
-        StringBuilder text = new StringBuilder();
-        for (Paused one : paused) {
-            text.append("%s is paused (%s). Devices that agree with the store: %d. Findings: %d.\n"
-                    .formatted(
-                            one.building(),
-                            one.why(),
-                            one.agreeing(),
-                            one.findings().size()));
-            for (Paused.Finding found : one.findings()) {
-                String stored = found.stored() != null ? found.stored() : found.point() != null ? "nothing" : "";
-                rows.add(found.device(), found.kind(), found.point() == null ? "" : found.point(), stored);
-            }
-        }
-        return paused.stream().allMatch(one -> one.findings().isEmpty())
-                ? text.toString()
-                : text + rows.toString().stripTrailing() + "\n";
     }
 }

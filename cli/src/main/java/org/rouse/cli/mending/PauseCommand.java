@@ -33,7 +33,7 @@ public final class PauseCommand implements Callable<Integer> {
         Maintenance maintenance = cluster.client().maintenance();
         maintenance.pause(building, why);
         output.progress("Paused " + building + "; asking its devices...");
-        CompareCommand.show(CompareCommand.await(maintenance, building, true, output), output);
+        Comparisons.show(Comparisons.await(maintenance, building, true, output), output);
         return Exit.FINE;
     }
 }

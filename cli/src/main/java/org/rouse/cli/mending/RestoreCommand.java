@@ -44,7 +44,7 @@ public final class RestoreCommand implements Callable<Integer> {
         Maintenance maintenance = cluster.client().maintenance();
         List<Paused> paused = maintenance.restore(file);
         output.progress("Restored and paused " + Output.count(paused.size(), "building") + ".");
-        CompareCommand.show(CompareCommand.await(maintenance, null, true, output), output);
+        Comparisons.show(Comparisons.await(maintenance, null, true, output), output);
         return Exit.FINE;
     }
 }

@@ -9,12 +9,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.Together;
-import org.rouse.cli.terminal.Answers;
 import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
 import org.rouse.rules.Line;
@@ -77,13 +75,7 @@ record Forecast(long chargeUc, List<Prospect> rules) {
                     .filter(entry -> pattern.fits(entry.tuple()))
                     .iterator();
         });
-        List<Device> devices = rule.lines().stream()
-                .map(Line::bag)
-                .filter(Objects::nonNull)
-                .distinct()
-                .map(site::device)
-                .filter(Objects::nonNull)
-                .toList();
+        List<Device> devices = site.devicesOf(rule);
         Long affordable = devices.stream()
                 .map(device -> (long) (device.allowanceUa() * SECONDS_A_DAY / PART_UC))
                 .min(Long::compare)
@@ -114,8 +106,7 @@ record Forecast(long chargeUc, List<Prospect> rules) {
     private static List<Tuple> read(RouseClient client, String bag) {
         try {
             return client.read(bag, null).entries().stream()
-                    .map(entry ->
-                            new Tuple(entry.tuple().stream().map(Answers::value).toList()))
+                    .map(entry -> Tuple.ofPlain(entry.tuple()))
                     .toList();
         } catch (RejectedException rejected) {
             if (rejected.status() != HttpURLConnection.HTTP_NOT_FOUND) {

@@ -1,18 +1,16 @@
 package org.rouse.cli.terminal;
 
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
 import org.rouse.client.Answer;
 import org.rouse.tuples.Tuple;
-import org.rouse.tuples.Value;
 
 /** Answers and tuples as people read them. */
 public final class Answers {
     private Answers() {}
 
     public static String tuple(List<Object> fields) {
-        return new Tuple(fields.stream().map(Answers::value).toList()).toString();
+        return Tuple.ofPlain(fields).toString();
     }
 
     /** Its rule, its key or the commit that it follows. */
@@ -50,12 +48,5 @@ public final class Answers {
         answer.ops().forEach(op -> text.append("\n  ").append(op(op)));
         answer.parts().forEach(part -> text.append("\n  " + part.device() + " is " + part.state()));
         return text.toString();
-    }
-
-    public static Value value(Object field) {
-        if (field instanceof BigDecimal number) {
-            return Value.of(number);
-        }
-        return field instanceof Boolean truth ? Value.of(truth) : Value.of(field.toString());
     }
 }

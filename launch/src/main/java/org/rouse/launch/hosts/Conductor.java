@@ -21,7 +21,6 @@ import org.rouse.launch.fleet.RunClock;
 import org.rouse.launch.fleet.RunFailure;
 import org.rouse.launch.node.Threads;
 import org.rouse.launch.proto.Cue;
-import org.rouse.launch.run.Runner;
 import org.rouse.launch.run.Submissions;
 import org.rouse.network.Credentials;
 import org.rouse.platform.Loop;
@@ -139,7 +138,8 @@ final class Conductor {
     private void play(Threads threads, Recorder recorder, Protocol protocol) throws InterruptedException {
         Loop loop = threads.loop("play");
         Cluster cluster = new RemoteCluster(client.withPatience(Submissions.PATIENCE), roll, threads.pool("asking", 8));
-        Play play = new Play(loop, scenario, cluster, recorder, Runner.label(protocol), step -> sayIfQuiet("" + step));
+        Play play = new Play(
+                loop, scenario, cluster, recorder, Play.Label.of("run", protocol), step -> sayIfQuiet("" + step));
         try {
             RecordLine.Run run = CompletableFuture.completedFuture(play)
                     .thenComposeAsync(ready -> ready.start(0), loop::execute)

@@ -1,6 +1,5 @@
 package org.rouse.launch.hosts;
 
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -21,7 +20,6 @@ import org.rouse.scenario.Request;
 import org.rouse.simulation.play.Cluster;
 import org.rouse.simulation.play.Survey;
 import org.rouse.tuples.Tuple;
-import org.rouse.tuples.Value;
 
 /** A cluster on other machines, as a play needs it. Faults come from outside, so it can do none. */
 record RemoteCluster(RouseClient client, Roll roll, Executor waiting) implements Cluster {
@@ -105,15 +103,7 @@ record RemoteCluster(RouseClient client, Roll roll, Executor waiting) implements
         return new RecordLine.Bag(
                 bag.bag(),
                 bag.entries().stream()
-                        .map(entry -> new Tuple(
-                                entry.tuple().stream().map(RemoteCluster::value).toList()))
+                        .map(entry -> Tuple.ofPlain(entry.tuple()))
                         .toList());
-    }
-
-    private static Value value(Object field) {
-        if (field instanceof BigDecimal number) {
-            return Value.of(number);
-        }
-        return field instanceof Boolean truth ? Value.of(truth) : Value.of(field.toString());
     }
 }

@@ -13,8 +13,6 @@ import org.rouse.launch.proto.Harm;
 import org.rouse.launch.proto.Order;
 import org.rouse.launch.proto.Report;
 import org.rouse.launch.proto.Shards;
-import org.rouse.messages.Protos;
-import org.rouse.messages.proto.BagContents;
 import org.rouse.platform.Loop;
 import org.rouse.record.FaultLine;
 import org.rouse.record.RecordLine;
@@ -99,9 +97,7 @@ final class ProcessCluster implements Cluster {
     @Override
     public CompletableFuture<List<RecordLine.Bag>> storeBags(String building) {
         return fleet.askCoordinator(Order.newBuilder().setDump(building))
-                .thenApply(report -> report.getBags().getBagsList().stream()
-                        .map(ProcessCluster::bag)
-                        .toList());
+                .thenApply(report -> Cluster.bags(report.getBags()));
     }
 
     private Shards.Shard shard(String building) {
@@ -113,13 +109,5 @@ final class ProcessCluster implements Cluster {
                 fleet.devices().stream().map(slot -> slot.ask(order)).toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
                 .thenApply(all -> answers.stream().map(CompletableFuture::join).toList());
-    }
-
-    private static RecordLine.Bag bag(BagContents.Bag bag) {
-        return new RecordLine.Bag(
-                bag.getName(),
-                bag.getEntriesList().stream()
-                        .map(entry -> Protos.tuple(entry.getTuple()))
-                        .toList());
     }
 }

@@ -6,11 +6,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.gateway.Protocol;
 import org.rouse.launch.fleet.Fleet;
@@ -27,12 +25,12 @@ import org.rouse.platform.Loop;
 import org.rouse.record.FileRecorder;
 import org.rouse.record.RecordLine;
 import org.rouse.record.Recorder;
-import org.rouse.rules.Line;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.ScenarioFolder;
 import org.rouse.simulation.play.Play;
 import org.rouse.simulation.play.Progress;
+import org.rouse.site.Device;
 import org.rouse.verification.Verifier;
 
 /** Plays a scenario in real time on a fleet of processes, which write the parts of its record. */
@@ -92,7 +90,7 @@ public final class Runner implements Fleet.Listener {
                 Threads threads = new Threads(loop -> new RunClock(loop, offsetUs))) {
             Runner runner = new Runner(scenario, fleet, threads.loop("play"));
             fleet.start(briefing, folder.logs(), runner, progress);
-            RecordLine.Run run = runner.play(recorder, label(protocol), waits ? startUs : 0, progress);
+            RecordLine.Run run = runner.play(recorder, Play.Label.of("run", protocol), waits ? startUs : 0, progress);
             if (waits && run.zeroUs() - startUs > 1_000_000) {
                 progress.accept("the cluster was slow to start, so its clock ran "
                         + (run.zeroUs() - startUs) / 1_000_000 + " s ahead of the scenario's");
@@ -144,10 +142,6 @@ public final class Runner implements Fleet.Listener {
         }
     }
 
-    public static Play.Label label(Protocol protocol) {
-        return new Play.Label("run", protocol.name().toLowerCase(Locale.ROOT).replace('_', '-'));
-    }
-
     private static Interest interest(Scenario scenario) {
         Interest.Builder interest = Interest.newBuilder();
         for (Fault fault : scenario.settings().faults()) {
@@ -160,11 +154,10 @@ public final class Runner implements Fleet.Listener {
         Set<String> rules = Set.copyOf(interest.getRulesList());
         List<String> devices = scenario.site().rules().stream()
                 .filter(rule -> rules.contains(rule.name()))
-                .flatMap(rule -> rule.lines().stream())
-                .map(Line::bag)
-                .filter(bag -> bag != null && scenario.site().device(bag) != null)
+                .flatMap(rule -> scenario.site().devicesOf(rule).stream())
+                .map(Device::name)
                 .distinct()
-                .collect(Collectors.toList());
+                .toList();
         return interest.addAllDevices(devices).build();
     }
 }

@@ -3,6 +3,8 @@ package org.rouse.simulation.play;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.BagContents;
 import org.rouse.record.FaultLine;
 import org.rouse.record.Outcome;
 import org.rouse.record.RecordLine;
@@ -43,6 +45,17 @@ public interface Cluster {
     CompletableFuture<Void> stopHardware();
 
     CompletableFuture<List<RecordLine.Bag>> storeBags(String building);
+
+    /** A shard's dump, as {@link #storeBags} gives it. */
+    static List<RecordLine.Bag> bags(BagContents dump) {
+        return dump.getBagsList().stream()
+                .map(bag -> new RecordLine.Bag(
+                        bag.getName(),
+                        bag.getEntriesList().stream()
+                                .map(entry -> Protos.tuple(entry.getTuple()))
+                                .toList()))
+                .toList();
+    }
 
     /** What a client is told; see {@link org.rouse.record.Answer}. */
     record Reply(

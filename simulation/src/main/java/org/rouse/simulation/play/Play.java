@@ -2,8 +2,10 @@ package org.rouse.simulation.play;
 
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.rouse.gateway.Protocol;
 import org.rouse.platform.Loop;
 import org.rouse.record.RecordLine;
 import org.rouse.record.Recorder;
@@ -58,7 +60,11 @@ public final class Play {
     private int calmSurveys;
 
     /** How the record names this run: "run" or "sim", and the radio protocol. */
-    public record Label(String mode, String protocol) {}
+    public record Label(String mode, String protocol) {
+        public static Label of(String mode, Protocol protocol) {
+            return new Label(mode, protocol.name().toLowerCase(Locale.ROOT).replace('_', '-'));
+        }
+    }
 
     public Play(
             Loop loop,
@@ -97,8 +103,10 @@ public final class Play {
         return finished;
     }
 
-    /** Ends the run as soon after its duration as clients and faults are done, whatever rules are doing then. A run
-     * without faults still settles, because its record is judged as settled. */
+    /**
+     * Ends the run as soon after its duration as clients and faults are done, whatever rules are doing then. A run without
+     * faults still settles, because its record is judged as settled.
+     */
     public void hasten() {
         hasty = true;
     }

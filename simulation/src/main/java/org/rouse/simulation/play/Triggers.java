@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.rouse.rules.Line;
+import org.rouse.site.Device;
 import org.rouse.site.Site;
 
 /** The armed {@code when} faults, each of which strikes once. */
@@ -23,9 +23,8 @@ final class Triggers {
     void onLocked(String rule, long nowWallUs, Runnable strike) {
         Set<String> devices = site.rules().stream()
                 .filter(candidate -> candidate.name().equals(rule))
-                .flatMap(found -> found.lines().stream())
-                .map(Line::bag)
-                .filter(bag -> bag != null && site.device(bag) != null)
+                .flatMap(found -> site.devicesOf(found).stream())
+                .map(Device::name)
                 .collect(Collectors.toSet());
         armed.add(new Armed(rule, nowWallUs, devices, false, strike));
     }
