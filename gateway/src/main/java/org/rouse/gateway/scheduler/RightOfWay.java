@@ -1,32 +1,42 @@
 package org.rouse.gateway.scheduler;
 
 import java.util.List;
-import org.rouse.gateway.scheduler.Job.Kind;
 import org.rouse.gateway.scheduler.Job.Rank;
 
+/**
+ * Clears a busy cell's channels for a {@code safety} transaction. Going first is not enough there, since the work that
+ * fills each gap draws answers, and those queue ahead of the next safety frame.
+ */
 final class RightOfWay {
-    private static final long LASTS_US = Long.getLong("lasts", 0) * 1000;
-    private static final long GAP_US = Long.getLong("gap", 250) * 1000;
-    private static final long AFTER_US = Long.getLong("after", 0) * 1000;
-    private static final double LOAD = Long.getLong("load", 0) / 100.0;
-    private static final boolean SPARE = Boolean.getBoolean("spare");
+    /** On an emptier channel this costs the others more than it gains. */
+    private static final double ABOVE_LOAD = 0.55;
+    /** Safety work that goes on for longer, with no pause, only goes first. So it starves nobody. */
+    private static final long LASTS_US = 800_000;
+
+    private static final long PAUSE_US = 250_000;
+    /** A cell does not wait for a device that may well be dead. */
+    private static final int TRIES = 12;
 
     private long sinceUs;
     private long seenUs = Long.MIN_VALUE / 2;
 
-    void clear(List<Job> jobs, double load, long nowUs) {
-        boolean busy = false;
-        for (Job job : jobs) {
-            busy |= job.rank() == Rank.SAFETY && job.contact().habits.servesSafety();
+    /** Takes out the jobs that must wait. */
+    void enforce(List<Job> jobs, double load, long nowUs) {
+        if (load <= ABOVE_LOAD || jobs.stream().noneMatch(RightOfWay::hasIt)) {
+            return;
         }
-        if (busy) {
-            sinceUs = nowUs - seenUs > GAP_US ? nowUs : sinceUs;
-            seenUs = nowUs;
+        sinceUs = nowUs - seenUs > PAUSE_US ? nowUs : sinceUs;
+        seenUs = nowUs;
+        if (nowUs - sinceUs < LASTS_US) {
+            jobs.removeIf(job -> job.rank() == Rank.NORMAL || job.rank() == Rank.COMFORT);
         }
-        if (nowUs - seenUs <= AFTER_US && nowUs - sinceUs < LASTS_US && load > LOAD) {
-            jobs.removeIf(job -> job.rank() == Rank.NORMAL
-                    || job.rank() == Rank.COMFORT
-                    || (SPARE && job.rank() == Rank.SPARE && job.kind() == Kind.POLL));
-        }
+    }
+
+    private static boolean hasIt(Job job) {
+        Contact contact = job.contact();
+        return job.rank() == Rank.SAFETY
+                && contact.habits.servesSafety()
+                && contact.peer.hearsCalls()
+                && contact.peer.silence().tries() < TRIES;
     }
 }

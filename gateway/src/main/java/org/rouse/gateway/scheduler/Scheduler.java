@@ -134,7 +134,7 @@ public final class Scheduler implements RadioPolicy {
             contact.idleUntilUs = rests ? nextUs : 0;
             againUs = Math.min(againUs, nextUs);
         }
-        rightOfWay.clear(jobs, backlog.load(nowUs), nowUs);
+        rightOfWay.enforce(jobs, backlog.load(nowUs), nowUs);
         jobs.sort(Job.ORDER);
         caller.call(jobs, nowUs);
         planAt(Math.min(againUs, framer.send(jobs, nowUs)));
