@@ -53,8 +53,8 @@ final class Group {
         this.loop = loop;
         this.node = node;
         this.services = services;
-        caller = new Caller(name, loop, node.transport, firstCallId, this::waitingFor);
         callee = new Callee(name, loop, node.transport);
+        caller = new Caller(name, loop, node.transport, callee, firstCallId, this::waitingFor);
     }
 
     /** {@code onDisk} says that files of this group were there at start-up. */

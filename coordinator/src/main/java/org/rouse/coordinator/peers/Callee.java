@@ -2,6 +2,7 @@ package org.rouse.coordinator.peers;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.Call;
 import org.rouse.coordinator.proto.Result;
@@ -15,14 +16,15 @@ public final class Callee {
     private static final int MOST_CALLS = 200_000;
 
     private final String group;
-    private final Post<Return> returns;
+
     private final Set<Origin> open = new HashSet<>();
     private @Nullable Service service;
 
     public Callee(String group, Loop loop, GuardedTransport transport) {
         this.group = group;
-        returns = new Post<>(transport, RETURNS + group, Return.parser());
-        new Post<>(transport, CALLS + group, Call.parser()).listen(loop, this::called);
+        Post<Return> returns = new Post<>(transport, RETURNS + group, Return.parser());
+        new Post<>(transport, CALLS + group, Call.parser())
+                .listen(loop, (from, call) -> called(from, call, reply -> returns.send(from, reply)));
     }
 
     public void startServing(Service leader) {
@@ -35,28 +37,26 @@ public final class Callee {
         open.clear();
     }
 
-    private void called(String from, Call call) {
+    void called(String from, Call call, Consumer<Return> back) {
         Origin origin = new Origin(from, call.getId());
         Return.Builder reply = Return.newBuilder().setId(call.getId());
         if (open.contains(origin)) {
-            returns.send(from, reply.setWorking(true).build());
+            back.accept(reply.setWorking(true).build());
         } else if (service == null || !service.isLeading() || !call.hasQuestion()) {
-            returns.send(from, reply.setAgain(true).build());
+            back.accept(reply.setAgain(true).build());
         } else {
             open.add(origin);
             if (open.size() > MOST_CALLS) {
-                finish(origin, Caller.unavailable("the leader of " + group + " is too busy; ask again"));
+                finish(origin, Caller.unavailable("the leader of " + group + " is too busy; ask again"), back);
             } else {
-                service.answer(call.getQuestion(), result -> finish(origin, result));
+                service.answer(call.getQuestion(), result -> finish(origin, result, back));
             }
         }
     }
 
-    private void finish(Origin origin, Result result) {
+    private void finish(Origin origin, Result result, Consumer<Return> back) {
         if (open.remove(origin)) {
-            returns.send(
-                    origin.node,
-                    Return.newBuilder().setId(origin.id).setResult(result).build());
+            back.accept(Return.newBuilder().setId(origin.id).setResult(result).build());
         }
     }
 

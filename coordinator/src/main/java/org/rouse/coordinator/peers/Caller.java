@@ -36,6 +36,8 @@ public final class Caller {
     private final String group;
     private final Loop loop;
     private final Post<Call> calls;
+    private final String self;
+    private final Callee own;
     private final Supplier<String> whyLeaderless;
     private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
     private volatile @Nullable String leader;
@@ -45,7 +47,15 @@ public final class Caller {
     private boolean ticking;
 
     /** {@code firstId} must be random, so that a result meant for this node's last life is not taken for another. */
-    public Caller(String group, Loop loop, GuardedTransport transport, long firstId, Supplier<String> whyLeaderless) {
+    public Caller(
+            String group,
+            Loop loop,
+            GuardedTransport transport,
+            Callee own,
+            long firstId,
+            Supplier<String> whyLeaderless) {
+        this.self = transport.self();
+        this.own = own;
         this.group = group;
         this.loop = loop;
         this.nextId = firstId;
@@ -91,8 +101,16 @@ public final class Caller {
         call.sent = to != null;
         call.askedUs = loop.nowUs();
         if (to != null) {
-            calls.send(
-                    to, Call.newBuilder().setId(call.id).setQuestion(aged(call)).build());
+            send(to, Call.newBuilder().setId(call.id).setQuestion(aged(call)).build());
+        }
+    }
+
+    /** Encoding and parsing its calls to itself took a quarter of a busy leader's loop. */
+    private void send(String to, Call call) {
+        if (to.equals(self)) {
+            loop.execute(() -> own.called(self, call, reply -> loop.execute(() -> returned(self, reply))));
+        } else {
+            calls.send(to, call);
         }
     }
 
@@ -145,7 +163,7 @@ public final class Caller {
                 send(call);
             } else if (to != null && nowUs - call.askedUs >= REMIND_US) {
                 call.askedUs = nowUs;
-                calls.send(to, Call.newBuilder().setId(call.id).build());
+                send(to, Call.newBuilder().setId(call.id).build());
             }
         }
         keepTicking();
