@@ -1,6 +1,5 @@
 package org.rouse.coordinator.history;
 
-import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,13 +9,10 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.rouse.coordinator.plans.Packing;
 import org.rouse.coordinator.proto.HistoryBlock;
-import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.Recall;
 import org.rouse.platform.Loop;
@@ -31,11 +27,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class History {
     private static final Logger LOG = LoggerFactory.getLogger(History.class);
-    private static final int FORMAT = 1;
+    static final int FORMAT = 1;
     private static final int BLOCK_DECISIONS = 512;
     private static final long WRITE_WITHIN_US = 5_000_000;
     private static final int FILE_BYTES = 1 << 20;
     private static final int FILES_A_PAGE = 4;
+    private static final int MOST_PACKING = 16;
 
     private final String prefix;
     private final Loop loop;
@@ -45,6 +42,9 @@ public final class History {
     private final TreeSet<Long> files = new TreeSet<>();
     /** The blocks that the disk has yet to confirm. */
     private final ArrayDeque<Decisions> writing = new ArrayDeque<>();
+
+    /** The newest of those, which have yet to be given to the disk. */
+    private final ArrayDeque<Packed> packing = new ArrayDeque<>();
 
     private Decisions.Builder unwritten = Decisions.newBuilder();
     private Loop.Timer timer = () -> {};
@@ -73,52 +73,58 @@ public final class History {
 
     public void add(Decisions decisions) {
         if (decisions.getMissed() > 0) {
-            write();
+            endBlock();
         }
         if (unwritten.getDecisionsCount() == 0 && decisions.getDecisionsCount() > 0) {
-            timer = loop.after(WRITE_WITHIN_US, this::write);
+            timer = loop.after(WRITE_WITHIN_US, this::endBlock);
         }
         unwritten.addAllDecisions(decisions.getDecisionsList()).setCursor(decisions.getCursor());
         if (unwritten.getDecisionsCount() >= BLOCK_DECISIONS) {
-            write();
+            endBlock();
         }
     }
 
     /** Call it before a snapshot, which shares the disk's lane, so that no replay starts past what is here. */
     public void write() {
+        endBlock();
+        while (!packing.isEmpty()) {
+            append(packing.remove());
+        }
+    }
+
+    /** Deflating a block takes over a millisecond, so another thread does it unless that is far behind. */
+    private void endBlock() {
         if (unwritten.getDecisionsCount() == 0) {
             return;
         }
         timer.cancel();
-        Decisions block = unwritten.build();
-        unwritten = Decisions.newBuilder().setCursor(block.getCursor());
-        long first = block.getCursor() - block.getDecisionsCount() + 1;
+        Packed packed = new Packed(unwritten.build());
+        unwritten = Decisions.newBuilder().setCursor(packed.block.getCursor());
+        writing.add(packed.block);
+        packing.add(packed);
+        if (packing.size() > MOST_PACKING) {
+            append(packing.remove());
+        }
+        background.execute(() -> {
+            packed.bytes();
+            loop.execute(() -> {
+                while (packing.contains(packed)) {
+                    append(packing.remove());
+                }
+            });
+        });
+    }
+
+    private void append(Packed packed) {
+        Decisions block = packed.block;
         if (fileBytes >= FILE_BYTES) {
-            startFile(first);
+            startFile(packed.first());
         }
-        LongSummaryStatistics times = block.getDecisionsList().stream()
-                .mapToLong(Decision::getProposedUs)
-                .summaryStatistics();
-        ByteString.Output bytes = ByteString.newOutput();
-        try {
-            HistoryBlock.newBuilder()
-                    .setFormat(FORMAT)
-                    .setDecisions(Packing.deflate(block))
-                    .setFirst(first)
-                    .setLast(block.getCursor())
-                    .setEarliestUs(times.getMin())
-                    .setLatestUs(times.getMax())
-                    .build()
-                    .writeDelimitedTo(bytes);
-        } catch (IOException impossible) {
-            throw new UncheckedIOException(impossible);
-        }
-        fileBytes += bytes.size();
-        writing.add(block);
+        fileBytes += packed.bytes().length;
         disk.append(
                 Disk.Lane.BULK,
                 name(file),
-                List.of(ByteBuffer.wrap(bytes.toByteString().toByteArray())),
+                List.of(ByteBuffer.wrap(packed.bytes())),
                 failure -> loop.execute(() -> {
                     writing.remove();
                     if (failure != null) {

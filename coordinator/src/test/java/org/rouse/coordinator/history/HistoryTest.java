@@ -75,6 +75,20 @@ class HistoryTest {
         assertThat(missed).isPositive().isEqualTo(200_000L - kept);
     }
 
+    @Test
+    void whatIsWrittenBeforeASnapshotDoesNotWaitForTheThreadThatPacks() {
+        History history = new History("b1", clock, disk, neverRun -> {}, 100);
+        add(history, 1, 10_000);
+        history.write();
+        clock.advance(1_000_000);
+        disk.crash();
+        History restarted = open(100);
+        add(restarted, 10_001, 10_001);
+
+        assertThat(recall(restarted, Recall.newBuilder())).hasSize(10_001);
+        assertThat(missed).isZero();
+    }
+
     private History open(int files) {
         return new History("b1", clock, disk, clock::execute, files);
     }
