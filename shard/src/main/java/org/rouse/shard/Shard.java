@@ -168,7 +168,10 @@ public final class Shard implements Replica.Machine {
         }
         Capture committed = new Capture(ledger.state());
         long steadyOffsetUs = ledger.steadyUs() - loop.nowUs();
-        Consumer<LogEntry> log = entry -> office.handBack(() -> propose(term, entry));
+        Consumer<LogEntry> log = entry -> {
+// Encoded by the thread that made it, whose cache still holds it.
+byte[] bytes = entry.toByteArray();
+office.handBack(() -> propose(term, entry, bytes)); };
         Loop own = office.loop();
         office.open(
                 () -> new Leader(
@@ -209,10 +212,10 @@ public final class Shard implements Replica.Machine {
         office.handBack(() -> propose(order, former.term(), steadyUs));
     }
 
-    private void propose(long term, LogEntry entry) {
+    private void propose(long term, LogEntry entry, byte[] bytes) {
         if (term == leadingTerm) {
             proposed.add(entry);
-            requireNonNull(replica).propose(term, entry.toByteArray());
+            requireNonNull(replica).propose(term, bytes);
         }
     }
 

@@ -7,12 +7,19 @@ import java.security.NoSuchAlgorithmException;
 
 /** Hashes of text that are stored, and so must never change. */
 public final class Hashes {
+    /** Finding a digest costs more than using it. */
+    private static final ThreadLocal<MessageDigest> DIGEST = ThreadLocal.withInitial(Hashes::sha256);
+
     private Hashes() {}
 
     public static long of(String text) {
+        return ByteBuffer.wrap(DIGEST.get().digest(text.getBytes(StandardCharsets.UTF_8)))
+                .getLong();
+    }
+
+    private static MessageDigest sha256() {
         try {
-            byte[] digest = MessageDigest.getInstance("SHA-256").digest(text.getBytes(StandardCharsets.UTF_8));
-            return ByteBuffer.wrap(digest).getLong();
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("every Java runtime has SHA-256", e);
         }

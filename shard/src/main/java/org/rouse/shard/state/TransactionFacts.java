@@ -1,5 +1,8 @@
 package org.rouse.shard.state;
 
+import org.rouse.messages.Protos;
+import org.rouse.tuples.Pattern;
+import java.util.ArrayDeque;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -128,16 +131,15 @@ final class TransactionFacts {
                     || op.getStage() > 0) {
                 continue;
             }
-            if (Ops.effect(op, state.plan) instanceof Effect.Put put) {
+            if (op.getVerb() == Verb.GET) {
+state.take(op.getBag(), op.getEntry().getId());
+} else if (Ops.effect(op, state.plan) instanceof Effect.Put put) {
                 if (put.replaces()) {
                     state.shelves.replace(put.bag(), put.entry());
                 } else {
                     state.shelves.add(put.bag(), put.entry());
                 }
-            } else if (op.getVerb() == Verb.GET) {
-                state.take(op.getBag(), op.getEntry().getId());
-            } else {
-                DeviceFacts.claim(state, op);
+            } else { DeviceFacts.claim(state, op);
             }
             if (op.getNumber() > 0 && state.plan.devices().containsKey(op.getBag())) {
                 DeviceFacts.pend(state, op.getBag(), pending(op, txn, urgency, steadyUs));
@@ -164,6 +166,7 @@ final class TransactionFacts {
     /** The log, not the scheduler, has the last word on store bags. */
     private static @Nullable String firstBrokenStoreBag(ShardState state, List<Op> ops) {
         List<Effect> earlier = new ArrayList<>();
+ArrayDeque<Op> undecoded = new ArrayDeque<>(ops.size());
         Map<String, Set<Long>> put = new HashMap<>();
         Map<String, Set<Long>> taken = new HashMap<>();
         for (Op op : ops) {
@@ -173,21 +176,19 @@ final class TransactionFacts {
                 continue;
             }
             long id = op.getEntry().getId();
-            Effect effect = Ops.effect(op, state.plan);
-            if (effect instanceof Effect.Absent absent) {
-                if (Overlay.find(state.shelves.find(name, absent.pattern()), name, absent.pattern(), earlier)
-                        .hasNext()) {
-                    return name;
-                }
-            } else if (effect instanceof Effect.Put) {
+            if (op.getVerb() == Verb.NONE) {
+// Only a none needs the earlier ops' tuples, which are dear to decode.
+while (!undecoded.isEmpty()) { earlier.add(Ops.effect(undecoded.remove(), state.plan)); }
+Pattern pattern = Protos.pattern(op.getPatternList());
+if (Overlay.find(state.shelves.find(name, pattern), name, pattern, earlier).hasNext()) { return name; } } else if (op.getVerb() == Verb.PUT) {
                 put.computeIfAbsent(name, any -> new HashSet<>()).add(id);
             } else if ((bag.get(id) == null && !put.getOrDefault(name, Set.of()).contains(id))
                     || taken.getOrDefault(name, Set.of()).contains(id)) {
                 return name;
-            } else if (effect instanceof Effect.Take) {
+            } else if (op.getVerb() == Verb.GET) {
                 taken.computeIfAbsent(name, any -> new HashSet<>()).add(id);
             }
-            earlier.add(effect);
+            undecoded.add(op);
         }
         return null;
     }
