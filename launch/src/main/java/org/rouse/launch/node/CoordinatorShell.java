@@ -55,8 +55,10 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
         TlsTransport transport = threads.network(Math.max(1, Math.min(4, Threads.cores() / 2)), nap)
                 .coordinator(credentials, settings.listen(), settings.coordinators());
         transport.isolateFrom(node -> settings.isolated());
+        // A client's transaction passes through these loops seven times, and would meet a nap at each.
+        Duration loopsNap = thrifty ? THRIFTY_NAP : Duration.ZERO;
         List<Loop> loops = IntStream.range(0, Math.max(2, Math.min(MOST_LOOPS, Threads.cores() / 2)))
-                .mapToObj(number -> threads.loop("shards-" + number, nap))
+                .mapToObj(number -> threads.loop("shards-" + number, loopsNap))
                 .toList();
         CoordinatorNode node = CoordinatorNode.start(
                 own,
