@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -32,7 +33,7 @@ public final class Comparison implements Callable<Integer> {
     private int warmUpS = 15;
 
     @Option(names = "--seconds", description = "Of each measurement.")
-    private int seconds = 20;
+    private int seconds = 8;
 
     @Option(names = "--etcd-connections", description = "How many connections the clients of etcd share.")
     private int etcdConnections = 4;
@@ -42,6 +43,9 @@ public final class Comparison implements Callable<Integer> {
 
     @Option(names = "--only", description = "rouse or etcd.")
     private String only = "";
+
+    @Option(names = "--counters", split = ",", description = "HOT, SPREAD or both.")
+    private List<Shape> shapes = List.of(Shape.values());
 
     @Option(names = "--folder", description = "Where both keep their data; it should be on a real disk.")
     private Path folder = Path.of(System.getProperty("java.io.tmpdir"));
@@ -85,28 +89,33 @@ public final class Comparison implements Callable<Integer> {
     private Map<Shape, Result> measure(Starter starter) throws IOException, InterruptedException, ExecutionException {
         Load load = new Load(clients, Duration.ofSeconds(warmUpS), Duration.ofSeconds(seconds));
         Map<Shape, Result> results = new EnumMap<>(Shape.class);
+        for (Shape shape : shapes) {
+            Result result = measure(starter, load, shape);
+            results.put(shape, result);
+            System.out.printf(
+                    "%-8s %-12s %,10.0f %,10.2f %,10.2f  %s (%,d)%n",
+                    word(shape),
+                    result.store(),
+                    result.perSecond(),
+                    result.p50Ms(),
+                    result.p99Ms(),
+                    result.exact() ? "exact" : "WRONG",
+                    result.increments());
+        }
+        return results;
+    }
+
+    /** On a fresh cluster, since both keep something of each increment: etcd a revision, and Rouse the answer to its key. */
+    private Result measure(Starter starter, Load load, Shape shape)
+            throws IOException, InterruptedException, ExecutionException {
         try (Processes servers = new Processes(folder)) {
             try {
-                Store store = starter.start(servers);
-                for (Shape shape : Shape.values()) {
-                    Result result = load.run(store, shape);
-                    results.put(shape, result);
-                    System.out.printf(
-                            "%-8s %-12s %,10.0f %,10.2f %,10.2f  %s (%,d)%n",
-                            word(shape),
-                            result.store(),
-                            result.perSecond(),
-                            result.p50Ms(),
-                            result.p99Ms(),
-                            result.exact() ? "exact" : "WRONG",
-                            result.increments());
-                }
+                return load.run(starter.start(servers), shape);
             } catch (IOException | ExecutionException | RuntimeException failure) {
                 System.err.print(servers.logs());
                 throw failure;
             }
         }
-        return results;
     }
 
     private static String word(Shape shape) {
