@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
 import org.rouse.rules.Names;
 
 /** The named values of a JSON body or a query. A name that is not known is a mistake: it may be a misspelt one. */
@@ -120,12 +121,12 @@ final class Fields {
         }
         E[] choices = unlessGiven.getDeclaringClass().getEnumConstants();
         for (E choice : choices) {
-            if (Json.word(choice).equals(word)) {
+            if (Protos.word(choice).equals(word)) {
                 return choice;
             }
         }
         throw Rejection.invalid(name + " must be one of "
-                + Arrays.stream(choices).map(Json::word).toList() + ", not " + Names.quoted(word));
+                + Arrays.stream(choices).map(Protos::word).toList() + ", not " + Names.quoted(word));
     }
 
     static long positive(String name, String digits, long most) {

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.rouse.api.Rejection.Kind;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.Token;
+import org.rouse.messages.Protos;
 
 /** Decides from a request's headers alone whether it may go on, so a stranger's body is never kept. */
 final class Gate {
@@ -31,8 +32,8 @@ final class Gate {
         if (token.role().compareTo(needed) < 0) {
             throw new Rejection(
                     Kind.FORBIDDEN,
-                    "this needs the role " + Json.word(needed) + ", and the token " + token.name() + " has "
-                            + Json.word(token.role()));
+                    "this needs the role " + Protos.word(needed) + ", and the token " + token.name() + " has "
+                            + Protos.word(token.role()));
         }
         charge(token);
         return token;

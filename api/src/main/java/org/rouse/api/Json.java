@@ -8,7 +8,6 @@ import io.vertx.core.buffer.Buffer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Locale;
 
 /** Writes JSON straight from messages, with no tree in between. */
 final class Json {
@@ -57,10 +56,6 @@ final class Json {
     /** Messages cannot tell an empty string from none; JSON can. */
     static void textOrNull(JsonGenerator json, String field, String text) throws IOException {
         json.writeStringField(field, text.isEmpty() ? null : text);
-    }
-
-    static String word(Enum<?> constant) {
-        return constant.name().toLowerCase(Locale.ROOT);
     }
 
     /** The fields of an object. */

@@ -91,7 +91,7 @@ final class Mending {
                         json.writeNumberField("waiting", answer.getValue().getWaiting());
                         Json.objects(json, "findings", answer.getValue().getFindingsList(), finding -> {
                             json.writeStringField("device", finding.getDevice());
-                            json.writeStringField("kind", Json.word(finding.getKind()));
+                            json.writeStringField("kind", Protos.word(finding.getKind()));
                             Json.textOrNull(json, "point", finding.getPoint());
                             Json.textOrNull(
                                     json,

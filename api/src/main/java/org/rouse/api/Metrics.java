@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.rouse.coordinator.ClusterStatus;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.ShardStatus;
 
 /** This node's requests and the cluster's status, in Prometheus's text format. */
@@ -45,7 +46,7 @@ final class Metrics {
         page.eachBuilding(cluster, ShardStatus::getAlarmsCount);
         for (ShardFigure figure : ShardFigure.values()) {
             page.family(
-                    "rouse_building_" + Json.word(figure) + (figure.isCounter() ? "_total" : ""),
+                    "rouse_building_" + Protos.word(figure) + (figure.isCounter() ? "_total" : ""),
                     figure.isCounter() ? "counter" : "gauge",
                     figure.meaning);
             page.eachBuilding(cluster, figure::of);

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.UnavailableException;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.rules.SyntaxException;
 
@@ -65,7 +66,7 @@ final class Rejection extends RuntimeException {
 
     Json.Content content() {
         return json -> {
-            json.writeStringField("error", Json.word(kind));
+            json.writeStringField("error", Protos.word(kind));
             json.writeStringField("message", getMessage());
             if (!mistakes.isEmpty()) {
                 Json.strings(json, "mistakes", mistakes);

@@ -47,6 +47,7 @@ final class Routes {
         Bags bags = new Bags(coordinator);
         Administration admin = new Administration(coordinator);
         Explanations explanations = new Explanations(coordinator);
+        History history = new History(coordinator);
         Inspections inspections = new Inspections(coordinator);
         Mending mending = new Mending(coordinator);
         BackupFiles backups = new BackupFiles(coordinator);
@@ -59,7 +60,7 @@ final class Routes {
         router.get("/v1/outcomes")
                 .handler(forRole(VIEWER, (call, token) -> OutcomeStream.open(coordinator, gate, streams, call)));
         router.get("/v1/status").handler(forRole(VIEWER, (call, token) -> health.status(call)));
-        router.get("/v1/history").handler(forRole(VIEWER, (call, token) -> explanations.history(call)));
+        router.get("/v1/history").handler(forRole(VIEWER, (call, token) -> history.page(call)));
         router.get("/v1/why").handler(forRole(VIEWER, (call, token) -> explanations.why(call)));
         router.get("/v1/devices").handler(forRole(VIEWER, (call, token) -> inspections.devices(call)));
         router.get("/v1/rules").handler(forRole(VIEWER, (call, token) -> inspections.rules(call)));

@@ -25,13 +25,13 @@ final class Views {
         decision(json, building, answer.getDecision());
         Json.objects(json, "parts", answer.getPartsList(), part -> {
             json.writeStringField("device", part.getDevice());
-            json.writeStringField("state", Json.word(part.getState()));
+            json.writeStringField("state", Protos.word(part.getState()));
         });
     }
 
     static void decision(JsonGenerator json, String building, Decision decision) throws IOException {
         Outcome outcome = decision.getOutcome();
-        json.writeStringField("outcome", outcome == Outcome.UNDECIDED ? "unknown" : Json.word(outcome));
+        json.writeStringField("outcome", outcome == Outcome.UNDECIDED ? "unknown" : Protos.word(outcome));
         if (decision.hasRule()) {
             json.writeStringField("rule", decision.getRule());
         } else if (decision.hasFollows()) {
@@ -42,13 +42,13 @@ final class Views {
         json.writeStringField("building", building);
         json.writeStringField("txn", decision.hasTxn() ? Protos.text(decision.getTxn()) : null);
         Reason reason = decision.getReason();
-        json.writeStringField("reason", reason == Reason.NO_REASON ? null : Json.word(reason));
+        json.writeStringField("reason", reason == Reason.NO_REASON ? null : Protos.word(reason));
         Json.textOrNull(json, "bag", decision.getBag());
         Json.textOrNull(json, "detail", decision.getDetail());
         time(json, "begun", decision.getBegunUs());
         time(json, "decided", decision.getProposedUs());
         Json.objects(json, "ops", decision.getOpsList(), op -> {
-            json.writeStringField("op", Json.word(op.getVerb()));
+            json.writeStringField("op", Protos.word(op.getVerb()));
             json.writeStringField("bag", op.getBag());
             if (op.getStage() > 0) {
                 json.writeNumberField("stage", op.getStage());
@@ -67,7 +67,7 @@ final class Views {
 
     static void token(JsonGenerator json, Token token) throws IOException {
         json.writeStringField("name", token.name());
-        json.writeStringField("role", Json.word(token.role()));
+        json.writeStringField("role", Protos.word(token.role()));
         json.writeBooleanField("safety", token.safety());
     }
 
@@ -97,7 +97,7 @@ final class Views {
     private static void shard(JsonGenerator json, ShardStatus shard) throws IOException {
         json.writeStringField("leader", shard.getLeader());
         for (ShardFigure figure : ShardFigure.values()) {
-            json.writeNumberField(Json.word(figure), figure.of(shard));
+            json.writeNumberField(Protos.word(figure), figure.of(shard));
         }
         Json.objects(json, "alarms", shard.getAlarmsList(), alarm -> {
             json.writeStringField("kind", alarm.getKind());

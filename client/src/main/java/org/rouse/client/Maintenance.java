@@ -67,7 +67,7 @@ public final class Maintenance {
 
     /** Which unit is the device now, from 1. */
     public int unit(String device) {
-        return client.change("GET", "/v1/unit?device=" + RouseClient.encode(device), null, Unit.class)
+        return client.callPatiently("GET", "/v1/unit?device=" + RouseClient.encode(device), null, Unit.class)
                 .unit();
     }
 
@@ -76,7 +76,7 @@ public final class Maintenance {
     }
 
     private List<Paused> post(String path, Map<String, Object> body) {
-        return client.change("POST", path, body, Pauses.class).paused();
+        return client.callPatiently("POST", path, body, Pauses.class).paused();
     }
 
     private record Pauses(List<Paused> paused) {}

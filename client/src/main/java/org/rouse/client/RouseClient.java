@@ -104,7 +104,7 @@ public final class RouseClient {
 
     /** Every store bag of a building. */
     public List<Bag> dump(String building) {
-        return change("GET", "/v1/bags?building=" + encode(building), null, Bags.class)
+        return callPatiently("GET", "/v1/bags?building=" + encode(building), null, Bags.class)
                 .bags();
     }
 
@@ -145,12 +145,13 @@ public final class RouseClient {
 
     /** The files of one version. */
     public Map<String, String> source(long version) {
-        return change("GET", "/v1/site/versions/" + version, null, Source.class).files();
+        return callPatiently("GET", "/v1/site/versions/" + version, null, Source.class)
+                .files();
     }
 
     /** One page of a building's decisions that concern {@code name}, or of all if it is empty. {@code before} is zero at first. */
     public Page history(String building, String name, Instant since, @Nullable Instant until, int limit, long before) {
-        return change(
+        return callPatiently(
                 "GET",
                 "/v1/history?building=" + encode(building) + parameter("&name=", name.isEmpty() ? null : name)
                         + "&since=" + since + (until == null ? "" : "&until=" + until) + "&limit=" + limit
@@ -161,18 +162,18 @@ public final class RouseClient {
 
     /** Explains a rule, a device, a bag or a recent transaction. */
     public Explanation why(String name) {
-        return change("GET", "/v1/why?name=" + encode(name), null, Explanation.class);
+        return callPatiently("GET", "/v1/why?name=" + encode(name), null, Explanation.class);
     }
 
     /** Keeps a rule or template from firing, or with zero lets it fire again. Returns the rules that it names. */
     public List<String> disable(String rule, Duration time) {
         Map<String, Object> order =
                 time.isZero() ? Map.of("rule", rule) : Map.of("rule", rule, "for_ms", time.toMillis());
-        return change("POST", "/v1/rules/disable", order, Rules.class).rules();
+        return callPatiently("POST", "/v1/rules/disable", order, Rules.class).rules();
     }
 
     public void acknowledge(String building, String alarm) {
-        change("POST", "/v1/alarms/acknowledge", Map.of("building", building, "id", alarm), Object.class);
+        callPatiently("POST", "/v1/alarms/acknowledge", Map.of("building", building, "id", alarm), Object.class);
     }
 
     /** The devices that drain fastest, of those that have all the words of {@code search} in their name or rule. */
@@ -197,19 +198,19 @@ public final class RouseClient {
     }
 
     public Token createToken(String name, String role, boolean safety) {
-        return change("POST", "/v1/tokens", new Token(name, role, safety, null), Token.class);
+        return callPatiently("POST", "/v1/tokens", new Token(name, role, safety, null), Token.class);
     }
 
     public void revokeToken(String name) {
-        change("DELETE", "/v1/tokens/" + encode(name), null, Object.class);
+        callPatiently("DELETE", "/v1/tokens/" + encode(name), null, Object.class);
     }
 
     public void addCoordinator(String name) {
-        change("PUT", "/v1/coordinators/" + encode(name), Map.of(), Object.class);
+        callPatiently("PUT", "/v1/coordinators/" + encode(name), Map.of(), Object.class);
     }
 
     public void removeCoordinator(String name) {
-        change("DELETE", "/v1/coordinators/" + encode(name), null, Object.class);
+        callPatiently("DELETE", "/v1/coordinators/" + encode(name), null, Object.class);
     }
 
     private <T> T get(String path, Class<T> type) {
@@ -223,7 +224,8 @@ public final class RouseClient {
         return new Rows<>(rows, page.total(), page.more(), page.missing());
     }
 
-    <T> T change(String method, String path, @Nullable Object body, Class<T> type) {
+    /** For what changes the catalog, or may take as long. */
+    <T> T callPatiently(String method, String path, @Nullable Object body, Class<T> type) {
         return call(method, path, body, CATALOG_TRY, Duration.ZERO, type);
     }
 

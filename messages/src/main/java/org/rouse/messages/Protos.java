@@ -2,6 +2,7 @@ package org.rouse.messages;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Locale;
 import org.rouse.messages.proto.ConditionData;
 import org.rouse.messages.proto.EntryData;
 import org.rouse.messages.proto.TupleData;
@@ -109,6 +110,11 @@ public final class Protos {
     /** A transaction's id as users see it. */
     public static String text(TxnId txn) {
         return txn.getHome() + "." + txn.getTerm() + "." + txn.getCounter();
+    }
+
+    /** An outcome, a reason, a verb or the like as users see it. */
+    public static String word(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
     }
 
     private static BigDecimal number(ValueData data) {

@@ -42,9 +42,10 @@ import org.rouse.shard.state.ShardState;
 /**
  * Puts the parts of a leader together and hands each message to the right one.
  *
- * <p>A firing runs through them in this order: {@link Cells} brings the sample, {@link Devices} logs it,
- * {@link Firings} sees the match, {@link Home} drives the transaction and decides it, and {@link Participant} binds its
- * lines, gathers the votes and delivers the outcome.
+ * <p>A firing runs through them in this order: {@link Cells} brings the sample, past {@link Mender} and {@link HealthBag};
+ * {@link Devices} logs it; {@link Firings} sees the match; {@link Home} drives the transaction and decides it; and
+ * {@link Participant} binds its lines, gathers the votes and delivers the outcome. The participant answers its own home as
+ * it would another shard's, through {@link Peers} and {@link #fromShard}.
  */
 final class Leader {
     private static final long TICK_US = 50_000;

@@ -169,9 +169,10 @@ public final class Shard implements Replica.Machine {
         Capture committed = new Capture(ledger.state());
         long steadyOffsetUs = ledger.steadyUs() - loop.nowUs();
         Consumer<LogEntry> log = entry -> {
-// Encoded by the thread that made it, whose cache still holds it.
-byte[] bytes = entry.toByteArray();
-office.handBack(() -> propose(term, entry, bytes)); };
+            // Encoded by the thread that made it, whose cache still holds it.
+            byte[] bytes = entry.toByteArray();
+            office.handBack(() -> propose(term, entry, bytes));
+        };
         Loop own = office.loop();
         office.open(
                 () -> new Leader(

@@ -6,7 +6,7 @@ import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.state.Heap;
 
-/** What a shard needs from the node that hosts it. It is called on the shard's loop. */
+/** What a shard needs from the node that hosts it. It is called on the log's loop, and {@link #members} and {@link #heap} on the leader's too. */
 public interface ShardHost {
     /** The nodes that hold replicas of a building's shard, or none if the building is unknown. */
     List<String> members(String building);

@@ -80,12 +80,12 @@ final class DeviceAlarms {
     }
 
     Alarm alarm(String kind, String subject, String text, long sinceSteadyUs) {
-        long sinceUs = tenure.loop().wallUs() - (tenure.steadyUs() - sinceSteadyUs);
+
         return Alarm.newBuilder()
                 .setKind(kind)
                 .setSubject(subject)
                 .setText(text)
-                .setSinceUs(sinceUs)
+                .setSinceUs(tenure.wallUs(sinceSteadyUs))
                 .build();
     }
 

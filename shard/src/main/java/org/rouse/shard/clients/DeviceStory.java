@@ -1,7 +1,7 @@
 package org.rouse.shard.clients;
 
+import static org.rouse.messages.Protos.word;
 import static org.rouse.shard.clients.Explainer.seconds;
-import static org.rouse.shard.clients.Explainer.word;
 
 import java.util.ArrayList;
 import java.util.List;

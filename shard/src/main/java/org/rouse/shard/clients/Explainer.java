@@ -1,9 +1,10 @@
 package org.rouse.shard.clients;
 
+import static org.rouse.messages.Protos.word;
+
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -210,10 +211,6 @@ public final class Explainer {
         return line instanceof Line.Put put && put.stage() > 0
                 ? "then " + text(put.inStage(0))
                 : RuleText.print(List.of(line)).strip();
-    }
-
-    static String word(Enum<?> constant) {
-        return constant.name().toLowerCase(Locale.ROOT);
     }
 
     static String seconds(long us) {

@@ -144,11 +144,11 @@ public final class Submissions {
             refuse(cause, Reason.INVALID, String.valueOf(e.getMessage()));
             return;
         }
-        if (lines.isEmpty() || deadline.compareTo(Limits.DEADLINE) > 0) {
+        if (deadline.compareTo(Limits.DEADLINE) > 0) {
             refuse(
                     cause,
                     Reason.INVALID,
-                    "a transaction needs a line, and a deadline of at most " + Limits.DEADLINE.toSeconds() + " s");
+                    "a transaction needs a deadline of at most " + Limits.DEADLINE.toSeconds() + " s");
         } else if (home.undecided() >= mostUndecided(submit.getUrgency())) {
             refuse(cause, Reason.OVERLOAD, "too many transactions are waiting in " + tenure.building());
         } else {

@@ -27,11 +27,12 @@ import org.rouse.shard.state.Notes;
 /** The shard's rules, indexed by the bags that they watch, so that a change wakes only the rules that depend on it. */
 public final class Firings {
     final Tenure tenure;
-    private final Map<TxnId, Integer> stagedCascades = new HashMap<>();
     final Home home;
     private final Map<Long, Trigger> triggers = new LinkedHashMap<>();
     private final Map<String, List<Trigger>> watching = new HashMap<>();
     private final Set<Trigger> toReview = new LinkedHashSet<>();
+    /** For each commit whose later stages are still owed, how many firings in a row led to it. */
+    private final Map<TxnId, Integer> stagedCascades = new HashMap<>();
 
     public Firings(Tenure tenure, Home home) {
         this.tenure = tenure;

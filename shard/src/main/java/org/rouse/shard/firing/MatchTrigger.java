@@ -60,8 +60,7 @@ final class MatchTrigger extends Trigger {
     @Override
     void follow() {
         Long restingUs = tenure.state().restingSinceUs(id);
-        boolean undated = restingUs != null && restingUs == ShardState.UNDATED;
-        if (undated) {
+        if (isUndated(restingUs)) {
             dateRest();
         }
         Map<String, Value> match = match(List.of());
@@ -86,17 +85,22 @@ final class MatchTrigger extends Trigger {
         }
         pinned = values;
         TupleData signature = Protos.data(new Tuple(List.copyOf(values.values())));
-        if (firing != null
-                || (mark != null && mark.getFired() && mark.getSignature().equals(signature))) {
-            return;
+        boolean hasFired =
+                mark != null && mark.getFired() && mark.getSignature().equals(signature);
+        if (firing == null && !hasFired) {
+            fireWhenDue(mark, signature, restingUs);
         }
+    }
+
+    /** Waits out {@code when for} and {@code at most every} first. */
+    private void fireWhenDue(@Nullable Mark mark, TupleData signature, @Nullable Long restingUs) {
         long sinceUs = mark != null ? mark.getSinceSteadyUs() : tenure.steadyUs();
         Mark.Builder matching = Mark.newBuilder().setRule(id).setMatching(true).setSinceSteadyUs(sinceUs);
         if (mark != null ? mark.getFired() : !rule.dwell().isZero()) {
             mark(matching);
         }
         long leftUs = sinceUs + rule.dwell().toNanos() / 1000 - tenure.steadyUs();
-        if (undated) {
+        if (isUndated(restingUs)) {
             return;
         }
         if (restingUs != null) {
@@ -131,6 +135,10 @@ final class MatchTrigger extends Trigger {
             sinceWallUs = null;
         }
         super.ended(transaction, decision);
+    }
+
+    private static boolean isUndated(@Nullable Long restingUs) {
+        return restingUs != null && restingUs == ShardState.UNDATED;
     }
 
     /** The rest begins once the firing is known to be committed, to whichever leader. */

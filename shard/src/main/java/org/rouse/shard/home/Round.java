@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Reason;
 import org.rouse.rules.Line;
@@ -90,7 +89,7 @@ final class Round {
     }
 
     void proceed() {
-        if (over || awaited() != null) {
+        if (over || awaitsAShard()) {
             return;
         }
         int steps = script.steps().size();
@@ -352,13 +351,13 @@ final class Round {
         }
     }
 
-    private @Nullable Share awaited() {
+    private boolean awaitsAShard() {
         for (Share share : shares.values()) {
             if (share.awaited) {
-                return share;
+                return true;
             }
         }
-        return null;
+        return false;
     }
 
     private Advance.Goal lastGoal(String building) {

@@ -100,7 +100,7 @@ public final class Inspector {
                         .limit(TUPLES_SHOWN)
                         .map(entry -> Protos.data(entry.tuple()))
                         .toList())
-                .setSampledUs(state.loggedSample() == 0 ? 0 : wallUs(state.sampledUs()))
+                .setSampledUs(state.loggedSample() == 0 ? 0 : tenure.wallUs(state.sampledUs()))
                 .setLocks(participant.holders(name).size())
                 .setPending(state.pending().size())
                 .build();
@@ -110,7 +110,8 @@ public final class Inspector {
     private long unchangedUs(String device) {
         Notes.Change change = tenure.state().notes().lastChange(device);
         long steadyUs = Math.max(tenure.state().device(device).diagnosedUs(), change == null ? 0 : change.steadyUs());
-        long changedUs = Math.max(wallUs(steadyUs), tenure.trace().usage(device).sampleLoggedUs());
+        long changedUs =
+                Math.max(tenure.wallUs(steadyUs), tenure.trace().usage(device).sampleLoggedUs());
         return Math.min(tenure.trace().countedUs(), tenure.loop().wallUs() - changedUs);
     }
 
@@ -170,7 +171,7 @@ public final class Inspector {
                 .setBag(device)
                 .setTxn(Protos.text(part.getTxn()))
                 .setState(tenure.steadyUs() > Pending.dueUs(tenure, device, part) ? "overdue" : "pending")
-                .setSinceUs(wallUs(part.getSinceSteadyUs()))
+                .setSinceUs(tenure.wallUs(part.getSinceSteadyUs()))
                 .build();
     }
 
@@ -197,9 +198,5 @@ public final class Inspector {
             }
         }
         return page.rows();
-    }
-
-    private long wallUs(long steadyUs) {
-        return tenure.loop().wallUs() - (tenure.steadyUs() - steadyUs);
     }
 }

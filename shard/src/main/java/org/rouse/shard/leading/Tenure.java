@@ -100,6 +100,11 @@ public final class Tenure {
         return loop.nowUs() + steadyOffsetUs;
     }
 
+    /** What the wall clock showed, or will show, at a time of the steady clock. */
+    public long wallUs(long steadyUs) {
+        return loop.wallUs() - (steadyUs() - steadyUs);
+    }
+
     /** What is committed, and what this leader has proposed since. */
     public ShardState state() {
         return state;

@@ -9,7 +9,7 @@ import org.rouse.shard.proto.Delivery;
 import org.rouse.shard.proto.StateImage;
 import org.rouse.tuples.Bag;
 
-/** Makes a {@link ShardState} from a snapshot, or copies one for a new leader. */
+/** Makes a {@link ShardState} from a snapshot, and the small parts of a snapshot from one. {@link Capture} has the large. */
 public final class StateImages {
     private StateImages() {}
 
@@ -17,12 +17,7 @@ public final class StateImages {
         return restore(new Plan(plan), image);
     }
 
-    /** Shares the plan and the tuples, which never change. */
-    public static ShardState copy(ShardState original) {
-        return new Capture(original).revive();
-    }
-
-    /** Also shares every bag that is not {@code changing}, so it is good only until the original changes. */
+    /** Shares every bag that is not {@code changing}, so it is good only until the original changes. */
     static ShardState copy(ShardState original, Predicate<String> changing) {
         ShardState state = new Capture(original, changing).revive();
         original.shelves.bags.forEach(state.shelves.bags::putIfAbsent);

@@ -1,10 +1,8 @@
 package org.rouse.shard.state;
 
-import org.rouse.messages.Protos;
-import org.rouse.tuples.Pattern;
-import java.util.ArrayDeque;
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
@@ -32,6 +31,7 @@ import org.rouse.shard.proto.Resolved;
 import org.rouse.shard.proto.Settled;
 import org.rouse.shard.proto.TookOver;
 import org.rouse.tuples.Bag;
+import org.rouse.tuples.Pattern;
 
 /** Applies the facts that end transactions. */
 final class TransactionFacts {
@@ -132,14 +132,15 @@ final class TransactionFacts {
                 continue;
             }
             if (op.getVerb() == Verb.GET) {
-state.take(op.getBag(), op.getEntry().getId());
-} else if (Ops.effect(op, state.plan) instanceof Effect.Put put) {
+                state.take(op.getBag(), op.getEntry().getId());
+            } else if (Ops.effect(op, state.plan) instanceof Effect.Put put) {
                 if (put.replaces()) {
                     state.shelves.replace(put.bag(), put.entry());
                 } else {
                     state.shelves.add(put.bag(), put.entry());
                 }
-            } else { DeviceFacts.claim(state, op);
+            } else {
+                DeviceFacts.claim(state, op);
             }
             if (op.getNumber() > 0 && state.plan.devices().containsKey(op.getBag())) {
                 DeviceFacts.pend(state, op.getBag(), pending(op, txn, urgency, steadyUs));
@@ -166,7 +167,7 @@ state.take(op.getBag(), op.getEntry().getId());
     /** The log, not the scheduler, has the last word on store bags. */
     private static @Nullable String firstBrokenStoreBag(ShardState state, List<Op> ops) {
         List<Effect> earlier = new ArrayList<>();
-ArrayDeque<Op> undecoded = new ArrayDeque<>(ops.size());
+        ArrayDeque<Op> undecoded = new ArrayDeque<>(ops.size());
         Map<String, Set<Long>> put = new HashMap<>();
         Map<String, Set<Long>> taken = new HashMap<>();
         for (Op op : ops) {
@@ -177,10 +178,16 @@ ArrayDeque<Op> undecoded = new ArrayDeque<>(ops.size());
             }
             long id = op.getEntry().getId();
             if (op.getVerb() == Verb.NONE) {
-// Only a none needs the earlier ops' tuples, which are dear to decode.
-while (!undecoded.isEmpty()) { earlier.add(Ops.effect(undecoded.remove(), state.plan)); }
-Pattern pattern = Protos.pattern(op.getPatternList());
-if (Overlay.find(state.shelves.find(name, pattern), name, pattern, earlier).hasNext()) { return name; } } else if (op.getVerb() == Verb.PUT) {
+                // Only a none needs the earlier ops' tuples, which are dear to decode.
+                while (!undecoded.isEmpty()) {
+                    earlier.add(Ops.effect(undecoded.remove(), state.plan));
+                }
+                Pattern pattern = Protos.pattern(op.getPatternList());
+                if (Overlay.find(state.shelves.find(name, pattern), name, pattern, earlier)
+                        .hasNext()) {
+                    return name;
+                }
+            } else if (op.getVerb() == Verb.PUT) {
                 put.computeIfAbsent(name, any -> new HashSet<>()).add(id);
             } else if ((bag.get(id) == null && !put.getOrDefault(name, Set.of()).contains(id))
                     || taken.getOrDefault(name, Set.of()).contains(id)) {

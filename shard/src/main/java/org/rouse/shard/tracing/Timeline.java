@@ -1,8 +1,9 @@
 package org.rouse.shard.tracing;
 
+import static org.rouse.messages.Protos.word;
+
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
@@ -107,9 +108,5 @@ public final class Timeline {
 
     private static String follows(Decision decision) {
         return decision.hasFollows() ? Protos.text(decision.getFollows().getTxn()) : "";
-    }
-
-    private static String word(Enum<?> constant) {
-        return constant.name().toLowerCase(Locale.ROOT);
     }
 }
