@@ -7,6 +7,7 @@ import static org.rouse.gateway.TestCell.device;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.rouse.gateway.ToyShard.Transaction;
 import org.rouse.messages.proto.ToGateway;
@@ -127,6 +128,28 @@ class SessionTest {
         cell.fault("s", Action.KILL, true);
         assertThat(sensor.logged).isEqualTo(logged);
         cell.runUntil(() -> sensor.logged == logged + 1, SECOND);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1500000, 0"})
+    void anOfferHeardDuringAnElectionFollowsItsSampleUnlessItIsOld(long electionUs, int offers) {
+        var alone = device("s", Role.SENSOR, PERFECT, true);
+        var devices = List.of(new TestCell.Installed(alone.device(), PERFECT, List.of(1)));
+        TestCell cell = new TestCell(Protocol.WAKE_AWARE, 1, Settings.Radio.DEFAULT, devices);
+        ToyShard.Device sensor = cell.shard.device("s");
+        long logged = sensor.logged;
+        long next = sensor.next;
+
+        cell.shard.front.failOver("coordinator-1");
+        cell.wires.cut.add(ShardFront.CELL);
+        cell.hardware.devices().stimulate(new Stimulus(1, 0, "s", "p", Value.of(7), List.of()));
+        cell.clock.advance(SECOND / 20);
+        cell.fault("s", Action.KILL, true);
+        cell.clock.advance(electionUs);
+        cell.wires.cut.remove(ShardFront.CELL);
+        cell.runUntil(() -> sensor.logged == logged + 1, SECOND);
+
+        assertThat(sensor.next - next).as("numbers spent on offers").isEqualTo(offers);
     }
 
     @Test

@@ -12,6 +12,9 @@ import org.rouse.wire.Uplink;
  * part. A "ready" may come before its prepare or after it, and is the part's vote once both are here and it covers.
  */
 final class Offers {
+    /** The shard takes no older reading's offer, and the clock that dates offers wraps around. */
+    private static final long REPEATED_WITHIN_US = 1_000_000;
+
     private Offers() {}
 
     static void heard(Peer peer, Uplink.Vote vote, long nowUs) {
@@ -28,10 +31,26 @@ final class Offers {
         }
     }
 
+    /**
+     * Follows the unlogged samples to a new session, so that their firings need not ask the sensor again. To the shard it is
+     * the same as a report that the radio has delayed.
+     */
+    static void repeat(Peer peer, long nowUs) {
+        for (Part part : peer.parts()) {
+            if (part.offer != null
+                    && part.stage() == Stage.VOTED
+                    && part.offer.sample() > peer.samples.logged()
+                    && nowUs - part.knownUs < REPEATED_WITHIN_US) {
+                tell(peer, part.offer, Offer.Kind.WITH_REPORT, nowUs);
+            }
+        }
+    }
+
     static void note(@Nullable Part part, Uplink.Vote vote) {
         if (part != null) {
             part.setMayBeLocked(true);
             part.ready = vote.answer() == Uplink.Answer.READY ? vote : null;
+            part.offer = vote.answer() == Uplink.Answer.OFFERED ? vote : null;
         }
     }
 

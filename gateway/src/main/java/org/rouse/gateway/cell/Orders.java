@@ -1,5 +1,6 @@
 package org.rouse.gateway.cell;
 
+import java.util.Iterator;
 import java.util.List;
 import org.rouse.gateway.cell.Part.Stage;
 import org.rouse.messages.Protos;
@@ -21,6 +22,7 @@ final class Orders {
 
     private static final long PROBE_LASTS_US = 7_000_000;
     private static final long JUST_HEARD_US = 1_000_000;
+    private static final long MOST_BACKDATED_US = 1_000_000;
 
     private Orders() {}
 
@@ -36,6 +38,7 @@ final class Orders {
         peer.joining.forgetWelcome();
         peer.floor = 0;
         for (Part part : peer.parts()) {
+            part.orphaned |= !part.isOutcome();
             if (part.stage() == Stage.ASKING) {
                 part.enter(Stage.VOTED, nowUs);
             }
@@ -43,6 +46,7 @@ final class Orders {
         raiseFloor(peer, member.getFloor(), nowUs);
         peer.owesLogged |= peer.samples.log(member.getLoggedSample());
         peer.samples.all(nowUs).forEach(sample -> peer.tell(peer.item().setSample(sample)));
+        Offers.repeat(peer, nowUs);
     }
 
     static void take(Peer peer, ShardItem item, long nowUs) {
@@ -88,11 +92,29 @@ final class Orders {
         if (peer.parts.size() < MAX_PARTS_A_DEVICE && load(peer, part, prepare)) {
             part.enter(Stage.ASKING, nowUs);
             peer.parts.put(number, part);
+            succeedOrphans(peer, part, nowUs);
             Offers.countIfCovered(peer, part, nowUs);
         } else {
             Vote.Builder refusal =
                     Vote.newBuilder().setNumber(number).setAsk(prepare.getAsk()).setAnswer(Vote.Answer.REFUSED);
             peer.tell(peer.item().setVote(refusal));
+        }
+    }
+
+    /**
+     * After a failover rules fire again, for the same devices. The new prepare carries the floor, which ends the old lock, so
+     * no release need be sent and confirmed. It also takes the old part's place in the queue: its room has waited longest.
+     */
+    private static void succeedOrphans(Peer peer, Part part, long nowUs) {
+        if (!peer.hearsCalls()) {
+            return;
+        }
+        for (Iterator<Part> each = peer.parts.headMap(peer.floor).values().iterator(); each.hasNext(); ) {
+            Part old = each.next();
+            if (old.orphaned && old.stage() == Stage.RELEASING) {
+                each.remove();
+                part.backdate(Math.max(old.knownUs, nowUs - MOST_BACKDATED_US));
+            }
         }
     }
 

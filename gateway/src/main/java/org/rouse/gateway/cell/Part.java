@@ -58,10 +58,20 @@ public final class Part {
     /** The newest word of a device that has answered a call under this number. */
     Uplink.@Nullable Vote ready;
 
+    /** The newest word of a device that has offered this number with a report, until a prepare replaces that. */
+    Uplink.@Nullable Vote offer;
+
+    /** When the gateway first knew of it. */
+    final long knownUs;
+
+    /** It was undecided when its session ended. */
+    boolean orphaned;
+
     Part(int device, long number, Stage stage, long nowUs) {
         this.device = device;
         this.number = number;
         this.stage = stage;
+        knownUs = nowUs;
         enter(stage, nowUs);
     }
 
@@ -199,6 +209,7 @@ public final class Part {
 
     /** False if no device has room for these ops. */
     boolean prepare(List<Op> newOps, int newAsk, long floor) {
+        offer = null;
         ops = newOps;
         ask = newAsk;
         if (OpCodec.sizeOf(ops) <= SURELY_FITS_BYTES) {
@@ -207,6 +218,11 @@ public final class Part {
         Hints hints = new Hints(isSafety(), 1, Hints.PLAIN.listenMs());
         pieces = Fragments.split(new Downlink.Prepare(device, number, floor, ask, ops, hints));
         return !pieces.isEmpty();
+    }
+
+    /** Makes it count as that old in the queue for the radio. */
+    void backdate(long toUs) {
+        sinceUs = Math.min(sinceUs, toUs);
     }
 
     void enter(Stage next, long nowUs) {
