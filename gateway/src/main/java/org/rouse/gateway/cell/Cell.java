@@ -10,7 +10,6 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.rouse.gateway.shards.Session;
-import org.rouse.messages.proto.Effort;
 import org.rouse.messages.proto.Member;
 import org.rouse.messages.proto.Roster;
 import org.rouse.messages.proto.ShardItem;
@@ -216,33 +215,8 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         } else {
             policy.heard(peer, received.items());
             Reports.take(peer, received.items(), nowUs);
-            callRoomIfUnanswered(peer, received.items());
         }
         policy.changed(peer);
-    }
-
-    /** The channels are idle during an election, so the votes that the next leader will want are gathered meanwhile. */
-    private void callRoomIfUnanswered(Peer sensor, List<Uplink> items) {
-        long quietUs = sensor.session == null ? 0 : sensor.session.unansweredForUs();
-        if (quietUs <= 50_000
-                || quietUs >= 500_000
-                || !sensor.hasUnloggedSamples()
-                || items.stream()
-                        .noneMatch(
-                                item -> item instanceof Uplink.Vote vote && vote.answer() == Uplink.Answer.OFFERED)) {
-            return;
-        }
-        for (int group : sensor.spec().getGroupsList()) {
-            List<Peer> room = byAddress.values().stream()
-                    .filter(peer -> peer.spec().getGroupsList().contains(group))
-                    .toList();
-            for (Peer peer : room) {
-                if (room.size() <= 8 && peer.isServed() && peer.parts.isEmpty()) {
-                    policy.expected(peer, Effort.getDefaultInstance());
-                    policy.changed(peer);
-                }
-            }
-        }
     }
 
     private void review() {

@@ -68,7 +68,6 @@ public final class Session {
     private long batchesReceived;
     private long heardUs;
     private long sentUs;
-    private long unansweredSinceUs = Long.MAX_VALUE;
     private boolean serving;
     private boolean ended;
 
@@ -106,18 +105,10 @@ public final class Session {
         fallSilent();
     }
 
-    /** How long the leader has said nothing since it was given a sample, which it always answers. */
-    public long unansweredForUs() {
-        return Math.max(0, loop.nowUs() - unansweredSinceUs);
-    }
-
     /** Sends the item with the others of this loop turn. It is dropped while the session is closed. */
     public void send(GatewayItem item) {
         if (id == 0) {
             return;
-        }
-        if (item.hasSample()) {
-            unansweredSinceUs = Math.min(unansweredSinceUs, loop.nowUs());
         }
         outgoing.add(item);
         if (outgoing.size() == 1) {
@@ -199,7 +190,6 @@ public final class Session {
     private void heard(String from) {
         leader = from;
         heardUs = loop.nowUs();
-        unansweredSinceUs = Long.MAX_VALUE;
     }
 
     private void tick() {
