@@ -52,7 +52,10 @@ public interface Coordinator {
     /** Whether this node votes again in every group that it holds, so that another may be stopped. */
     boolean hasRejoined();
 
-    /** The token with this secret, from this node's copy. It is quick enough to call for each request. Throws {@link UnavailableException} rather than deny a token that a newer copy may have. */
+    /**
+     * The token with this secret, from this node's copy. It is quick enough to call for each request. Throws {@link
+     * UnavailableException} rather than deny a token that a newer copy may have.
+     */
     Optional<Token> token(String secret);
 
     /** Every token, in order of name, from this node's copy. */

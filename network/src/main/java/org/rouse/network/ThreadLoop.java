@@ -61,7 +61,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     }
 
     /** A loop that stops at its first failure and reports it, leaving the process alive. */
-    public static ThreadLoop start(String name, Consumer<Throwable> onFailure) {
+    static ThreadLoop start(String name, Consumer<Throwable> onFailure) {
         return start(name, SHORT_NAP, onFailure);
     }
 

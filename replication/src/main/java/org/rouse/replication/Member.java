@@ -21,7 +21,8 @@ public interface Member extends Replica {
     /**
      * Makes the leader move the group to exactly these voters, one step at a time: a newcomer, which must have called
      * {@link ReplicaNode#join}, learns first and votes once it has caught up; then those not listed are removed. A new
-     * leader forgets the wish, and this one keeps it until it hears another, so keep repeating it. Does nothing on a member that does not lead.
+     * leader forgets the wish, and this one keeps it until it hears another, so keep repeating it.
+     * Does nothing on a member that does not lead.
      */
     void changeMembers(List<String> voters);
 

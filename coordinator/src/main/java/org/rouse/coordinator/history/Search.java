@@ -4,8 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.util.zip.InflaterInputStream;
+import org.rouse.coordinator.plans.Packing;
 import org.rouse.coordinator.proto.HistoryBlock;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
@@ -48,8 +47,8 @@ final class Search {
         }
         boolean tooOld = block.getLatestUs() < recall.getSinceUs();
         if (!tooOld && !isTooNew(block.getEarliestUs())) {
-            try (InputStream in = new InflaterInputStream(block.getDecisions().newInput())) {
-                byte[] plain = in.readAllBytes();
+            try {
+                byte[] plain = Packing.inflate(block.getDecisions());
                 if (new String(plain, ISO_8859_1).contains(mark)) {
                     through(Decisions.parseFrom(plain));
                     return;

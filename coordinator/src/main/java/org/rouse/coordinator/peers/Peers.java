@@ -14,7 +14,7 @@ import org.rouse.coordinator.proto.Seat;
 import org.rouse.platform.Loop;
 
 /**
- * Heartbeats between all coordinators. They say who is up, whose link is slow and who leads what, and a node that hears of a newer
+ * Heartbeats between all coordinators. They say who is up, who leads what and who is unfit to, and a node that hears of a newer
  * directory fetches it from the sender, so none of this needs the catalog. It runs on the node's first loop.
  */
 public final class Peers {

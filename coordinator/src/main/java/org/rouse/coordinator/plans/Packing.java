@@ -16,7 +16,7 @@ import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.site.SiteFiles;
 
-/** Sites and plans as the catalog stores and sends them. Both repeat themselves, and deflate to about a tenth. */
+/** Sites, plans and history as they are stored and sent. They repeat themselves, and deflate to about a tenth. */
 public final class Packing {
     private Packing() {}
 
@@ -37,8 +37,10 @@ public final class Packing {
 
     public static SiteFiles files(ByteString source) {
         SortedMap<String, String> files = new TreeMap<>();
-        try (InputStream in = new InflaterInputStream(source.newInput())) {
-            SiteSource.parseFrom(in).getFilesList().forEach(file -> files.put(file.getName(), file.getText()));
+        try {
+            SiteSource.parseFrom(inflate(source))
+                    .getFilesList()
+                    .forEach(file -> files.put(file.getName(), file.getText()));
         } catch (IOException e) {
             throw new UncheckedIOException("a site's stored files cannot be read", e);
         }
@@ -46,10 +48,16 @@ public final class Packing {
     }
 
     public static BuildingPlan plan(StoredPlan stored) {
-        try (InputStream in = new InflaterInputStream(stored.getPlan().newInput())) {
-            return BuildingPlan.parseFrom(in);
+        try {
+            return BuildingPlan.parseFrom(inflate(stored.getPlan()));
         } catch (IOException e) {
             throw new UncheckedIOException("the stored plan of " + stored.getBuilding() + " cannot be read", e);
+        }
+    }
+
+    public static byte[] inflate(ByteString deflated) throws IOException {
+        try (InputStream in = new InflaterInputStream(deflated.newInput())) {
+            return in.readAllBytes();
         }
     }
 

@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One flat folder of files that only grow. Reads block, so they are for start-up. Changes may be asked for from any
+ * One flat folder of files that only grow. Reads block, so they are for start-up or the background. Changes may be asked for from any
  * thread, never block, and finish on a thread of the disk's choosing.
  */
 public interface Disk {
