@@ -19,6 +19,7 @@ import org.rouse.scenario.Settings;
 import org.rouse.scenario.Stimulus;
 import org.rouse.site.Point.Role;
 import org.rouse.tuples.Value;
+import org.rouse.wire.HardwareId;
 
 class SessionTest {
     private static final Link LINK = new Link(2, 0.2);
@@ -58,6 +59,21 @@ class SessionTest {
         cell.shard.front.passCellTo("backup");
         cell.clock.advance(10 * SECOND);
         assertThat(cell.hardware.devices().locked()).isOne();
+    }
+
+    @Test
+    void theTextbookAnswersADeviceThatAsksForAnOverdueCommitWithACopyForEachHop() {
+        TestCell cell = TestCell.ofActuators(Protocol.TEXTBOOK, 1, new Link(3, 0));
+        Transaction transaction = lockAll(cell);
+        cell.unheard.add(HardwareId.of("a0", 1));
+        cell.runUntil(() -> !cell.withheld.isEmpty(), 2 * SECOND);
+        cell.fault("a0", Action.KILL, true);
+        cell.shard.decide(transaction, true);
+        cell.clock.advance(3 * SECOND);
+
+        int sent = cell.framesSent;
+        cell.withheld.get(0).run();
+        assertThat(cell.framesSent).isEqualTo(sent + 3);
     }
 
     @Test

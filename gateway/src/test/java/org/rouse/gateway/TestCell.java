@@ -58,6 +58,9 @@ final class TestCell {
     /** Each frame that has reached a gateway. Running one delivers it again. */
     final List<Runnable> echoes = new ArrayList<>();
 
+    /** Each frame that was {@link #unheard}. Running one delivers it late. */
+    final List<Runnable> withheld = new ArrayList<>();
+
     int framesSent;
 
     private final List<GatewayRadio.Listener> listeners = new ArrayList<>();
@@ -181,6 +184,8 @@ final class TestCell {
                         if (!unheard.contains(frame.source())) {
                             echoes.add(() -> listener.received(frame, hops));
                             listener.received(frame, hops);
+                        } else {
+                            withheld.add(() -> listener.received(frame, hops));
                         }
                     }
 

@@ -33,6 +33,7 @@ final class Exchange {
 
     private static final long PAUSE_AFTER_DROP_US = 250_000;
     private static final long LOCKED_LISTENS_FOR_US = 60_000_000;
+    private static final long OVERDUE_US = 2_000_000;
     private static final int MOST_ASKED = 8;
     /** A device with a backlog of parts must not fill the channel by itself. */
     private static final int PARTS_A_TRY = 4;
@@ -90,6 +91,9 @@ final class Exchange {
                     part.missed();
                     part.setDueUs(nowUs);
                 }
+                if (part != null && part.stage() == Stage.COMMITTING && nowUs - part.sinceUs() > OVERDUE_US) {
+                    answerAtOnce(part);
+                }
                 calledUntilUs = 0;
                 votedUntilUs = nowUs + (askedUs == NEVER ? LISTENS_AFTER_CALL_US : LISTENS_AFTER_VOTE_US);
             } else if (item instanceof Uplink.Applied && peer.parts().size() <= 1) {
@@ -99,6 +103,13 @@ final class Exchange {
         if (askedUs != NEVER && !(items.isEmpty() || items.get(0) instanceof Uplink.Sample)) {
             timeout.answered(nowUs - askedUs, peer.path().hops());
             askedUs = NEVER;
+        }
+    }
+
+    /** A device whose battery account is empty listens only just after it asks, which tries on a timer can miss for long. */
+    private void answerAtOnce(Part commit) {
+        for (int copy = 0; copy < peer.path().hops(); copy++) {
+            send(commit.items(peer.floor(), Hints.PLAIN, false), left -> {});
         }
     }
 
