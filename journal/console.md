@@ -67,7 +67,3 @@ buildings for the whole limit. 1,000 rows took 1.5 s at the median and 3.4 s at 
 be fastest to search, but every replica would pay for it on the path of every firing. A block now has only its numbers and
 times outside the packing, and is parsed only if its bytes hold the name. With a fair share asked of each building first,
 the same rows took 0.66 s, and 0.91 s on a fuller machine. A search for a rare name still unpacks the whole stretch.
-
-About 0.35 s of every command is the JVM, picocli and Jackson starting. Picocli's classes are too old a format for the class
-archive. `rouse check` on the campus was tried with a larger young heap (1.76 s against 1.64 s) and with the optimising
-compiler (3.5 s), and its profile is flat, so it stays over the second.

@@ -70,6 +70,11 @@ With 2,000,000 tuples on three coordinators of a busy machine, three backups too
 no election. A store four times the size would have passed the 120 s after which the server closes a silent connection, so
 it now sends an interim response every 10 s.
 
+**Temporary files.** A killed `rouse backup` left its part file. One fixed name would still pile up under dated backups, and a
+process id in the name means nothing on a shared folder. So the writer locks its file, and each backup deletes those that it can
+lock. Closing any handle ends a POSIX lock, which is why the client writes to an open channel. A coordinator unlinks its files
+as soon as they are open.
+
 ## Figures
 
 In simulation, `generate campus-peak --cells 10 --load 0.3` (1,334 devices, one run): the backup was 21 KB and took 2 ms,
