@@ -87,3 +87,19 @@ are now renewed, and it commits after 20 s, which is the longest wake period.
 It spent 0.37 of a day at three hops, and 0.45 in the first version of this change. Repeating "logged" blindly in a quiet cell, and leaving it out of its
 dampers' wake group, gave 0.32; ignoring late calls and fewer blind releases, 0.27. Confirmed releases cut its calls by a fifth, and its charge not
 measurably. More than half of what is left is its own 238 reports over a path that loses half of all frames.
+
+A second round went after those reports. These are three or four seeds each of one three-hop scenario in `rouse sim`; seeds differ by 0.01.
+
+| | days | `campus-peak`, 42 cells: p99 in ms, µC a firing |
+|---|---|---|
+| Before | 0.28 | 275, 1,332 |
+| Repeats of a report go in pairs (part of `f299ef4`) | 0.25 | **285, 1,380** |
+| And a sensor sleeps while no answer can come | 0.24 | the sleep alone changes nothing |
+| And fewer calls to release a reader, or none, so that it asks | 0.23 to 0.26: no gain | not run |
+| **Kept:** the sleep, a release confirmed in copies, and pairs only in an idle cell | 0.23 | 276, 1,335 |
+
+On three new scenarios with the detector three hops out, it went from 0.30, 0.28 and 0.27 to 0.24, 0.25 (0.248) and 0.23. That is just inside the target.
+
+- I first slept after every try. A device one hop out, which assumes two until told, then slept through every answer for good. The cold start showed it.
+- One seed in sixteen cost 0.36. The detector had missed all four tellings that it should stop making offers, and listened through every
+  wide transaction. An offer now makes the gateway tell it again.
