@@ -33,6 +33,8 @@ The challenge now tells a device that has never joined when to come back. 63 cel
 | That, real, 300 cells, seed 61 | **3.5%** | 1.7% | 29 s |
 | And no turn until the challenges are out, sleep while the shard is slow, a patient first report (`d5da5bb`); real, seed 62 | 1.8% | 0.7% | 21 s |
 
+Three new seeds (71, 72 and 74; real, 300 cells) then gave 1.54%, 1.69% and 1.79%, and were ready in 20 or 21 s.
+
 - **A lost welcome was dear.** The shard took the device for joined and started a rule on it, and the gateway called it for seconds
   while it sat out its pause. Any item for its address now makes it ask at once.
 - The other fault was my own, of the same hour: [a sleep after every report](ready-at-a-call.md#the-storms-detector).
