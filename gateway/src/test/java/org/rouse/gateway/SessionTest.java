@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.rouse.gateway.ToyShard.Transaction;
 import org.rouse.messages.proto.ToGateway;
 import org.rouse.messages.proto.Vote;
+import org.rouse.record.DeviceLine;
 import org.rouse.record.DeviceLine.Event;
 import org.rouse.scenario.Fault.Action;
 import org.rouse.scenario.Link;
@@ -74,6 +75,18 @@ class SessionTest {
         int sent = cell.framesSent;
         cell.withheld.get(0).run();
         assertThat(cell.framesSent).isEqualTo(sent + 3);
+    }
+
+    @Test
+    void aLockThatANewLeadersFloorHasNotPassedEndsThoughTheDeviceIsNotHeardAsking() {
+        TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 1, PERFECT);
+        lockAll(cell);
+        Transaction lost = lockAll(cell);
+        cell.unheard.add(HardwareId.of("a0", 1));
+        cell.shard.device("a0").pieces.remove(lost.pieces.get(0).number);
+        cell.shard.front.failOver("coordinator-3");
+        cell.clock.advance(SECOND);
+        assertThat(cell.lines(Event.UNLOCK)).extracting(DeviceLine::number).containsExactly(lost.pieces.get(0).number);
     }
 
     @Test

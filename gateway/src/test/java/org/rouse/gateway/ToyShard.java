@@ -172,6 +172,11 @@ final class ToyShard {
                     piece.appliedUs = loop.nowUs();
                 }
             }
+            case ORPHAN -> {
+                if (item.getOrphan() < device.next) {
+                    decline(device, item.getOrphan());
+                }
+            }
             case JOIN -> join(device, item.getJoin());
             case REACHABLE_MS -> device.reachableMs.add(item.getReachableMs());
             case SILENT -> device.silentAtUs.add(loop.nowUs());

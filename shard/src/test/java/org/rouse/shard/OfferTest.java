@@ -27,6 +27,25 @@ class OfferTest {
     }
 
     @Test
+    void anOrphanIsReleasedOnlyIfItsNumberIsGivenOutAndOverAndIsNeverAVote() {
+        gateway.mute.add("a/fan");
+        gateway.sample("a/co2", 11);
+        gateway.sample("a/reader", 1);
+        campus.pass(200);
+        gateway.told.clear();
+
+        gateway.send(
+                "a/fan",
+                GatewayItem.newBuilder().setOrphan(1),
+                GatewayItem.newBuilder().setOrphan(2));
+        gateway.send("a/reader", GatewayItem.newBuilder().setOrphan(1));
+        campus.pass(100);
+
+        assertThat(gateway.told).containsExactly("release a/reader");
+        assertThat(campus.outcomes("high")).isEmpty();
+    }
+
+    @Test
     void anOfferThatCameLateIsAskedForAgain() {
         gateway.mute.add("a/co2");
         gateway.offer("a/co2", 11, 3_000);

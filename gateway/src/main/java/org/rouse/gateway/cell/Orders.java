@@ -44,6 +44,12 @@ final class Orders {
             }
         }
         raiseFloor(peer, member.getFloor(), nowUs);
+        for (Part part : peer.parts()) {
+            // An unacknowledged commit holds the floor down, and the device would ask only a second later.
+            if (part.stage() == Stage.VOTED) {
+                peer.tell(peer.item().setOrphan(part.number()));
+            }
+        }
         peer.owesLogged |= peer.samples.log(member.getLoggedSample());
         peer.samples.all(nowUs).forEach(sample -> peer.tell(peer.item().setSample(sample)));
         Offers.repeat(peer, nowUs);
@@ -102,18 +108,20 @@ final class Orders {
     }
 
     /**
-     * After a failover rules fire again, for the same devices. The new prepare carries the floor, which ends the old lock, so
+     * After a failover rules fire again, for the same devices. If the floor that the new prepare carries ends the old lock,
      * no release need be sent and confirmed. It also takes the old part's place in the queue: its room has waited longest.
      */
     private static void succeedOrphans(Peer peer, Part part, long nowUs) {
         if (!peer.hearsCalls()) {
             return;
         }
-        for (Iterator<Part> each = peer.parts.headMap(peer.floor).values().iterator(); each.hasNext(); ) {
+        for (Iterator<Part> each = peer.parts.headMap(part.number()).values().iterator(); each.hasNext(); ) {
             Part old = each.next();
             if (old.orphaned && old.stage() == Stage.RELEASING) {
-                each.remove();
                 part.backdate(Math.max(old.knownUs, nowUs - MOST_BACKDATED_US));
+                if (old.number() < peer.floor) {
+                    each.remove();
+                }
             }
         }
     }

@@ -103,6 +103,14 @@ public final class Devices implements Cells.Listener {
             ballots.silent(device);
             return;
         }
+        if (item.hasOrphan()) {
+            if (item.getIncarnation() == state.incarnation()
+                    && item.getOrphan() < state.nextNumber()
+                    && holds.numbered(device.getName(), item.getOrphan()) == null) {
+                ballots.tellOutcome(device, item.getOrphan());
+            }
+            return;
+        }
         reach.heard(device);
         if (item.hasJoin()) {
             join(device, state, item.getJoin());
