@@ -14,7 +14,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.Token;
 import org.rouse.coordinator.mending.BackupReader;
@@ -49,7 +48,7 @@ final class BackupFiles {
         CompletableFuture<Void> written = backups.take(
                         ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
                         page -> CompletableFuture.runAsync(() -> writer.add(page)))
-                .thenComposeAsync(rest -> writer.finish(rest, ForkJoinPool.commonPool()))
+                .thenAcceptAsync(writer::finish)
                 .whenComplete((done, failure) -> writer.close())
                 .whenComplete((done, failure) -> {
                     if (failure != null) {

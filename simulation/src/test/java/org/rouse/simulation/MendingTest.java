@@ -298,7 +298,7 @@ class MendingTest {
         ByteArrayOutputStream file = new ByteArrayOutputStream();
         try (BackupWriter writer = new BackupWriter(file)) {
             pages.forEach(writer::add);
-            writer.finish(rest, Runnable::run).join();
+            writer.finish(rest);
         }
         return file.toByteArray();
     }

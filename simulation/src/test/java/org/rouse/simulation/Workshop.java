@@ -197,13 +197,10 @@ final class Workshop {
     byte[] backUp() {
         ByteArrayOutputStream file = new ByteArrayOutputStream();
         try (BackupWriter writer = new BackupWriter(file)) {
-            writer.finish(
-                            await(new Backups(node()).take(clock.wallUs(), page -> {
-                                writer.add(page);
-                                return CompletableFuture.completedFuture(null);
-                            })),
-                            Runnable::run)
-                    .join();
+            writer.finish(await(new Backups(node()).take(clock.wallUs(), page -> {
+                writer.add(page);
+                return CompletableFuture.completedFuture(null);
+            })));
         }
         return file.toByteArray();
     }

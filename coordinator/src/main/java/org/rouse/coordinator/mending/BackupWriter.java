@@ -4,8 +4,6 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.zip.GZIPOutputStream;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.BackupPiece;
@@ -35,11 +33,10 @@ public final class BackupWriter implements AutoCloseable {
         write(BackupPiece.newBuilder().setPage(page));
     }
 
-    /** Checks and packs side by side, since each takes as long as the other. Unless this succeeds, throw the file away. */
-    public CompletableFuture<Void> finish(Backup backup, Executor threads) {
-        return CompletableFuture.allOf(
-                CompletableFuture.runAsync(() -> check.finish(backup), threads),
-                CompletableFuture.runAsync(() -> write(BackupPiece.newBuilder().setRest(backup)), threads));
+    /** Without this, the file is no backup. */
+    public synchronized void finish(Backup backup) {
+        check.finish(backup);
+        write(BackupPiece.newBuilder().setRest(backup));
     }
 
     @Override
@@ -51,7 +48,7 @@ public final class BackupWriter implements AutoCloseable {
         }
     }
 
-    private synchronized void write(BackupPiece.Builder piece) {
+    private void write(BackupPiece.Builder piece) {
         try {
             piece.build().writeDelimitedTo(out);
         } catch (IOException failure) {
