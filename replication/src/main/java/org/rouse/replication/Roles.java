@@ -254,6 +254,11 @@ final class Roles {
         if (closed) {
             throw new IllegalStateException("the member was stopped while it was applying entries");
         }
+        // The leader waits for a follower's sync, so the disk starts on an append's entries before earlier ones are
+        // applied.
+        if (follower != null && store.hasChanges()) {
+            store.flush(raft.standing());
+        }
         applier.apply(raft, index);
         if (leader != null && index == leader.openingIndex()) {
             serving = true;
