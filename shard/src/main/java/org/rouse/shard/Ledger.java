@@ -17,6 +17,7 @@ import org.rouse.shard.proto.StateImage;
 import org.rouse.shard.state.Capture;
 import org.rouse.shard.state.Indexer;
 import org.rouse.shard.state.KeyBook;
+import org.rouse.shard.state.KeyPage;
 import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.ShardState;
 import org.rouse.shard.state.StateImages;
@@ -27,6 +28,9 @@ final class Ledger implements ShardState.Listener {
     private static final long LONGEST_REPLAY_US = 5_000_000;
 
     private static final long NEW_ENTRY_US = 1_000_000;
+
+    /** In format 1 the pages of keys were not deflated. */
+    private static final int SNAPSHOT_FORMAT = 2;
 
     private final String building;
     private final Loop loop;
@@ -83,7 +87,8 @@ final class Ledger implements ShardState.Listener {
     }
 
     void apply(LogEntry entry) {
-        reach(entry.getFormat(), entry.getSteadyUs(), entry.getWallUs());
+        requireFormat(entry.getFormat(), Proposals.FORMAT);
+        reach(entry.getSteadyUs(), entry.getWallUs());
         recent.trim(building, host.heap().outcomes());
         for (Fact fact : entry.getFactsList()) {
             showings.note(fact, state);
@@ -111,35 +116,43 @@ final class Ledger implements ShardState.Listener {
     Supplier<List<byte[]>> snapshot() {
         Plan plan = state.plan();
         Capture capture = new Capture(state);
-        List<byte[]> chunks = new ArrayList<>();
-        chunks.add(SnapshotHeader.newBuilder()
-                .setFormat(Proposals.FORMAT)
+        byte[] header = SnapshotHeader.newBuilder()
+                .setFormat(SNAPSHOT_FORMAT)
                 .setSteadyUs(steadyUs)
                 .setWallUs(wallUs)
                 .build()
-                .toByteArray());
-        chunks.addAll(keys.pages());
+                .toByteArray();
+        List<KeyPage> pages = keys.pages();
         return () -> {
-            chunks.addAll(1, List.of(plan.bytes(), capture.encode()));
+            List<byte[]> chunks = new ArrayList<>(List.of(header, plan.bytes(), capture.encode()));
+            pages.forEach(page -> chunks.add(page.deflated()));
             return chunks;
         };
     }
 
     void restore(List<byte[]> chunks) {
         SnapshotHeader header = parse(SnapshotHeader.parser(), chunks.get(0));
-        reach(header.getFormat(), header.getSteadyUs(), header.getWallUs());
+        requireFormat(header.getFormat(), SNAPSHOT_FORMAT);
+        reach(header.getSteadyUs(), header.getWallUs());
 
         state = StateImages.restore(
                 parse(BuildingPlan.parser(), chunks.get(1)), parse(StateImage.parser(), chunks.get(2)));
-        keys = KeyBook.restore(chunks.subList(3, chunks.size()));
+        List<byte[]> pages = chunks.subList(3, chunks.size());
+        keys = KeyBook.restore(
+                header.getFormat() == 1
+                        ? pages
+                        : pages.stream().map(KeyPage::inflate).toList());
         recent.restartAt(state.committed() + state.aborted(), state.epoch().number());
     }
 
-    private void reach(int format, long newSteadyUs, long newWallUs) {
-        if (format != Proposals.FORMAT) {
+    private static void requireFormat(int format, int latest) {
+        if (format < 1 || format > latest) {
             throw new IllegalStateException(
                     "the shard's data has format " + format + ", which this release cannot read; upgrade this node");
         }
+    }
+
+    private void reach(long newSteadyUs, long newWallUs) {
         steadyUs = newSteadyUs;
         wallUs = newWallUs;
         hasKeptUp |= Math.abs(loop.wallUs() - newWallUs) < NEW_ENTRY_US;
