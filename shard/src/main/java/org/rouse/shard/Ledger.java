@@ -17,7 +17,6 @@ import org.rouse.shard.proto.StateImage;
 import org.rouse.shard.state.Capture;
 import org.rouse.shard.state.Indexer;
 import org.rouse.shard.state.KeyBook;
-import org.rouse.shard.state.KeyPage;
 import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.ShardState;
 import org.rouse.shard.state.StateImages;
@@ -28,9 +27,6 @@ final class Ledger implements ShardState.Listener {
     private static final long LONGEST_REPLAY_US = 5_000_000;
 
     private static final long NEW_ENTRY_US = 1_000_000;
-
-    /** In format 1 the pages of keys were not deflated. */
-    private static final int SNAPSHOT_FORMAT = 2;
 
     private final String building;
     private final Loop loop;
@@ -87,8 +83,7 @@ final class Ledger implements ShardState.Listener {
     }
 
     void apply(LogEntry entry) {
-        requireFormat(entry.getFormat(), Proposals.FORMAT);
-        reach(entry.getSteadyUs(), entry.getWallUs());
+        reach(entry.getFormat(), entry.getSteadyUs(), entry.getWallUs());
         recent.trim(building, host.heap().outcomes());
         for (Fact fact : entry.getFactsList()) {
             showings.note(fact, state);
@@ -116,43 +111,35 @@ final class Ledger implements ShardState.Listener {
     Supplier<List<byte[]>> snapshot() {
         Plan plan = state.plan();
         Capture capture = new Capture(state);
-        byte[] header = SnapshotHeader.newBuilder()
-                .setFormat(SNAPSHOT_FORMAT)
+        List<byte[]> chunks = new ArrayList<>();
+        chunks.add(SnapshotHeader.newBuilder()
+                .setFormat(Proposals.FORMAT)
                 .setSteadyUs(steadyUs)
                 .setWallUs(wallUs)
                 .build()
-                .toByteArray();
-        List<KeyPage> pages = keys.pages();
+                .toByteArray());
+        chunks.addAll(keys.pages());
         return () -> {
-            List<byte[]> chunks = new ArrayList<>(List.of(header, plan.bytes(), capture.encode()));
-            pages.forEach(page -> chunks.add(page.deflated()));
+            chunks.addAll(1, List.of(plan.bytes(), capture.encode()));
             return chunks;
         };
     }
 
     void restore(List<byte[]> chunks) {
         SnapshotHeader header = parse(SnapshotHeader.parser(), chunks.get(0));
-        requireFormat(header.getFormat(), SNAPSHOT_FORMAT);
-        reach(header.getSteadyUs(), header.getWallUs());
+        reach(header.getFormat(), header.getSteadyUs(), header.getWallUs());
 
         state = StateImages.restore(
                 parse(BuildingPlan.parser(), chunks.get(1)), parse(StateImage.parser(), chunks.get(2)));
-        List<byte[]> pages = chunks.subList(3, chunks.size());
-        keys = KeyBook.restore(
-                header.getFormat() == 1
-                        ? pages
-                        : pages.stream().map(KeyPage::inflate).toList());
+        keys = KeyBook.restore(chunks.subList(3, chunks.size()));
         recent.restartAt(state.committed() + state.aborted(), state.epoch().number());
     }
 
-    private static void requireFormat(int format, int latest) {
-        if (format < 1 || format > latest) {
+    private void reach(int format, long newSteadyUs, long newWallUs) {
+        if (format != Proposals.FORMAT) {
             throw new IllegalStateException(
                     "the shard's data has format " + format + ", which this release cannot read; upgrade this node");
         }
-    }
-
-    private void reach(long newSteadyUs, long newWallUs) {
         steadyUs = newSteadyUs;
         wallUs = newWallUs;
         hasKeptUp |= Math.abs(loop.wallUs() - newWallUs) < NEW_ENTRY_US;

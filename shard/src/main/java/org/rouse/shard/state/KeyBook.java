@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.shard.proto.Decided;
 
 /**
- * The answers to clients' keys. They are appended to pages that never change once full, so taking a snapshot
- * copies none and the garbage collector sees a few large arrays instead of millions of objects.
+ * The answers to clients' keys. They are appended to pages that never change once full, so a snapshot shares the pages
+ * instead of copying them and the garbage collector sees a few large arrays instead of millions of objects.
  *
  * <p>A page is a run of (time: 8 bytes, key's hash: 8, length: 4, a {@link Decided}).
  */
@@ -35,20 +35,9 @@ public final class KeyBook {
         ByteBuffer bytes;
         long newestUs;
 
-        @Nullable
-        KeyPage full;
-
         Page(byte[] array) {
             this.array = array;
             this.bytes = ByteBuffer.wrap(array);
-        }
-
-        KeyPage frozen() {
-            if (bytes.hasRemaining()) {
-                return new KeyPage(filled());
-            }
-            full = full != null ? full : new KeyPage(array);
-            return full;
         }
 
         byte[] filled() {
@@ -104,8 +93,8 @@ public final class KeyBook {
         }
     }
 
-    public synchronized List<KeyPage> pages() {
-        return pages.stream().map(Page::frozen).toList();
+    public synchronized List<byte[]> pages() {
+        return pages.stream().map(Page::filled).toList();
     }
 
     public static KeyBook restore(List<byte[]> pages) {

@@ -17,11 +17,7 @@ class KeyBookTest {
                 book.add(answer(minute + "-" + index), minute * MINUTE_US);
             }
             book.forgetOld(minute * MINUTE_US);
-            book = minute % 7 == 0
-                    ? KeyBook.restore(book.pages().stream()
-                            .map(page -> KeyPage.inflate(page.deflated()))
-                            .toList())
-                    : book;
+            book = minute % 7 == 0 ? KeyBook.restore(book.pages()) : book;
         }
 
         for (int minute = 20; minute <= 30; minute++) {
