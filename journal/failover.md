@@ -44,8 +44,65 @@ The real runs had 16 cores, and the last isolation ran its hardware 13 ms late. 
 after a kill and 490 to 740 ms after the others, with no joins and at most 49 wake calls a second, against 27 to 50 in the
 same cells' busiest calm second.
 
-**What is left.** After a silent fault, 400 ms of silence and then the backlog, behind 300 dampers that must be released
-and asked again, still outlast a few rooms' one second. Under a kill nothing is lost.
+Under a kill nothing is lost.
+
+## The backlog after a silent fault
+
+One run loses too few firings to judge a change by. So these are sums over many seeds of `failover-peak --cells 21 --seconds 10` in the
+simulation, half paused and half isolated, counting the rows from 1 s before the fault to 3 s after.
+
+I expected the sensors' repeated reports to jam the cell during the election. They do not: the data channel is a third full and the
+wake channel idle. Both are full for the 300 ms after the roster. The rooms that were lost were mostly the **oldest**, asked
+by the old leader, because the gateway took every new prepare to be equally young.
+
+| Tried, on seeds from 100 | seeds | unserved | over 1 s | median last act, ms |
+|---|---|---|---|---|
+| Nothing | 36 | 7 | 86 | 1,366 |
+| Sensors fall quiet after five reports | 36 | 9 | 83 | 1,288 |
+| a. Offers follow their samples to the new leader | 36 | 5 | 80 | 1,249 |
+| b. No release where the new prepare's floor ends the lock | 36 | 9 | 64 | 1,208 |
+| a, b | 36 | 6 | 59 | 1,189 |
+| a, b, and rooms are called while the leader is silent (`5586f0f`, reverted) | 36 | 6 | 63 | 1,230 |
+| Nothing | 60 | 16 | 144 | 1,369 |
+| a, b | 60 | 11 | 100 | 1,192 |
+| a, b, and c. a prepare is as old as the part that it replaces | 60 | 4 | 107 | 1,191 |
+| a, b, c, and a room as old as its report | 60 | 8 | 98 | 1,181 |
+
+Calling early took 40 ms off the backlog's median wait and nothing off the worst cells, whose devices still hold the old locks.
+A real run then showed a lock that the floor had not passed, since an unacknowledged commit held it down. So (d) the gateway asks the
+new leader about such parts (`1bbc2eb`). Each row below is 150 seeds that I had not tuned on.
+
+| seeds from | | unserved | runs with none | over 1 s | last act p50 / p90 / most, ms |
+|---|---|---|---|---|---|
+| 1,000 | nothing | 46 | 127 | 415 | 1,306 / 1,654 / 2,448 |
+| | a, b, c (`015c1b6`) | 19 | 141 | 296 | 1,211 / 1,422 / 2,177 |
+| | the same, and their commits repeated until acknowledged; not kept | 27 | 137 | 287 | 1,196 / 1,444 / 4,545 |
+| | a, b, c, and an election after 300 ms; not kept | 9 | 146 | 170 | 1,036 / 1,282 / 4,490 |
+| 2,000, at `1bbc2eb` | nothing | 105 | 108 | 525 | 1,369 / 2,098 / 4,441 |
+| | a, b, c | 54 | 131 | 311 | 1,169 / 1,497 / 2,968 |
+| | a, b, c, d | 49 | 131 | 266 | 1,180 / 1,475 / 2,763 |
+| 1,000, at `1bbc2eb` | a, b, c, d | 60 | 129 | 321 | 1,163 / 1,554 / 2,194 |
+| | the same without `RightOfWay` | 30 | 138 | 240 | 1,134 / 1,340 / 3,431 |
+
+The radio changed between these rows. `RightOfWay` holds a busy cell's rooms back for the smoke rule, which here gains 37 ms and
+doubles the firings that are lost. The shorter silence helps most, but would take a collector's pause of 300 ms for a fault.
+
+| Real processes, 300 cells | with | pause: last act, unserved | isolate |
+|---|---|---|---|
+| seeds 71, 72 | a, b, c | **2,686**, 0 | **2,605**, 2 |
+| 73, 74 | a, b, c | 1,492, 0 | **2,344**, 1 |
+| 75, 76 | a, b, c, d | **4,143**, 5 | 1,825, 0 |
+
+**What is left.** The 2 s target is still missed, and the last act of these real runs is later than in the earlier ones, which had half the
+cells. I traced only seed 74: a purge missed its second, its hood stopped, and it was served when the hood ran again. In the simulation the other
+late ones had missed every blind copy of a commit, and asked a second later. Adopting the old leader's votes would spare the
+dampers' second round; it was not built, since a number serves one part.
+
+## A planned restart
+
+On separate machines the worst 5 s of a rolling restart had a p99 of 730 ms. I expected a cold JVM that takes its buildings back all at
+once. With the fault `stop` on one machine, the first run (seed 60, `546fae5`) had 337 ms, and no second's p99 was above 445, for
+handing over or taking back. So nothing was changed. [Three more runs](../docs/deployment.md#a-rolling-restart) had 390 to 454 ms.
 
 ## A stage that waited for a poll
 
