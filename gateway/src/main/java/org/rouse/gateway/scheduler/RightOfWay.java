@@ -14,6 +14,8 @@ final class RightOfWay {
     private static final long LASTS_US = 800_000;
 
     private static final long PAUSE_US = 250_000;
+    /** Work that is this old only goes second, so the backlog after a failover is not held up. */
+    private static final long LATE_US = 450_000;
     /** A cell does not wait for a device that may well be dead. */
     private static final int TRIES = 12;
 
@@ -28,7 +30,8 @@ final class RightOfWay {
         sinceUs = nowUs - seenUs > PAUSE_US ? nowUs : sinceUs;
         seenUs = nowUs;
         if (nowUs - sinceUs < LASTS_US) {
-            jobs.removeIf(job -> job.rank() == Rank.NORMAL || job.rank() == Rank.COMFORT);
+            jobs.removeIf(job ->
+                    (job.rank() == Rank.NORMAL || job.rank() == Rank.COMFORT) && nowUs - job.sinceUs() < LATE_US);
         }
     }
 
