@@ -21,12 +21,24 @@ has, so it overstates the cost to others. Each figure is the mean over the seeds
 | the same, polls too, and for 150 ms after (56b90ec) | 508 | 1,313 | | |
 | above 35% busy, for up to 0.6 s (56b90ec) | 516 | 717 | 494 | 359 |
 | above 55%, for up to 0.6 s (56b90ec) | 574 | 674 | | |
-| **above 55%, for up to 0.8 s, and not for a device that seems dead** | **541** | **709** | **528** | **311** |
+| above 55%, for up to 0.8 s, and not for a device that seems dead | 541 | 709 | 528 | 311 |
 | the same above 68% | 631 | 668 | 529 | 282 |
 
 I took the highest threshold at which the rule keeps its wait, since the order of degradation puts safety first. The limit of
 0.8 s is what keeps it from starving others: without it, safety rules that never pause left 101 of 400 other firings served in
 `RightOfWayTest`, against 362.
+
+## It hurt failovers
+
+After a leader's silent fault the same rule locks its dampers again, just when the other rooms have a backlog. So work that is 450 ms old
+now passes. These are 84 seeds from 3,000 of `failover-peak --cells 21 --seconds 10`, half paused and half isolated.
+
+| | unserved around the fault | late | the rule's p50 at load 3 | everybody's p99 there |
+|---|---|---|---|---|
+| No right of way | 24 | 249 | 823 | 506 |
+| Above 55% | 45 | 324 | 541 | 709 |
+| Above 68% | 25 | 264 | 631 | 668 |
+| **Above 55%, and late work passes** | **18** | **245** | **582** | **591** |
 
 ## Wrong guess
 
