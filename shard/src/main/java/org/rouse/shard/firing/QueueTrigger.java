@@ -4,15 +4,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.home.Transaction;
 import org.rouse.shard.proto.Decided;
+import org.rouse.tuples.Bag;
 
 /**
- * A rule that takes tuples at home, each being a match of its own. The next firing starts as soon as the one before is
+ * A rule that takes tuples in one building, each being a match of its own. The next firing starts as soon as the one before is
  * bound and commits after it, so a busy door's badges are taken in order without queueing for the radio. It needs no
  * mark: a match that has fired has lost its tuple.
  */
@@ -23,6 +26,9 @@ final class QueueTrigger extends Trigger {
     /** When the match at the head of the queue first fired, if it is being tried again. */
     private @Nullable Long retriedSinceWallUs;
 
+    /** What its commits have taken in another building, and the copy of that bag still shows. */
+    private final List<Effect.Take> gone = new ArrayList<>(0);
+
     private boolean cancelling;
 
     QueueTrigger(Firings firings, Rule rule) {
@@ -31,7 +37,8 @@ final class QueueTrigger extends Trigger {
 
     @Override
     void follow() {
-        List<Effect> takes = new ArrayList<>();
+        gone.removeIf(take -> !isShown(take));
+        List<Effect> takes = new ArrayList<>(gone);
         int bound = 0;
         for (; bound < underWay.size(); bound++) {
             List<Effect> own = underWay.get(bound).takes();
@@ -75,10 +82,18 @@ final class QueueTrigger extends Trigger {
         }
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
             retriedSinceWallUs = null;
+            decision.getOpsList().stream()
+                    .filter(op -> op.getVerb() == Verb.GET && taken.contains(op.getBag()))
+                    .forEach(op -> gone.add(new Effect.Take(op.getBag(), Protos.entry(op.getEntry()))));
         } else {
             cancelFrom(index, "the firing before it aborted");
         }
         super.ended(transaction, decision);
+    }
+
+    private boolean isShown(Effect.Take take) {
+        Bag bag = tenure.state().shelves().bag(take.bag());
+        return bag != null && bag.get(take.entry().id()) != null;
     }
 
     private void cancelFrom(int index, String why) {

@@ -9,6 +9,7 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.platform.Loop;
 import org.rouse.rules.Line;
+import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Alternatives;
 import org.rouse.rules.matching.Bags;
@@ -54,11 +55,14 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     }
 
     static Trigger of(Firings firings, long id, Rule rule) {
-        boolean atHome = rule.when().stream()
+        long buildings = rule.when().stream()
                 .map(Line::bag)
-                .allMatch(bag -> bag == null || firings.tenure.plan().owns(bag));
+                .filter(Objects::nonNull)
+                .map(bag -> firings.tenure.plan().owns(bag) ? firings.tenure.building() : Names.building(bag))
+                .distinct()
+                .count();
         boolean oneAtATime = !rule.dwell().isZero() || !rule.rest().isZero() || Alternatives.occurIn(rule.when());
-        return atHome && !oneAtATime && !takenBags(rule).isEmpty()
+        return buildings == 1 && !oneAtATime && !takenBags(rule).isEmpty()
                 ? new QueueTrigger(firings, rule)
                 : new MatchTrigger(firings, id, rule);
     }

@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Reason;
 import org.rouse.rules.Line;
 import org.rouse.rules.RuleText;
+import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Bindings;
 import org.rouse.shard.proto.Advance;
@@ -18,6 +20,7 @@ import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Delivery;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.Progress;
+import org.rouse.shard.state.Ops;
 
 /**
  * One try at taking a transaction from nothing to its commit.
@@ -52,7 +55,7 @@ final class Round {
     private List<Binding> rehearsed;
     private int nextStep;
     private int nextRehearsal;
-    private boolean voting;
+    private @Nullable List<Effect> takes;
     private boolean over;
     private int ask;
     private long askedUs;
@@ -84,8 +87,10 @@ final class Round {
                 .build();
     }
 
-    boolean isVoting() {
-        return voting;
+    /** The tuples that its early steps will take, or null until all those are bound. */
+    @Nullable
+    List<Effect> takes() {
+        return takes;
     }
 
     void proceed() {
@@ -97,7 +102,7 @@ final class Round {
             bind(nextStep++, Advance.Goal.BIND);
         } else if (nextRehearsal < rehearsalsEnd) {
             bind(nextRehearsal++, Advance.Goal.REHEARSE);
-        } else if (!voting) {
+        } else if (takes == null) {
             gatherVotes();
         } else if (!transaction.isFirstInLine() || awaitsFeed()) {
             return;
@@ -220,6 +225,9 @@ final class Round {
             if (share.request.getGoal() != Advance.Goal.REHEARSE) {
                 bindings = progress.getBindingsList();
             }
+            if (share.request.getGoal() == Advance.Goal.BIND) {
+                share.takes = progress.getTakesList();
+            }
             rehearsed = progress.getBindingsList();
             if (!stepsDone.contains(share.step)) {
                 stepsDone.add(share.step);
@@ -238,7 +246,10 @@ final class Round {
     }
 
     private void gatherVotes() {
-        voting = true;
+        takes = shares.values().stream()
+                .flatMap(share -> share.takes.stream())
+                .map(take -> Ops.effect(take, tenure.plan()))
+                .toList();
         askedUs = tenure.steadyUs();
         transaction.voting(shares.values().stream().anyMatch(share -> share.holds && share.progress.getHasDevices()));
         for (Share share : shares.values()) {

@@ -1,5 +1,7 @@
 package org.rouse.shard.home;
 
+import java.util.List;
+import org.rouse.messages.proto.Op;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Progress;
 
@@ -11,6 +13,9 @@ final class Share {
     int step = -1;
 
     Progress progress = Progress.getDefaultInstance();
+    /** What its early steps will take. */
+    List<Op> takes = List.of();
+
     boolean awaited;
     boolean holds;
     long sentUs;

@@ -103,7 +103,7 @@ public final class Transaction {
 
     /** The tuples that it will take in {@code when}, or null if it is not bound at present. */
     public @Nullable List<Effect> takes() {
-        return round != null && round.isVoting() ? home.participant.takes(id) : null;
+        return round != null ? round.takes() : null;
     }
 
     public boolean reachedDevices() {

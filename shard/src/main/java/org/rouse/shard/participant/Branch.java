@@ -14,6 +14,7 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.platform.Loop;
 import org.rouse.rules.Line;
+import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Rank;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Progress;
@@ -113,6 +114,10 @@ final class Branch {
             }
         }
         return bags;
+    }
+
+    Stream<Effect> takes() {
+        return holds.values().stream().flatMap(hold -> hold.effects.stream()).filter(Effect.Take.class::isInstance);
     }
 
     List<Op> ops() {

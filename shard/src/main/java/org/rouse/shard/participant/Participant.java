@@ -15,7 +15,6 @@ import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.Line;
-import org.rouse.rules.matching.Effect;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Peers;
 import org.rouse.shard.leading.Tenure;
@@ -28,6 +27,7 @@ import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.proto.Resolved;
 import org.rouse.shard.proto.Settled;
+import org.rouse.shard.state.Ops;
 
 /**
  * This shard's branches of transactions, its own and other shards' alike.
@@ -137,17 +137,6 @@ public final class Participant {
     public @Nullable List<Op> readyOps(TxnId txn) {
         Branch branch = branches.get(txn);
         return branch != null && branch.reachedGoal ? branch.ops() : null;
-    }
-
-    /** What this shard's own branch will take, or null if there is none. */
-    public @Nullable List<Effect> takes(TxnId txn) {
-        Branch branch = branches.get(txn);
-        return branch == null
-                ? null
-                : branch.holds.values().stream()
-                        .flatMap(hold -> hold.effects.stream())
-                        .filter(Effect.Take.class::isInstance)
-                        .toList();
     }
 
     /** What this shard's own branch is waiting for, or null. */
@@ -280,6 +269,9 @@ public final class Participant {
                 tenure.log().hurry();
             }
         } else {
+            if (branch.request.getGoal() == Advance.Goal.BIND) {
+                branch.takes().forEach(take -> done.addTakes(Ops.op(take, 0, branch.urgency)));
+            }
             tell(done.build());
         }
     }

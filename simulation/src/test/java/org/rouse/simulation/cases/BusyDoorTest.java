@@ -1,0 +1,70 @@
+package org.rouse.simulation.cases;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.record.Attempt;
+import org.rouse.tuples.Value;
+
+class BusyDoorTest {
+    private static final int BADGES = 20;
+
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a/census", "b/census"})
+    void firingsOverlapAndCommitInTheOrderOfTheirEventsWhereverTheyCount(String counter) {
+        Played played = door(counter).play(10);
+
+        List<Attempt> commits = assertTakenInOrder(played);
+        assertThat(played.attempts("admit")).hasSize(BADGES);
+        assertThat(IntStream.range(1, BADGES)
+                        .filter(at ->
+                                commits.get(at).begunUs() < commits.get(at - 1).decidedUs()))
+                .hasSizeGreaterThan(BADGES / 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void theOrderOutlastsEitherBuildingsLeader(String building) {
+        assertTakenInOrder(door("b/census")
+                .fault("at: 2300ms, do: kill, target: leader " + building + ", for: 3s")
+                .play(15));
+    }
+
+    private Stage door(String counter) {
+        Stage stage = new Stage(folder)
+                .path(3, 0.15)
+                .device("a/reader", "event", "")
+                .actuators("a/latch")
+                .rules("""
+                        bag COUNTER holds ("n", 0)
+                        rule admit
+                        when
+                          get a/reader ("v", ?id)
+                        do
+                          get COUNTER ("n", ?n)
+                          put COUNTER ("n", ?n + 1)
+                          put a/latch ("v", ?id)
+                        end""".replace("COUNTER", counter));
+        LongStream.rangeClosed(1, BADGES).forEach(id -> stage.sample(2_000 + 30 * id, "a/reader", id, "admit"));
+        return stage;
+    }
+
+    private static List<Attempt> assertTakenInOrder(Played played) {
+        List<Attempt> commits = played.commits("admit");
+        assertThat(commits)
+                .extracting(
+                        commit -> requireNonNull(commit.ops().get(0).tuple()).get(1))
+                .isEqualTo(LongStream.rangeClosed(1, BADGES).mapToObj(Value::of).toList());
+        return commits;
+    }
+}
