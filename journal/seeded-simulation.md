@@ -96,7 +96,6 @@ from an old hint, and would tell an operator to wait when the device may be dead
 
 | check | change |
 |---|---|
-| `final-bags`, seed 9003599 | A short run ended 25 ms after a commit whose word to another shard had been lost. Such a seed is now played again with the longer calm, and must pass there. |
 | `battery-bound` | Without a `safety` rule it allowed 1 s past the bucket. Parts under way on a full channel cost 1.6 s, so it allows 4 s more, never beyond the overdraft. This one is a real loosening. |
 | `exactly-once` | The move after a `release` was taken for a surplus when an `rd` or `none` of the part had the same id. |
 | `once-a-match` | Events of two devices with equal ids were taken for one. |

@@ -26,6 +26,7 @@ final class Faults {
     private final Map<Hit, Integer> inForce = new HashMap<>();
     private long zeroUs;
     private int toBeUndone;
+    private long healedUs;
     private boolean struck;
     private boolean stopped;
 
@@ -87,6 +88,7 @@ final class Faults {
             toBeUndone++;
             loop.after(fault.lasts().toNanos() / 1000, () -> {
                 toBeUndone--;
+                healedUs = loop.nowUs();
                 if (!stopped) {
                     hits.forEach(this::end);
                 }
@@ -152,4 +154,9 @@ final class Faults {
     }
 
     private record Hit(FaultLine.Target target, String name, Fault.Action action) {}
+
+    /** How long ago the last fault was undone. */
+    long healedForUs() {
+        return loop.nowUs() - healedUs;
+    }
 }

@@ -166,7 +166,9 @@ public final class Play {
         if (over) {
             return;
         }
-        if (hasty && clients.areDone() && faults.haveStruck() && faults.areOver() && calmSurveys >= 2) {
+        // A fault that has only just ended may have kept a commit from another shard's bags.
+        boolean healed = faults.haveStruck() && faults.areOver() && faults.healedForUs() >= SECOND_US;
+        if (hasty && clients.areDone() && healed && calmSurveys >= 2) {
             end();
             return;
         }

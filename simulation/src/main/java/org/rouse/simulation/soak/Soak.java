@@ -11,7 +11,6 @@ import org.rouse.record.RecordFolder;
 import org.rouse.record.RunRecord;
 import org.rouse.scenario.ScenarioFolder;
 import org.rouse.verification.Verifier;
-import org.rouse.verification.checks.Violation;
 import org.rouse.verification.report.Report;
 
 /**
@@ -24,7 +23,6 @@ public final class Soak {
             List.of(Duration.ofSeconds(2), Duration.ofSeconds(12), Duration.ofSeconds(120));
     private static final int LONGEST = CALMS.size() - 1;
     private static final int ALWAYS_LONG_EVERY = 100;
-    private static final long ON_ITS_WAY_US = 1_000_000;
     private static final int STACK_LINES = 8;
 
     private Soak() {}
@@ -61,28 +59,12 @@ public final class Soak {
         List<String> doubts = Recovery.doubts(trial.scenario().site(), record);
         if (calm == LONGEST) {
             failures.addAll(doubts);
-        } else if (needsLonger(trial, record, report, doubts)) {
+        } else if (failures.isEmpty() && !(doubts.isEmpty() && Verifier.isAtRest(trial.scenario(), record))) {
             return run(seed, calm + 1, out);
         }
         long commits = record.transactions().stream().filter(Attempt::committed).count();
         long faults = record.faults().stream().filter(fault -> !fault.healed()).count();
         return new Verdict(seed, failures, commits, record.transactions().size() - commits, faults);
-    }
-
-    private static boolean needsLonger(Trial trial, RunRecord record, Report report, List<String> doubts) {
-        return report.violations().isEmpty()
-                ? !(doubts.isEmpty() && Verifier.isAtRest(trial.scenario(), record))
-                : report.violations().stream().allMatch(violation -> mayBeOnItsWay(violation, record));
-    }
-
-    /** A short run does not settle, so it may end before its last commit has reached another shard's bag. */
-    private static boolean mayBeOnItsWay(Violation violation, RunRecord record) {
-        return violation.check().equals("final-bags")
-                && record.transactions().stream()
-                        .filter(attempt -> attempt.committed()
-                                && attempt.decidedUs() > record.run().endUs() - ON_ITS_WAY_US)
-                        .flatMap(attempt -> attempt.ops().stream())
-                        .anyMatch(op -> violation.message().startsWith(op.bag() + " "));
     }
 
     private static String describe(Throwable thrown) {
