@@ -72,10 +72,12 @@ public final class Windows {
      */
     long nextUs(long nowUs, long soughtSinceUs) {
         long periods = (nowUs - soughtSinceUs) / periodUs;
-        if (sweeps(periods)) {
+        long mostStaggerUs = 2 * periodUs / WINDOWS_A_PERIOD;
+        // A sweep may have begun late by its stagger, which is room for a whole window.
+        if (sweeps(periods) || sweeps((nowUs - soughtSinceUs - mostStaggerUs) / periodUs)) {
             return nowUs;
         }
-        long staggerUs = Math.floorMod(Long.hashCode(periods * SCRAMBLE), 2 * periodUs / WINDOWS_A_PERIOD);
+        long staggerUs = Math.floorMod(Long.hashCode(periods * SCRAMBLE), mostStaggerUs);
         long nextPeriodUs = soughtSinceUs + (periods + 1) * periodUs + staggerUs;
         if (!known) {
             return nextPeriodUs;
