@@ -49,7 +49,8 @@ final class QueueTrigger extends Trigger {
         }
         if (match(takes) == null) {
             cancelFrom(bound, MATCH_ENDED);
-            if (bound == 0) {
+            // Until the copy shows a commit, it lacks what that put too, which may be the next match.
+            if (bound == 0 && gone.isEmpty()) {
                 retriedSinceWallUs = null;
                 pace.matchEnded();
             }

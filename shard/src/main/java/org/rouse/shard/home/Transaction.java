@@ -66,7 +66,10 @@ public final class Transaction {
     private int backtracks;
     private boolean rehearsesAll;
 
-    /** A late line that cannot be rehearsed has failed. Left late, it would have each try wake the devices in vain. */
+    /**
+     * A late line has failed that cannot be rehearsed, or whose tuple went to a transaction that came after its rehearsal.
+     * Left late, it would have each try wake the devices in vain.
+     */
     private boolean bindsAllEarly;
 
     private boolean reachedDevices;
@@ -183,8 +186,10 @@ public final class Transaction {
     void stopped(Script script, Progress why, int step, List<Integer> choices) {
         boolean inWhen = step >= 0 && script.steps().get(step).when();
         worthRecording |= !inWhen || why.getStatus() == Progress.Status.UNREADY;
+        boolean rehearsedInVain = rehearsesAll && step >= script.early() && takes() != null;
+        bindsAllEarly |=
+                why.getStatus() == Progress.Status.UNMET && (rehearsedInVain || step >= script.firstToRevisitABag());
         rehearsesAll |= step >= script.early();
-        bindsAllEarly |= why.getStatus() == Progress.Status.UNMET && step >= script.firstToRevisitABag();
         obstacle = why;
         if (why.getStatus() == Progress.Status.FAILED) {
             abort(why);

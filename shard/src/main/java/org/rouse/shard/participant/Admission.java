@@ -155,6 +155,18 @@ final class Admission {
         return null;
     }
 
+    /**
+     * Another shard's firings that have let go may still hold their tuples here. Its next firing would pass those by and
+     * take a later one, unless it is dropped with them.
+     */
+    private boolean takesInTurn(Hold hold, Branch branch, Effect effect) {
+        String home = branch.txn.getHome();
+        return effect instanceof Effect.Take
+                && !home.equals(tenure.building())
+                && home.equals(hold.branch.txn.getHome())
+                && hold.effects.stream().anyMatch(Effect.Take.class::isInstance);
+    }
+
     private boolean hold(Branch branch, Binder.Bound bound, Set<Branch> obstacles) {
         if (branch.request.getGoal() != Advance.Goal.REHEARSE) {
             Set<Branch> predecessors = new LinkedHashSet<>();
@@ -162,7 +174,10 @@ final class Admission {
                 List<Hold> earlier = holds.on(effect.bag());
                 boolean full = earlier.size() >= LONGEST_CHAIN && !branch.holds.containsKey(effect.bag());
                 for (Hold hold : earlier) {
-                    if (hold.branch != branch && (hold.precedes(effect) || (full && hold.device != null))) {
+                    if (hold.branch != branch
+                            && (hold.precedes(effect)
+                                    || takesInTurn(hold, branch, effect)
+                                    || (full && hold.device != null))) {
                         (full || branch.rank.isBefore(hold.branch.rank) ? obstacles : predecessors).add(hold.branch);
                     }
                 }

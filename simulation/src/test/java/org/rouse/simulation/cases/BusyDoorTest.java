@@ -1,12 +1,14 @@
 package org.rouse.simulation.cases;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,6 +40,42 @@ class BusyDoorTest {
         assertTakenInOrder(door("b/census")
                 .fault("at: 2300ms, do: kill, target: leader " + building + ", for: 3s")
                 .play(15));
+    }
+
+    @Test
+    void aQueueInAStoreBagKeepsItsOrderWhenFiringsAbort() {
+        String jobs = LongStream.rangeClosed(1, BADGES)
+                .mapToObj(id -> "put a/jobs (\"v\", " + id + ")")
+                .collect(joining("\n"));
+
+        assertTakenInOrder(queue("")
+                .request(2_000, "jobs", 2_000, jobs)
+                .fault("at: 2100ms, do: kill, target: leader b, for: 3s")
+                .play(15));
+    }
+
+    @Test
+    void aRuleThatFillsItsOwnQueueInAnotherBuildingIsHeldBack() {
+        Played played = queue("put a/jobs (\"v\", ?id + 1)")
+                .request(1_000, "first", 2_000, "put a/jobs (\"v\", 1)")
+                .play(20);
+
+        assertThat(played.commits("admit").stream().filter(commit -> commit.decidedUs() / 10_000_000 == 1))
+                .hasSizeBetween(5, 11);
+    }
+
+    private Stage queue(String alsoDoes) {
+        return new Stage(folder).path(3, 0.15).actuators("b/latch").rules("""
+                        bag a/jobs
+                        bag b/census holds ("n", 0)
+                        rule admit
+                        when
+                          get a/jobs ("v", ?id)
+                        do
+                          get b/census ("n", ?n)
+                          put b/census ("n", ?n + 1)
+                          put b/latch ("v", ?id)
+                        """ + alsoDoes + "\nend");
     }
 
     private Stage door(String counter) {

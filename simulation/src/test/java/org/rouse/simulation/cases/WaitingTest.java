@@ -1,5 +1,6 @@
 package org.rouse.simulation.cases;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -124,6 +125,36 @@ class WaitingTest {
                 .play(6);
 
         assertThat(played.result("mine").committed()).isTrue();
+    }
+
+    /** The one takes the token that the other comes for after its votes, and is chained behind it on the fan. */
+    @Test
+    void twoRulesThatEachWaitForTheOtherGetThroughWhenTheirLeadersClocksDiffer() {
+        Played played = stage.device("a/alarm", "sensor", "0")
+                .actuators("a/fan")
+                .rules("""
+                        bag b/tokens holds ("t")
+                        rule borrower
+                          priority safety
+                        when
+                          rd a/alarm ("v", 1)
+                        do
+                          put a/fan ("v", 1)
+                          get b/tokens ("t")
+                          put b/tokens ("t")
+                        end
+                        rule taker
+                        when
+                          rd a/alarm ("v", 1)
+                          get b/tokens ("t")
+                        do
+                          put a/fan ("v", 2)
+                        end""")
+                .at(1_000, campus -> campus.jumpWallClock(requireNonNull(campus.leaderOf("a")), 86_400_000_000L))
+                .sample(2_000, "a/alarm", 1, "")
+                .play(6);
+
+        assertThat(played.commits("taker")).singleElement().matches(commit -> commit.decidedUs() < 4_000_000);
     }
 
     /** The shelf is full, so each commit of the hog keeps the fan promised for as long as it may. */
