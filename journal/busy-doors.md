@@ -30,4 +30,12 @@ firing for each, and that one would then sleep through the next real event for u
 | 51, 60 s | one at a time | 282 | 275 | 734 | 99.998% |
 | | chained, with a few other changes to the radio | 275 | 246 | 529 | 99.998% |
 
+## What an independent review found
+
+12,000 seeds and my own tests had passed. The review proved two faults, both of which the old way had prevented by accident.
+
+- **A queue in a store bag lost its order.** After an abort, the new firing reached the owner before word of the dead ones, passed their 12 tuples
+  by, and took the 13th. A home's takes in one bag are now chained, so it is dropped with them. `rouse verify` judges the order only of devices' events.
+- **A rule that fills its own queue escaped the throttle,** with 247 commits in 19 s against 78. The lagging copy looked like the end of its match.
+
 A rule whose `when` lines span several buildings still has one firing at a time.

@@ -25,7 +25,7 @@ has, so it overstates the cost to others. Each figure is the mean over the seeds
 | the same above 68% | 631 | 668 | 529 | 282 |
 
 I took the highest threshold at which the rule keeps its wait, since the order of degradation puts safety first. The limit of
-0.8 s is what keeps it from starving others: without it, safety rules that never pause left 101 of 400 other firings served in
+0.8 s kept it from starving others: without it, safety rules that never pause left 101 of 400 other firings served in
 `RightOfWayTest`, against 362.
 
 ## It hurt failovers
@@ -39,6 +39,8 @@ now passes. These are 84 seeds from 3,000 of `failover-peak --cells 21 --seconds
 | Above 55% | 45 | 324 | 541 | 709 |
 | Above 68% | 25 | 264 | 631 | 668 |
 | **Above 55%, and late work passes** | **18** | **245** | **582** | **591** |
+
+That also starves nobody, so the limit of 0.8 s no longer changed what the test saw, and it was removed.
 
 ## Wrong guess
 

@@ -10,26 +10,16 @@ import org.rouse.gateway.scheduler.Job.Rank;
 final class RightOfWay {
     /** On an emptier channel this costs the others more than it gains. */
     private static final double ABOVE_LOAD = 0.55;
-    /** Safety work that goes on for longer, with no pause, only goes first. So it starves nobody. */
-    private static final long LASTS_US = 800_000;
-
-    private static final long PAUSE_US = 250_000;
-    /** Work that is this old only goes second, so the backlog after a failover is not held up. */
+    /** Work that is this old only goes second. So nobody starves, and the backlog after a failover is not held up. */
     private static final long LATE_US = 450_000;
     /** A cell does not wait for a device that may well be dead. */
     private static final int TRIES = 12;
 
-    private long sinceUs;
-    private long seenUs = Long.MIN_VALUE / 2;
+    private RightOfWay() {}
 
     /** Takes out the jobs that must wait. */
-    void enforce(List<Job> jobs, double load, long nowUs) {
-        if (load <= ABOVE_LOAD || jobs.stream().noneMatch(RightOfWay::hasIt)) {
-            return;
-        }
-        sinceUs = nowUs - seenUs > PAUSE_US ? nowUs : sinceUs;
-        seenUs = nowUs;
-        if (nowUs - sinceUs < LASTS_US) {
+    static void enforce(List<Job> jobs, double load, long nowUs) {
+        if (load > ABOVE_LOAD && jobs.stream().anyMatch(RightOfWay::hasIt)) {
             jobs.removeIf(job ->
                     (job.rank() == Rank.NORMAL || job.rank() == Rank.COMFORT) && nowUs - job.sinceUs() < LATE_US);
         }

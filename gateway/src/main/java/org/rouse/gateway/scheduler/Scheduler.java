@@ -32,7 +32,6 @@ public final class Scheduler implements RadioPolicy {
     private final Backlog backlog = new Backlog();
     private final Bursts bursts = new Bursts();
     private final Groups groups = new Groups();
-    private final RightOfWay rightOfWay = new RightOfWay();
     private final Caller caller;
     private final Framer framer;
     private final Map<Integer, Contact> contacts = new HashMap<>();
@@ -134,7 +133,7 @@ public final class Scheduler implements RadioPolicy {
             contact.idleUntilUs = rests ? nextUs : 0;
             againUs = Math.min(againUs, nextUs);
         }
-        rightOfWay.enforce(jobs, backlog.load(nowUs), nowUs);
+        RightOfWay.enforce(jobs, backlog.load(nowUs), nowUs);
         jobs.sort(Job.ORDER);
         caller.call(jobs, nowUs);
         planAt(Math.min(againUs, framer.send(jobs, nowUs)));
