@@ -29,6 +29,7 @@ PLANT = {
     "bell": DEVICES["button"], "reader": DEVICES["button"], "damp": DEVICES["co2"], "heat": DEVICES["co2"],
     "door": (20, True, [("knock", "event", "", "")]),
     "latch": DEVICES["fan"], "spare": DEVICES["fan"], "pump-1": PUMP, "pump-2": PUMP,
+    "stile-in": DEVICES["button"], "stile-out": DEVICES["button"], "arm-in": DEVICES["fan"], "arm-out": DEVICES["fan"],
 }
 
 
@@ -56,7 +57,7 @@ class Campus:
         self.store_bags = self._store_bags()
 
     def _store_bags(self):
-        bags = {}
+        bags = {f"{self.buildings[0]}/leavers": [("count", 0)]}
         for n, building in enumerate(self.buildings):
             bags[f"{building}/census"] = [("count", 0)]
             bags[f"{building}/flag"] = []
@@ -91,8 +92,9 @@ class Campus:
                 f'put {room.name}/vent ("position", ?p)',
                 f'put {room.name}/receipts ("receipt", ?p)',
             ]
-        for plant in self.plants:
+        for n, plant in enumerate(self.plants):
             rules.update(_plant_rules(plant.name, edition))
+            rules.update(_stile_rules(plant.name, f"{self.buildings[n - 1]}/census", f"{self.buildings[0]}/leavers"))
         return rules
 
     def _devices(self):
@@ -169,6 +171,27 @@ def _plant_rules(plant, edition):
         f"answer:{plant}": [f'get {plant}/door ("knock", ?id)', receipt],
         f"pace:{plant}": [f'rd {plant}/heat ("ppm", ?id > 1000)', receipt],
         f"linger:{plant}": [f'rd {plant}/damp ("ppm", ?id > 1000)', receipt],
+    }
+
+
+def _stile_rules(plant, census, leavers):
+    """They take events in one building and count in another, so they run where the counter is."""
+    return {
+        f"enter:{plant}": [
+            f'get {plant}/stile-in ("press", ?id)',
+            f'get {census} ("count", ?n)',
+            f'put {census} ("count", ?n + 1)',
+            f'put {plant}/arm-in ("position", ?id)',
+        ],
+        f"leave:{plant}": [
+            f'get {plant}/stile-out ("press", ?id)',
+            f'get {leavers} ("count", ?n)',
+            "if round((?id + ?n) / 2) * 2 = ?id + ?n",
+            f'put {leavers} ("count", ?n + 1)',
+            f'put {plant}/arm-out ("position", ?id)',
+            "else",
+            f'put {plant}/receipts ("receipt", ?id)',
+        ],
     }
 
 

@@ -15,7 +15,7 @@ from .node import Stuck, wait_until
 from .stock import Stock
 from .upkeep import Upkeep
 from .watchers import DeviceLogs, follow_outcomes
-from .workload import stir
+from .workload import crowd, stir
 
 DEAD_FOR_GOOD_S = 3
 PROGRESS_S = 10
@@ -94,6 +94,7 @@ class Trial:
                 stir, zones, sensors, rate, 0.75 * self._options.warm_up, self._cluster, self._random(zones[0].name),
                 self._record, self._stop_load,
             ))
+        load.append(self._spawn(crowd, campus.plants, self._cluster, self._random("crowd"), self._record, self._stop_load))
         return load
 
     def _tell_progress(self):
@@ -156,9 +157,20 @@ class Trial:
             self._record.note("backup", sent=backup["sent"], t=backup["t"], items=saved_items(backup["file"]))
         self._device_logs.close()  # What devices do for a restore is no transaction's.
         self._say("restoring the last backup")
-        upkeep.restore()
+        self._restore(upkeep)
         self._finish(None, [self._spawn(stock.list_stores, self._client(name), name, "restored") for name in buildings])
         self._record.note("stock taken")
+
+    def _restore(self, upkeep):
+        entries = self._record.entries
+        first = len(entries)
+        self._record.note("restore asked")
+        upkeep.restore()
+
+        def all_are_told():
+            return {entry["building"] for entry in entries[first:] if entry["kind"] == "missed"} == set(self._campus.buildings)
+
+        wait_until("each stream to tell of the new epoch", all_are_told, 30)
 
     def _note_alarms(self, building):
         self._record.note("alarms", building=building["name"], alarms=building["alarms"])

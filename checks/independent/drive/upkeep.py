@@ -22,21 +22,21 @@ class Upkeep:
 
     def _edit(self, _):
         edition = len(self._editions) % EDITIONS
-        self._apply("edit", edition, self._campus.files(edition))
+        self._apply("edit", edition, files=self._campus.files(edition))
 
     def _roll_back(self, random):
         if len(self._editions) == 1:
             self._edit(random)
         version = random.choice(sorted(self._editions)[:-1])
-        self._apply("roll back", self._editions[version], self._insist("GET", f"/v1/site/versions/{version}")["files"])
+        self._apply("roll back", self._editions[version], files_of=version)
 
-    def _apply(self, what, edition, files):
+    def _apply(self, what, edition, **source):
         """The base keeps a try that a paused coordinator held back from undoing a later edit."""
         sent, why = time.time(), f"{what} {self._record.stamp()}"
         self._record.note("edit asked", edition=edition)
 
         def body():
-            return {"files": files, "why": why, "base": self.versions()[-1]["version"]}
+            return {**source, "why": why, "base": self.versions()[-1]["version"]}
 
         answer = self._insist("PUT", "/v1/site", body)
         self._editions[answer["version"]] = edition

@@ -5,6 +5,9 @@ import time
 from .campus import TOKEN_UNIT, VALVE_MAX
 
 PRIORITIES = ("safety", "manual", "normal", "comfort")
+CROWD_SIZES = (2, 8)
+CROWD_GAPS_S = (0.01, 0.06)
+CROWD_EVERY_S = 6  # For each stile. Its 64 places must outlast an outage.
 
 
 class Workload:
@@ -151,6 +154,19 @@ def stir(zones, sensors, firings_a_second, ramp_s, cluster, random, record, stop
         sense(zone, kind, point, value, cluster, record)
         if value > 0:
             due += random.expovariate(firings_a_second * min(1, 0.1 + (due - began) / ramp_s))
+
+
+def crowd(plants, cluster, random, record, stop):
+    """Sends people through one stile after another, so closely that several firings of a rule are under way at once."""
+    stiles = [(plant, kind) for plant in plants for kind in ("stile-in", "stile-out")]
+    while True:
+        for plant, kind in random.sample(stiles, len(stiles)):
+            ends = time.monotonic() + CROWD_EVERY_S / len(stiles)
+            for _ in range(random.randint(*CROWD_SIZES)):
+                sense(plant, kind, "press", record.stamp(), cluster, record)
+                time.sleep(random.uniform(*CROWD_GAPS_S))
+            if stop.wait(max(0, ends - time.monotonic())):
+                return
 
 
 def sense(zone, kind, point, value, cluster, record):

@@ -1,5 +1,6 @@
 """What clients are told."""
 
+import math
 from collections import Counter
 
 from .history import moment
@@ -66,7 +67,7 @@ def stream_complete(history):
         entry["body"]["txn"] for entry in history.all("outcome") if entry["body"]["outcome"] == "committed"
     )
     missed = Counter()
-    for entry in history.all("missed"):
+    for entry in _gaps(history):
         missed[entry["building"]] += entry["count"]
         if (behind := _outcomes_ahead(history, entry)) < OUTCOMES_KEPT:
             yield f"a reader of {entry['building']} missed outcomes at {entry['t']:.3f} with only {behind} after them"
@@ -78,6 +79,12 @@ def stream_complete(history):
             yield f"the stream had {commit} {streamed[commit.name]} times"
 
 
+def _gaps(history):
+    """A restore starts a new epoch, of which every reader is told by a `missed`. That one excuses nothing."""
+    restored = min((entry["t"] for entry in history.all("restore asked")), default=math.inf)
+    return [entry for entry in history.all("missed") if entry["t"] < restored]
+
+
 def _outcomes_ahead(history, gap):
     """At most how many outcomes that follow the gap had been decided when it was told."""
     building = gap["building"]
@@ -86,5 +93,5 @@ def _outcomes_ahead(history, gap):
         body["txn"].partition(".")[0] == building and (not body["decided"] or moment(body["decided"]) <= gap["t"])
         for body in bodies
     )
-    later = (other for other in history.all("missed") if other["building"] == building and other["t"] > gap["t"])
+    later = (other for other in _gaps(history) if other["building"] == building and other["t"] > gap["t"])
     return streamed + sum(other["count"] for other in later)

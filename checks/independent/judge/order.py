@@ -12,7 +12,7 @@ def serial_order(history):
     """Clients' commits and rules' firings fit one serial order, which agrees with real time."""
     reasons = {}
     sorter = graphlib.TopologicalSorter()
-    for before, after, why in itertools.chain(_tuples(history), _actuators(history), _nones(history), _times(history)):
+    for before, after, why in (edge for find in (_tuples, _events, _actuators, _nones, _times) for edge in find(history)):
         if before is not after:
             reasons.setdefault((before, after), why)
             sorter.add(after, before)
@@ -34,6 +34,16 @@ def _tuples(history):
         for item in commit.items("rd"):
             for taker in history.takers.get(item, ()):
                 yield commit, taker, f"it read {item} before that was taken"
+
+
+def _events(history):
+    """Firings that overlap must still count, and act, in the order in which their events happened."""
+    latest = {}
+    for item in history.stimuli:
+        for taker in history.takers.get(item, ()):
+            if item[:2] in latest:
+                yield latest[item[:2]], taker, f"it took an event that happened before {item}"
+            latest[item[:2]] = taker
 
 
 def _actuators(history):

@@ -25,7 +25,8 @@ def enough_commits(history):
     if not any(commit.rule for commit in history.commits):
         yield "no rule fired"
     for load in history.all("load"):
-        sensed = sum(item[2] > 0 and entry["t"] >= load["start"] for item, entry in history.stimuli.items())
+        in_rooms = ((item, entry) for item, entry in history.stimuli.items() if "/plant/" not in item[0])
+        sensed = sum(item[2] > 0 and entry["t"] >= load["start"] for item, entry in in_rooms)
         sensed /= load["t"] - load["start"]
         if sensed < 0.8 * load["firings_a_second"]:
             yield f"only {sensed:.0f} of {load['firings_a_second']} firings a second were set off; the machine is too small"

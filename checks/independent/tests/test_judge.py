@@ -55,6 +55,16 @@ class Keys(Case):
         self.outcomes_after_the_gap(4095)
         self.breaks("stream-complete")
 
+    def test_a_new_epoch_is_told_as_a_gap_and_excuses_no_commit(self):
+        self.story.note("restore asked", 198)
+        self.story.note("missed", 199, building="a", count=1)
+        self.breaks()
+        self.story.sense(19, BUTTON, "press", 2)
+        self.story.device(21, BUTTON, "take", "press", 2)
+        self.story.fire("press", "a.1.1", 20, ("get", BUTTON, "press", 2))
+        self.story.entries[-1]["kind"] = "recalled"
+        self.breaks("stream-complete")
+
     def outcomes_after_the_gap(self, count):
         body = {**self.story.body_of("fan"), "outcome": "aborted", "reason": "nok", "key": None, "ops": []}
         for n in range(count):

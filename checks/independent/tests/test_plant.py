@@ -177,6 +177,32 @@ class Else(Case):
         self.breaks("alarms-kept")
 
 
+class Crowds(Case):
+    def count(self, *found):
+        """Two events 30 ms apart, whose firings overlap and find these counts."""
+        self.story.site["rules"]["enter"] = [
+            f'get {BUTTON} ("press", ?id)', 'get a/census ("count", ?n)', 'put a/census ("count", ?n + 1)',
+        ]
+        for event, n in enumerate(found, 2):
+            self.story.sense(10 + event * 0.03, BUTTON, "press", event)
+            counted = ("get", "a/census", "count", n), ("put", "a/census", "count", n + 1)
+            self.story.fire("enter", f"enter {event}", 11, ("get", BUTTON, "press", event), *counted)
+            self.story.device(12, BUTTON, "take", "press", event)
+        self.story.final["a/census"] = [["count", max(found) + 1]]
+
+    def test_counting_in_order_passes(self):
+        self.count(1, 2)
+        self.breaks()
+
+    def test_counting_out_of_order_fails_though_the_device_gave_them_up_in_order(self):
+        self.count(2, 1)
+        self.breaks("serial-order")
+
+    def test_two_firings_that_find_one_count_fail(self):
+        self.count(1, 1)
+        self.breaks("no-tuple-taken-twice", "conservation", "committed-survives")
+
+
 class Timers(Case):
     def air(self, sensed, value, fired=None):
         self.story.sense(sensed, CO2, "ppm", value)
