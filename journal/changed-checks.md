@@ -111,3 +111,37 @@ The reviewer could not run at the peak, so these stand.
 - **The stream may keep fewer than 4,096 outcomes.** A replica that starts from a snapshot has none from before it. This was read in `RecentDecisions`, not seen; `stream-complete` would now report it.
 - **A late vote looked fresh to a backup gateway.** Each offer clock counted from its gateway's start, so a vote that was 4 s late counted at a backup that had started 4 s later.
   The simulation could not show it, as its processes share one clock. 54a2f10 sets the clocks hours apart, and `LateReadyTest` failed before it.
+
+## The third review
+
+The author of the independent check read every change to checks and existing tests from adb91b9 to 8fa5057, and the tightenings above.
+The planted bugs named here were run at 8fa5057.
+
+| change | verdict |
+|---|---|
+| `Majority` counts `stop` as a restart (546fae5) | As strict: no older record has that fault, and the soak does not draw it. Right for `rouse run`. Under `rouse sim` a stopped node still follows, so a stop that overlaps other faults can excuse a bound that should hold. |
+| `stale-wish-for-members`, `new-unit-keeps-the-address` | As strict. They are the same bugs in moved code, and the same tests catch them. |
+| `right-of-way-for-ever` | It **survived** at 70eae33, where a second limit also ended the starving. 8fa5057 left one limit and plants the bug there. It is caught, by the unchanged test. |
+| `aSafetyRuleThatFiresWithoutPause…` (26edf2b) | Stricter: the client has 1.5 s where it had 3. `safety-never-gives-way` is caught. |
+| `JoiningTest`, `SchedulerTest` (7b28939) | Stricter. One gained an assertion, and the other counts locks where it counted a kind of line that passed without the code. |
+| The soak replays a seed whose last commit is on its way (6aef7aa) | Less strict, since it matched by bag and not by tuple. 8e58222 took it back. A short run now lasts a second past its last fault and excuses nothing, which is sound. |
+| `WebhookTest`, `PlanCompilerTest`, the fixtures, `Mischief`'s constant | Moved or extended, with the same assertions and values. |
+| `match-timing` (a7b105e), the soak's calm (8a1fa4e), the tests of 4575721, three pauses (d303de7) | Each is stricter than what it replaced, and drops no case. |
+| `stream-complete` needs 4,096 outcomes after a gap (d303de7) | Stricter, and now stricter than the promise. It [raised a false alarm](independent-check.md#changes-that-accept-more) at a restore. No peak run had a gap under load, so that part has only its bad history. |
+
+### The follower's early sync
+
+b3d157f cannot put an acknowledgement before the sync. `durableIndex` rises only in `afterSync`, which is called after the early flush,
+finds that write unsynced, and waits for it. The early record holds the append's truncation, its entries and the commit index together.
+But no scripted test had an append that also commits: with `afterSync` changed to take written for synced,
+`anEntryIsReportedOnlyOnceItIsSynced` still passed. The same test with a commit index passes on the real code, and fails on that one.
+
+### The comparison with etcd
+
+Both get a fresh cluster, the same clients and the same times, so the command is even-handed (caf69a5). One run of it at 70eae33, on 16 cores
+beside 16 busy ones, gave 70 times etcd's rate on the hot counter, and 1.75 times on spread ones at 1.07 of its p99. Three things lean Rouse's way:
+
+- The 8 s and the fresh cluster keep Rouse below its limit on keys. These are rates of a burst, as its README says.
+- The README's rows are from separate runs, and its spread figure for Rouse is the best of the longer ones in the journal.
+- By default etcd's clients do not back off. With `--etcd-back-off-ms 100` it made 1,437 a second, not 532, with a p99 of 1.7 s.
+  Rouse's 37,448 in that run is 26 times that, and the README's 26,212 is 18 times, against a target of 20.

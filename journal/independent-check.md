@@ -51,9 +51,27 @@ One run a row, on 16 virtual cores of an AMD EPYC whose other 16 were busy. The 
 | 107 | ae70e5c | Blackouts | 29 of 32. No storm: it caught up at 3,000 firings a second. But a valid token got 401 for 70 ms, as a wiped coordinator began to answer, so three keys got no outcome. Eleven wipes of an idle cluster did not repeat that. |
 | 108 | f627524 | No blackouts | 32 of 32, at 2,011. |
 | 109 | 98ca9a9 | Blackouts, after the 401 was mended in 6bc3981 | 32 of 32, at 1,937. |
+| 131 | ea6943b | Blackouts; from here on, with crowds | 32 of 32, at 1,908. |
+| 132 | ea6943b | No blackouts | 32 of 32, at 2,026. |
+| 134 | 8fa5057 | Blackouts | 32 of 32, at 1,915. |
+| 135 | 8fa5057 | No blackouts | 32 of 32, at 2,046. |
 
 In the storm, thread dumps showed a new leader beginning its whole backlog of firings in one turn, on a thread that other shards
 share. It then misses its heartbeats, and the next leader inherits a larger backlog. The product changed before run 107.
+
+Small runs with `--coordinators 5 --every-fault` passed 32 of 32 too: seed 133 at ea6943b, and 136 at 8fa5057.
+
+## Crowds
+
+Until run 131 every rule counted in its own building. Now two rules of each plant count in another, one of them with an `else`, and
+get bursts of 2 to 8 events, 10 to 60 ms apart. `serial-order` also puts each firing after that of the event before it. The device's own
+log would not do: it could give its events up in order while the counter saw them swapped.
+
+Each peak run had 1,600 to 2,007 such firings, and four in five of their events came before the last one was decided. In the small
+run, chaining them (ea6943b) took their median wait from 205 ms to 100 ms, on seeds 1 and 2.
+
+Some presses are never published, and no promise covers them. In runs 131 to 136 all but four had not been sampled, as happens while a
+device is off. Those four were typed in the last 0.1 s before their process was seen to be dead.
 
 ## Changes that accept more
 
@@ -61,4 +79,5 @@ share. It then misses its heartbeats, and the next leader inherits a larger back
 |---|---|---|
 | After a kill, devices are away until their process prints a typed sample within 0.3 s. | In run 104 a restarted process of 6,650 devices ran up to 12 s behind, for 14 s after it said that it had started. Five actions came as soon as it had caught up, and were called late. | Any late action once the hardware keeps time. The hardware prints the sample, so the protocol cannot stretch the excuse. |
 | A `missed` event in the stream is no failure, and the gap is filled from history. | The promise is only for a reader at most 4,096 outcomes behind, and in run 102 readers fell further. | More commits lacking than the events counted, and a gap with fewer than 4,096 outcomes after it. |
+| A `missed` event after the final restore is no gap. | Since bc49eda every reader gets one at a new epoch. Seed 1 failed on those three events alone, with no commit lacking. | A stream that does not send it. It excuses no commit. |
 | `--peak` has no blackouts under load unless asked. | It was not wrong. With them a run can take over five minutes. | `--peak --blackouts`, and every smaller run. Each run still ends with a power cut of all coordinators. |
