@@ -24,7 +24,7 @@ next took fresh seeds. The code and the generator both changed between them.
 | 7ef5a96 | 1,000,001 | 67,000 | 12 |
 | 2bdc130 | 2,000,001 | 40,000 | 1 |
 
-That is about 278,000 different seeds, but **no clean 100,000 at one commit**. Of the six in the sweep of 62,000, five have
+That is about 278,000 different seeds, with no clean 100,000 at one commit until [the last sweeps](#the-last-sweeps). Of the six in the sweep of 62,000, five have
 been fixed and one is open. No seed showed a half-applied transaction, a tuple taken twice, a lost commit or a fault of
 Raft. The bugs were of progress, time bounds and batteries.
 
@@ -92,10 +92,23 @@ neighbours. It fits the restarted deadline, but that is not proved. 1054224 and 
 A device past its overdraft still ends transactions `unreachable`. That is right: it is silent, so `budget` would be a guess
 from an old hint, and would tell an operator to wait when the device may be dead.
 
+## The last sweeps
+
+Twenty machines of 8 cores play 100,000 seeds in under two minutes. From 10,000,001, at `ea6943b`, four failed.
+
+| seeds | seen as | cause | fix |
+|---|---|---|---|
+| 10056097, 10087122 | A window-only device never met again | It had restarted under the backup, so its gateway aimed at an old phase. Sweeps began late by a stagger of up to two windows, always the same one. | A sweep ends late by as much. |
+| 10011286 | Two rules and a client locked one device 3,000 times | A rule failed at a late line whose token its successor had taken, and both let go. It then starts afresh as the younger, which breaks the cycle, unless its leader's clock is a day behind. | A late line that fails after a good rehearsal is bound early. That needs no clock. |
+| 10043824, **open** | Textbook only: a rule had not committed after 120 s of calm | 70 rules shared one sensor three hops out. The others got through between 90 and 122 s, and this one seems to have been in its minute's pause when the run ended. | None. |
+
+Seeds 11,000,001 to 11,100,800 then **all passed at one commit,** `8fa5057`.
+
 ## False alarms
 
 | check | change |
 |---|---|
+| `final-bags`, seed 9003599 | A short run ended 25 ms after a commit whose word to another shard had been lost. It now goes on for a second after its last fault. My first change played such seeds for longer instead; its reviewer showed that this excused too much, and that the longer play is another run in a third of the seeds. |
 | `battery-bound` | Without a `safety` rule it allowed 1 s past the bucket. Parts under way on a full channel cost 1.6 s, so it allows 4 s more, never beyond the overdraft. This one is a real loosening. |
 | `exactly-once` | The move after a `release` was taken for a surplus when an `rd` or `none` of the part had the same id. |
 | `once-a-match` | Events of two devices with equal ids were taken for one. |
