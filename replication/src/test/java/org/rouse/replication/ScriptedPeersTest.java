@@ -94,6 +94,18 @@ class ScriptedPeersTest {
     }
 
     @Test
+    void soIsOneWhoseSyncBeganBeforeAnEarlierEntryWasApplied() {
+        Append.Builder append = Append.newBuilder()
+                .setPrevious(Models.position(COMMAND_INDEX, TERM))
+                .addEntries(entry().setCommand(ByteString.copyFromUtf8("more")))
+                .setCommitIndex(COMMAND_INDEX);
+        assertWaitsForTheDisk(
+                Messages.inTerm(TERM).setAppend(append),
+                reply -> reply.getProgress().getDurableIndex() > COMMAND_INDEX);
+        assertThat(host.machine().count).isOne();
+    }
+
+    @Test
     void aVoteIsGivenOnlyOnceItIsSynced() {
         VoteAsk.Builder ask = VoteAsk.newBuilder().setTerm(TERM + 1).setLast(Models.position(100, TERM));
         assertWaitsForTheDisk(Messages.inTerm(TERM + 1).setVoteAsk(ask), reply -> reply.getVoteAnswer()
