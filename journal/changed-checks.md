@@ -145,3 +145,8 @@ beside 16 busy ones, gave 70 times etcd's rate on the hot counter, and 1.75 time
 - The README's rows are from separate runs, and its spread figure for Rouse is the best of the longer ones in the journal.
 - By default etcd's clients do not back off. With `--etcd-back-off-ms 100` it made 1,437 a second, not 532, with a p99 of 1.7 s.
   Rouse's 37,448 in that run is 26 times that, and the README's 26,212 is 18 times, against a target of 20.
+
+### The check's own change
+
+A second reader went over `stream-complete`, which now expects a `missed` event after a restore. With made-up histories it was as strict as before about
+lost and repeated commits, but passed any number of such events. It now allows one for each building. It has never judged the stream's order.

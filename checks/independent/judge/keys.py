@@ -71,6 +71,8 @@ def stream_complete(history):
         missed[entry["building"]] += entry["count"]
         if (behind := _outcomes_ahead(history, entry)) < OUTCOMES_KEPT:
             yield f"a reader of {entry['building']} missed outcomes at {entry['t']:.3f} with only {behind} after them"
+    told = Counter(entry["building"] for entry in history.all("missed") if entry["t"] >= _restored(history))
+    yield from (f"a reader of {building} was told of one restore {times} times" for building, times in told.items() if times > 1)
     for commit in history.commits:
         building = commit.name.partition(".")[0]
         if not streamed[commit.name] and missed[building]:
@@ -81,8 +83,11 @@ def stream_complete(history):
 
 def _gaps(history):
     """A restore starts a new epoch, of which every reader is told by a `missed`. That one excuses nothing."""
-    restored = min((entry["t"] for entry in history.all("restore asked")), default=math.inf)
-    return [entry for entry in history.all("missed") if entry["t"] < restored]
+    return [entry for entry in history.all("missed") if entry["t"] < _restored(history)]
+
+
+def _restored(history):
+    return min((entry["t"] for entry in history.all("restore asked")), default=math.inf)
 
 
 def _outcomes_ahead(history, gap):

@@ -65,6 +65,12 @@ class Keys(Case):
         self.story.entries[-1]["kind"] = "recalled"
         self.breaks("stream-complete")
 
+    def test_a_new_epoch_told_twice_fails(self):
+        self.story.note("restore asked", 198)
+        self.story.note("missed", 199, building="a", count=1)
+        self.story.note("missed", 200, building="a", count=1)
+        self.breaks("stream-complete")
+
     def outcomes_after_the_gap(self, count):
         body = {**self.story.body_of("fan"), "outcome": "aborted", "reason": "nok", "key": None, "ops": []}
         for n in range(count):
