@@ -51,7 +51,9 @@ public final class Comparison implements Callable<Integer> {
     private Path folder = Path.of(System.getProperty("java.io.tmpdir"));
 
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new Comparison()).execute(arguments));
+        System.exit(new CommandLine(new Comparison())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(arguments));
     }
 
     @Override
