@@ -10,28 +10,28 @@
   <description>All-or-nothing automation rules over sleepy wireless devices</description>
 
   <modules>
-    <module>tuples</module>
-    <module>rules</module>
-    <module>site</module>
-    <module>platform</module>
-    <module>messages</module>
-    <module>wire</module>
-    <module>device</module>
-    <module>gateway</module>
-    <module>replication</module>
-    <module>shard</module>
-    <module>coordinator</module>
-    <module>network</module>
-    <module>api</module>
-    <module>client</module>
-    <module>mqtt</module>
-    <module>scenario</module>
-    <module>record</module>
-    <module>hardware</module>
-    <module>verification</module>
-    <module>simulation</module>
-    <module>launch</module>
-    <module>cli</module>
+    <module>tuple-space/tuples</module>
+    <module>tuple-space/rules</module>
+    <module>tuple-space/site</module>
+    <module>plumbing/platform</module>
+    <module>plumbing/messages</module>
+    <module>radio/wire</module>
+    <module>radio/device</module>
+    <module>radio/gateway</module>
+    <module>servers/replication</module>
+    <module>servers/shard</module>
+    <module>servers/coordinator</module>
+    <module>plumbing/network</module>
+    <module>servers/api</module>
+    <module>tools/client</module>
+    <module>tools/mqtt</module>
+    <module>testbench/scenario</module>
+    <module>testbench/record</module>
+    <module>testbench/hardware</module>
+    <module>testbench/verification</module>
+    <module>testbench/simulation</module>
+    <module>testbench/launch</module>
+    <module>tools/cli</module>
   </modules>
 
   <properties>

@@ -4,9 +4,13 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /** A class, named from below {@code org.rouse}. The first part of that name is its module. */
 record JavaClass(String name) {
+    private static final List<String> GROUPS =
+            List.of("tuple-space", "plumbing", "radio", "servers", "testbench", "tools");
+
     String fullName() {
         return "org.rouse." + name;
     }
@@ -26,6 +30,11 @@ record JavaClass(String name) {
     }
 
     Path module() {
-        return Path.of(name.replaceFirst("\\..*", ""));
+        String module = name.replaceFirst("\\..*", "");
+        return GROUPS.stream()
+                .map(group -> Path.of(group, module))
+                .filter(Files::isDirectory)
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("there is no module named " + module));
     }
 }

@@ -1,0 +1,131 @@
+package org.rouse.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.rouse.tuples.Condition;
+import org.rouse.tuples.Relation;
+import org.rouse.tuples.Value;
+import org.rouse.wire.Uplink.Sample;
+
+/** Keeps the test vectors of docs/radio-protocol.md true. */
+class VectorsTest {
+    private static final HexFormat HEX = HexFormat.of();
+    private static final long HARDWARE_ID = 0x0011223344556677L;
+    private static final long NONCE = 0x0102030405060708L;
+    private static final Value DAMPER_OPEN = Value.of(100);
+
+    private final List<String> vectors = new ArrayList<>();
+
+    @Test
+    void theManualGivesTheBytesThatTheCodeMakes() throws IOException {
+        downlinkPayloads();
+        uplinkPayloads();
+        sealedFrames();
+        List<String> documented = Files.readAllLines(Path.of("../../docs/radio-protocol.md")).stream()
+                .filter(line -> line.matches("[DUKF]\\d+ {2}.*"))
+                .toList();
+        assertThat(String.join("\n", documented)).isEqualTo(String.join("\n", vectors));
+    }
+
+    private void downlinkPayloads() {
+        down(
+                "D1",
+                prepare(1, 300, new Op.Rd(0, new Condition.Compare(Relation.GREATER, Value.of(1000)))),
+                prepare(2, 41, new Op.Rd(0, Condition.equalTo(Value.of(true)))),
+                prepare(3, 300, new Op.Put(0, DAMPER_OPEN)),
+                prepare(4, 300, new Op.Put(0, DAMPER_OPEN)),
+                prepare(5, 300, new Op.Put(0, Value.of(80))));
+        down(
+                "D2",
+                new Downlink.Release(1, 300),
+                new Downlink.Logged(1, 1, 90),
+                new Downlink.Commit(3, 300, true),
+                new Downlink.Commit(4, 300, true, DAMPER_OPEN));
+        Hints hints = new Hints(true, 2, 60);
+        down(
+                "D3",
+                new Downlink.Prepare(
+                        9, 50, 48, 0, List.of(new Op.Get(1, Value.of(7)), new Op.Put(1, Value.of(8))), hints),
+                new Downlink.Prepare(9, 51, 48, 1, List.of(new Op.GetEvent(20, 6)), hints));
+        down(
+                "D4",
+                new Downlink.Floor(9, 52),
+                new Downlink.Linger(9, 40),
+                new Downlink.Attend(9, 5000, 200, 15, false),
+                new Downlink.Ping(9, 1),
+                new Downlink.Path(9, 3, 49, 2, 1),
+                new Downlink.Groups(9, List.of(4, 5)),
+                new Downlink.Rejoin(9, 1));
+        down("D5", new Downlink.Challenge(3, NONCE, 0x0a0b0c0d));
+        down(
+                "D6",
+                new Downlink.Welcome(
+                        3, NONCE, 2, 301, List.of(4), List.of(new Downlink.Held(0, 76800, Value.of("on")))));
+    }
+
+    private void uplinkPayloads() {
+        up("U1", new Uplink.Vote(300, Uplink.Answer.OK, 0, 1));
+        up(
+                "U2",
+                new Sample(91, Sample.Kind.READING, 0, Value.of(new BigDecimal("21.5")), false, 0),
+                new Uplink.Vote(300, Uplink.Answer.WITHDRAWN, 0, 90),
+                new Uplink.Applied(299));
+        up(
+                "U3",
+                new Sample(92, Sample.Kind.OVERFLOW, 2, null, true, 700),
+                new Sample(93, Sample.Kind.BOOT, 0, null, false, 1),
+                new Uplink.Pong(1, 4321, 0, false),
+                new Uplink.Grouped());
+        up(
+                "U4",
+                new Uplink.Vote(
+                        300,
+                        Uplink.Answer.READY,
+                        1001,
+                        1,
+                        new Cover.Range(0, BigDecimal.ZERO, BigDecimal.valueOf(100))));
+    }
+
+    private void sealedFrames() {
+        CellSecret secret = new CellSecret(HEX.parseHex("000102030405060708090a0b0c0d0e0f"));
+        DeviceKeys keys = secret.keysOf(HARDWARE_ID);
+        vectors.add("K1  " + HEX.formatHex(keys.cell().getEncoded()));
+        vectors.add("K2  " + HEX.formatHex(keys.device().getEncoded()));
+        DownlinkPacker commit = new DownlinkPacker();
+        commit.add(new Downlink.Commit(3, 300, true));
+        DeviceLink device = new DeviceLink(HARDWARE_ID, keys);
+        frame("F1", new GatewayLink(secret).seal(7, commit));
+        frame(
+                "F2",
+                device.seal(
+                        2, 5, DeviceLink.pack(List.of(new Uplink.Applied(300))).get(0)));
+        frame("F3", device.sealJoin(1, new Uplink.Join(NONCE, 0x0a0b0c0d, 4321)));
+    }
+
+    private static Downlink prepare(int device, long number, Op op) {
+        return new Downlink.Prepare(device, number, number, 0, List.of(op), Hints.PLAIN);
+    }
+
+    private void down(String name, Downlink... items) {
+        DownlinkPacker packer = new DownlinkPacker();
+        assertThat(items).allMatch(packer::add);
+        vectors.add(name + "  " + HEX.formatHex(packer.payload()));
+    }
+
+    private void up(String name, Uplink... items) {
+        vectors.add(name + "  " + DeviceLink.pack(List.of(items)).get(0));
+    }
+
+    private void frame(String name, Frame frame) {
+        vectors.add("%s  source %016x  counter %012x  tag %08x  payload %s"
+                .formatted(name, frame.source(), frame.counter(), frame.tag(), HEX.formatHex(frame.payload())));
+    }
+}
