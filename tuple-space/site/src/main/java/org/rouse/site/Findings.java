@@ -15,7 +15,17 @@ final class Findings {
     private static final int MOST = 10_000;
 
     private final Map<Mistake, Tally> byKind = new LinkedHashMap<>();
+    private final @Nullable Findings forgiven;
     private @Nullable Mistake overflow;
+
+    Findings() {
+        this(null);
+    }
+
+    /** The mistakes of a stored site: what only {@link #stricter} checks find goes to the warnings instead. */
+    Findings(@Nullable Findings forgiven) {
+        this.forgiven = forgiven;
+    }
 
     private static final class Tally {
         final Mistake first;
@@ -30,6 +40,11 @@ final class Findings {
                     ? first
                     : new Mistake(first.file(), first.line(), first.cause() + " (and " + others + " more like it)");
         }
+    }
+
+    /** Where a check reports what an earlier release accepted, since a site that it stored must still open. */
+    Findings stricter() {
+        return forgiven == null ? this : forgiven;
     }
 
     void add(Mistake mistake) {

@@ -18,10 +18,18 @@ public final class SiteLoader {
 
     /** The same, but the helper parses the rules while this thread reads the tables. */
     public static Site load(SiteFiles files, Executor helper) {
+        return load(files, helper, new Findings(), new Findings());
+    }
+
+    /** For a site that has been in force. What the checks have since come to refuse is only a warning. */
+    public static Site loadStored(SiteFiles files) {
+        Findings warnings = new Findings();
+        return load(files, Runnable::run, new Findings(warnings), warnings);
+    }
+
+    private static Site load(SiteFiles files, Executor helper, Findings mistakes, Findings warnings) {
         CompletableFuture<SortedMap<String, RuleFile>> rules =
                 CompletableFuture.supplyAsync(() -> parseRules(files), helper);
-        Findings mistakes = new Findings();
-        Findings warnings = new Findings();
         ZoneId timeZone = SiteSettings.timeZone(files, mistakes);
         Inventory inventory = new Inventory(files, mistakes, warnings);
         RuleBook book = new RuleBook(rules.join(), inventory, mistakes, warnings);

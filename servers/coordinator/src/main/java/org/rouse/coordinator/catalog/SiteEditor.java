@@ -24,6 +24,7 @@ import org.rouse.coordinator.proto.StoredSite;
 import org.rouse.platform.Loop;
 import org.rouse.site.Mistake;
 import org.rouse.site.Site;
+import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
 import org.rouse.site.SiteMistakes;
 import org.slf4j.Logger;
@@ -77,12 +78,15 @@ final class SiteEditor {
         Directory directory = state.directory();
         long version = directory.getSiteVersion() + 1;
         boolean onlyUnits = edit.site.getUnitsCount() > 0 && hasFilesInForce(edit);
+        boolean stored = hasBeenInForce(edit);
         List<StoredPlan> plans = state.plans();
         List<CellEntry> book = state.book();
         background.execute(() -> {
             Runnable next = compile(
                     edit,
-                    () -> onlyUnits ? refitted(edit, directory, plans, book) : compiled(edit, version, plans, book));
+                    () -> onlyUnits
+                            ? refitted(edit, directory, plans, book)
+                            : compiled(edit, stored, version, plans, book));
             loop.execute(() -> {
                 if (!stopped) {
                     next.run();
@@ -104,8 +108,10 @@ final class SiteEditor {
         }
     }
 
-    private static Draft compiled(Edit edit, long version, List<StoredPlan> plans, List<CellEntry> book) {
-        Site site = SiteLoader.load(Packing.files(edit.site.getSource()));
+    private static Draft compiled(
+            Edit edit, boolean stored, long version, List<StoredPlan> plans, List<CellEntry> book) {
+        SiteFiles files = Packing.files(edit.site.getSource());
+        Site site = stored ? SiteLoader.loadStored(files) : SiteLoader.load(files);
         checkFitsCluster(site);
         return new Draft(
                 version,
@@ -125,6 +131,12 @@ final class SiteEditor {
                 new TreeSet<>(directory.getBuildingsList()),
                 new CompiledSite(refit.changedPlans(), refit.book(), directory.getCellsList()),
                 SiteSummary.newBuilder().setDevices(refit.devices()).setRules(refit.rules()));
+    }
+
+    /** A restore brings its units, and a rollback the files of a version that is still kept. */
+    private boolean hasBeenInForce(Edit edit) {
+        return edit.site.getUnitsCount() > 0
+                || state.sites().stream().anyMatch(kept -> kept.getSource().equals(edit.site.getSource()));
     }
 
     private boolean hasFilesInForce(Edit edit) {

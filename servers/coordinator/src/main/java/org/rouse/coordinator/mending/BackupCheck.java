@@ -55,7 +55,7 @@ final class BackupCheck {
                 backup.getSerializedSize() <= MOST_REST_BYTES,
                 "its site and devices take over " + (MOST_REST_BYTES >> 20) + " MiB");
         try {
-            Site site = SiteLoader.load(SiteFiles.of(backup.getFilesMap()));
+            Site site = SiteLoader.loadStored(SiteFiles.of(backup.getFilesMap()));
             require(
                     backup.getBuildingsList().stream()
                             .map(BuildingImage::getBuilding)

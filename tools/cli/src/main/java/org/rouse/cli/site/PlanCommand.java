@@ -45,7 +45,7 @@ public final class PlanCommand implements Callable<Integer> {
         RouseClient client = cluster.client();
         long base = client.status().siteVersion();
         SiteDifference difference =
-                SiteDifference.of(base == 0 ? null : SiteLoader.load(SiteFiles.of(client.source(base))), site);
+                SiteDifference.of(base == 0 ? null : SiteLoader.loadStored(SiteFiles.of(client.source(base))), site);
         Plan plan = new Plan(base, difference, Forecast.of(site, difference, client));
         output.result(plan, () -> text(plan));
         return Exit.FINE;
