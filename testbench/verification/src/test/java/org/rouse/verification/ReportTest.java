@@ -60,6 +60,17 @@ class ReportTest {
     }
 
     @Test
+    void aCommitBeforeTheMetersStartedSharesNoneOfTheCharge() {
+        Story early = new Story(Story.PURGE);
+        early.purge(-800, early.ppm(-900, 1500)).commit();
+        early.ppm(500, 500);
+        early.purge(2100, early.ppm(2000, 1500, "purge")).commit();
+        early.line(new Energy(us(205_000), FAN, 1000, 6000, 12_000, 4, 8, 8, 1500, 0));
+
+        assertThat(early.report().json().at("/extra_uc_a_firing").asDouble()).isEqualTo(6000);
+    }
+
+    @Test
     void aLegalRunPassesEveryCheckAndIsScoredByTheDefinitions() {
         Report report = story.report();
         JsonNode json = report.json();

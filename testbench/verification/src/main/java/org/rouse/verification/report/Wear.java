@@ -34,10 +34,10 @@ final class Wear {
         double extraUc = totals.stream().mapToDouble(Energy::extraUc).sum();
         double unavoidableUc =
                 totals.stream().mapToDouble(Energy::unavoidableUc).sum();
-        json.put("extra_uc_a_firing", rounded(extraUc / history.commits().size()));
-        json.put(
-                "unavoidable_uc_a_firing",
-                rounded(unavoidableUc / history.commits().size()));
+        // The meters start at time 0, so what was committed before it cost them nothing.
+        long commits = history.commits().stream().filter(commit -> commit.decidedUs() >= 0).count();
+        json.put("extra_uc_a_firing", rounded(extraUc / commits));
+        json.put("unavoidable_uc_a_firing", rounded(unavoidableUc / commits));
         Optional<Energy> worst = totals.stream().max(Comparator.comparingDouble(Energy::days));
         json.put("worst_device_days", rounded(worst.map(Energy::days).orElse(0.0)));
         json.put("worst_device", worst.map(Energy::device).orElse(null));
