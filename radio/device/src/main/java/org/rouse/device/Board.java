@@ -39,6 +39,9 @@ public interface Board {
     /** Turns the receiver off, outside the scheduled windows. */
     void sleep();
 
+    /** The most that a frame's payload may hold. */
+    int payloadLimitBytes();
+
     /** Queues a frame for the gateway. {@link Firmware#sent} follows. */
     void send(Frame frame);
 

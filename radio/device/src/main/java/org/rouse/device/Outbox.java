@@ -104,7 +104,7 @@ final class Outbox {
         acks.keySet().forEach(number -> all.add(new Uplink.Applied(number)));
         acks.replaceAll((number, rides) -> rides - 1);
         acks.values().removeIf(rides -> rides == 0);
-        List<Bytes> payloads = DeviceLink.pack(all);
+        List<Bytes> payloads = DeviceLink.pack(all, board.payloadLimitBytes());
         List<Frame> frames = new ArrayList<>();
         for (int copy = 0; copy < Math.max(1, copies); copy++) {
             for (Bytes payload : payloads) {

@@ -245,6 +245,11 @@ final class FakeBoard implements Board {
     }
 
     @Override
+    public int payloadLimitBytes() {
+        return Frame.MAX_PAYLOAD_BYTES;
+    }
+
+    @Override
     public long nextWindowUs() {
         return uptimeUs() + Math.floorMod(windowUs - nowUs, provisioning.wakePeriodUs());
     }

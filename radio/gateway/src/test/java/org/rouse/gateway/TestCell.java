@@ -86,7 +86,7 @@ final class TestCell {
         List<DeviceSetup> setups = devices.stream()
                 .map(installed -> DeviceSetup.of(installed.device(), installed.link(), SECRET))
                 .toList();
-        hardware = new SimulatedCell(clock, ShardFront.CELL, setups, radio, bench);
+        hardware = new SimulatedCell(clock, ShardFront.CELL, setups, radio, 0, bench);
         gateway = startGateway(ShardFront.CELL);
         hardware.devices().powerOn();
         runUntil(() -> shard.devices.values().stream().allMatch(device -> device.logged > 0), 120 * SECOND);
@@ -175,6 +175,11 @@ final class TestCell {
 
     private GatewayRadio watched(GatewayRadio radio) {
         return new GatewayRadio() {
+            @Override
+            public int payloadLimitBytes() {
+                return radio.payloadLimitBytes();
+            }
+
             @Override
             public void listen(Listener listener) {
                 listeners.add(listener);

@@ -28,15 +28,20 @@ public final class DeviceLink {
         this.downlink = new FrameCipher(keys.cell());
     }
 
-    /** Packs the items, in order, into as few payloads as will hold them. */
+    /** For frames that any radio can carry. */
     public static List<Bytes> pack(List<Uplink> items) {
+        return pack(items, Frame.LEAST_PAYLOAD_LIMIT_BYTES);
+    }
+
+    /** Packs the items, in order, into as few payloads as will hold them. */
+    public static List<Bytes> pack(List<Uplink> items, int payloadLimitBytes) {
         List<Bytes> payloads = new ArrayList<>();
         ByteWriter out = new ByteWriter();
         UplinkCodec codec = new UplinkCodec();
         for (Uplink item : items) {
             int sizeBefore = out.size();
             codec.write(out, item);
-            if (out.size() > Frame.MAX_PAYLOAD_BYTES) {
+            if (out.size() > payloadLimitBytes) {
                 out.truncate(sizeBefore);
                 payloads.add(new Bytes(out.toArray()));
                 out = new ByteWriter();

@@ -42,11 +42,12 @@ public final class DownlinkPacker {
     private long number = -1;
     private Hints hints = Hints.PLAIN;
 
+    /** For a frame that any radio can carry. */
     public DownlinkPacker() {
-        this(Frame.MAX_PAYLOAD_BYTES);
+        this(Frame.LEAST_PAYLOAD_LIMIT_BYTES);
     }
 
-    DownlinkPacker(int capacityBytes) {
+    public DownlinkPacker(int capacityBytes) {
         this.capacityBytes = capacityBytes;
     }
 

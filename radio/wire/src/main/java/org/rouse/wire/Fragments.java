@@ -9,16 +9,16 @@ import java.util.zip.CRC32;
 
 /** Splits an item that is too large for a frame, and puts it together again. An instance gathers one at a time. */
 public final class Fragments {
-    static final int MAX_COUNT = 48;
-    static final int PIECE_BYTES = 92;
-    public static final int MAX_ITEM_BYTES = MAX_COUNT * PIECE_BYTES;
+    public static final int MAX_ITEM_BYTES = 4416;
+    static final int PIECE_BYTES = Frame.LEAST_PAYLOAD_LIMIT_BYTES - 14;
+    static final int MAX_COUNT = (MAX_ITEM_BYTES + PIECE_BYTES - 1) / PIECE_BYTES;
 
     private final TreeMap<Integer, Bytes> pieces = new TreeMap<>();
     private int digest;
     private int count;
 
     /**
-     * The item itself if it fits a frame, otherwise its fragments, or nothing if it is longer than {@link
+     * The item itself if it fits every radio's frames, otherwise its fragments, or nothing if it is longer than {@link
      * #MAX_ITEM_BYTES}, which no device has room for. Pieces of two calls mix only if their items, hints included, are
      * equal.
      */
@@ -27,7 +27,7 @@ public final class Fragments {
         if (!packer.add(item)) {
             return List.of();
         }
-        if (packer.sizeBytes() <= Frame.MAX_PAYLOAD_BYTES) {
+        if (packer.sizeBytes() <= Frame.LEAST_PAYLOAD_LIMIT_BYTES) {
             return List.of(item);
         }
         byte[] whole = packer.payload();

@@ -15,6 +15,9 @@ import java.util.HexFormat;
 @SuppressWarnings("ArrayRecordComponent") // Copied on the way in and out, and compared by content.
 public record Frame(long source, long counter, int tag, byte[] payload) {
     public static final int MAX_PAYLOAD_BYTES = 106;
+    /** Each radio says what its own frames hold, which is never less than this. */
+    public static final int LEAST_PAYLOAD_LIMIT_BYTES = 97;
+
     public static final int HEADER_BYTES = 27;
     public static final long MAX_COUNTER = (1L << 48) - 1;
 

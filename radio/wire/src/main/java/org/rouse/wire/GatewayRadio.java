@@ -7,6 +7,9 @@ import java.util.List;
  * back from inside a call. It tells nothing of what was lost on the way.
  */
 public interface GatewayRadio {
+    /** The most that a frame's payload may hold. */
+    int payloadLimitBytes();
+
     /** In place of any earlier listener. */
     void listen(Listener listener);
 
@@ -29,7 +32,7 @@ public interface GatewayRadio {
         /** A device's frame, and the hop count that its mesh header shows. */
         void received(Frame frame, int hops);
 
-        /** The frame's first hop is over, or ({@code left} is false) it was dropped after waiting 250 ms. */
+        /** The frame's first hop is over, or ({@code left} is false) the radio found no turn on the channel. */
         void frameSent(long ticket, boolean left);
 
         /** The call is over, or ({@code left} is false) it was dropped after waiting 250 ms. */

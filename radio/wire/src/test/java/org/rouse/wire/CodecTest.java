@@ -20,7 +20,7 @@ class CodecTest {
         DownlinkPacker packer = new DownlinkPacker();
         List<Downlink> accepted =
                 items.some(1, 20, items::downlink).stream().filter(packer::add).toList();
-        assertThat(packer.sizeBytes()).isLessThanOrEqualTo(Frame.MAX_PAYLOAD_BYTES);
+        assertThat(packer.sizeBytes()).isLessThanOrEqualTo(Frame.LEAST_PAYLOAD_LIMIT_BYTES);
         assertThat(DownlinkParser.parse(packer.payload())).isEqualTo(accepted);
     }
 
@@ -29,7 +29,7 @@ class CodecTest {
         Items items = new Items(seed);
         List<Uplink> sent = items.some(1, 40, items::uplink);
         List<Bytes> payloads = DeviceLink.pack(sent);
-        assertThat(payloads).allMatch(payload -> payload.size() <= Frame.MAX_PAYLOAD_BYTES);
+        assertThat(payloads).allMatch(payload -> payload.size() <= Frame.LEAST_PAYLOAD_LIMIT_BYTES);
         assertThat(payloads.stream().flatMap(payload -> UplinkCodec.parse(payload.toArray()).stream()))
                 .containsExactlyElementsOf(sent);
     }

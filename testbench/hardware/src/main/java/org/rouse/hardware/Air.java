@@ -11,8 +11,10 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.hardware.Antenna.Sender;
+import org.rouse.hardware.DataChannel.Transmitter;
 import org.rouse.scenario.Link;
 import org.rouse.scenario.Settings;
 import org.rouse.wire.Frame;
@@ -24,23 +26,35 @@ final class Air {
     private final Settings.Radio radio;
     private final RandomGenerator random;
     private final ObjIntConsumer<Frame> gateways;
-    private final Channel data = new Channel();
+    private final FrameFormat format;
+    private final DataChannel data;
     private final Channel wake = new Channel();
     private final Map<Long, Place> places = new LinkedHashMap<>();
     private int jams;
     private long droppedFrames;
     private long droppedCalls;
+    private long collidedHops;
 
     /** {@code gateways} takes each uplink frame that arrives, with its hop count. */
-    Air(Agenda agenda, Settings.Radio radio, RandomGenerator random, ObjIntConsumer<Frame> gateways) {
+    Air(Agenda agenda, Settings.Radio radio, long seed, RandomGenerator random, ObjIntConsumer<Frame> gateways) {
         this.agenda = agenda;
         this.radio = radio;
         this.random = random;
         this.gateways = gateways;
+        this.format = FrameFormat.of(radio);
+        this.data = switch (radio.access()) {
+            case QUEUE -> new QueuedChannel(agenda);
+            case CSMA -> new ContendedChannel(agenda, random, new Earshot(seed, radio.hidden()));
+        };
+    }
+
+    Transmitter addGateway() {
+        return data.gateway();
     }
 
     Place addPlace(long hardwareId, Link link) {
-        Place place = new Place(new RadioPath(link, radio.burst().toNanos() / 1000, agenda.nowUs(), random));
+        Place place =
+                new Place(hardwareId, new RadioPath(link, radio.burst().toNanos() / 1000, agenda.nowUs(), random));
         if (places.putIfAbsent(hardwareId, place) != null) {
             throw new IllegalArgumentException("two devices of one cell have the hardware id " + hardwareId);
         }
@@ -56,23 +70,26 @@ final class Air {
     }
 
     ChannelUse use() {
-        return new ChannelUse(data.busyUs(), wake.busyUs(), droppedFrames, droppedCalls);
+        return new ChannelUse(data.busyUs(), wake.busyUs(), droppedFrames, droppedCalls, collidedHops);
     }
 
-    void sendDown(Frame frame, List<Long> hardwareIds, Sender sender) {
+    void sendDown(Transmitter gateway, Frame frame, List<Long> hardwareIds, Sender sender) {
         List<Place> onTheWay = new ArrayList<>(hardwareIds.size());
-        int farthest = 1;
+        List<Transmitter> farthest = List.of();
         for (Long id : hardwareIds.size() == 1 ? hardwareIds : new LinkedHashSet<>(hardwareIds)) {
             Place place = places.get(id);
             if (place != null) {
                 onTheWay.add(place);
-                farthest = Math.max(farthest, place.path.hops());
+                farthest = place.upward.size() > farthest.size() ? place.upward : farthest;
             }
         }
-        int hops = farthest;
-        new Flight(frame, sender, hop -> {
+        List<Transmitter> route = new ArrayList<>(List.of(gateway));
+        for (int relay = farthest.size() - 1; relay > 0; relay--) {
+            route.add(farthest.get(relay));
+        }
+        new Flight(frame, sender, route, hop -> {
                     carry(frame, hop, onTheWay);
-                    return hop < hops;
+                    return hop < route.size();
                 })
                 .queueHop();
     }
@@ -119,7 +136,7 @@ final class Air {
         boolean twice = radio.duplicate() > 0 && random.nextDouble() < radio.duplicate();
         arriveAfter(0, delivery);
         if (twice) {
-            arriveAfter(Physics.airtimeUs(frame), delivery);
+            arriveAfter(format.airtimeUs(frame), delivery);
         }
     }
 
@@ -140,11 +157,17 @@ final class Air {
     /** Where one device stands. */
     final class Place implements Antenna {
         private final RadioPath path;
+        /** The device's radio, and then its relays' on the way to the gateway. */
+        private final List<Transmitter> upward;
+
         private @Nullable Station station;
         private boolean mute;
 
-        private Place(RadioPath path) {
+        private Place(long hardwareId, RadioPath path) {
             this.path = path;
+            this.upward = IntStream.range(0, path.hops())
+                    .mapToObj(place -> data.onPath(hardwareId, place))
+                    .toList();
         }
 
         void occupy(Station newStation) {
@@ -153,7 +176,7 @@ final class Air {
 
         @Override
         public void send(Frame frame, Sender sender) {
-            new Flight(frame, sender, hop -> {
+            new Flight(frame, sender, upward, hop -> {
                         if (mute || loses()) {
                             return false;
                         }
@@ -183,41 +206,44 @@ final class Air {
     }
 
     /** A frame on its way. Each relay queues it anew, and the limit is on all its waits together. */
-    private final class Flight implements Runnable {
+    private final class Flight implements DataChannel.Hop {
         private final long airtimeUs;
         private final Sender sender;
+        private final List<Transmitter> route;
         private final IntPredicate goesOnAfterHop;
         private long patienceUs = MAX_CHANNEL_WAIT_US;
         private int hop;
 
-        Flight(Frame frame, Sender sender, IntPredicate goesOnAfterHop) {
-            this.airtimeUs = Physics.airtimeUs(frame);
+        Flight(Frame frame, Sender sender, List<Transmitter> route, IntPredicate goesOnAfterHop) {
+            this.airtimeUs = format.airtimeUs(frame);
             this.sender = sender;
+            this.route = route;
             this.goesOnAfterHop = goesOnAfterHop;
         }
 
         void queueHop() {
-            hop++;
-            long waitUs = data.book(agenda.nowUs(), airtimeUs, patienceUs);
-            if (waitUs != Channel.TOO_LONG) {
-                patienceUs -= waitUs;
-                agenda.after(waitUs + airtimeUs, this);
-                return;
-            }
-            droppedFrames++;
-            if (hop == 1) {
-                agenda.after(MAX_CHANNEL_WAIT_US, () -> sender.sent(false));
-            }
+            route.get(hop++).transmit(airtimeUs, patienceUs, this);
         }
 
         @Override
-        public void run() {
+        public void over(long waitedUs, boolean collided) {
             boolean first = hop == 1;
-            if ((!first || sender.isHeard()) && goesOnAfterHop.test(hop)) {
+            patienceUs -= waitedUs;
+            if (collided) {
+                collidedHops++;
+            } else if ((!first || sender.isHeard()) && goesOnAfterHop.test(hop)) {
                 queueHop();
             }
             if (first) {
                 sender.sent(true);
+            }
+        }
+
+        @Override
+        public void dropped() {
+            droppedFrames++;
+            if (hop == 1) {
+                sender.sent(false);
             }
         }
     }

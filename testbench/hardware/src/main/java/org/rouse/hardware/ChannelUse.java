@@ -1,4 +1,4 @@
 package org.rouse.hardware;
 
-/** How much a cell's channels have carried so far, and what they dropped for waiting too long. */
-public record ChannelUse(long dataBusyUs, long wakeBusyUs, long droppedFrames, long droppedCalls) {}
+/** How much a cell's channels have carried so far, what found no turn on them, and how many hops collided. */
+public record ChannelUse(long dataBusyUs, long wakeBusyUs, long droppedFrames, long droppedCalls, long collidedHops) {}

@@ -23,18 +23,20 @@ public final class DeviceRack {
     private static final long ENERGY_PERIOD_US = 600_000_000;
 
     private final Agenda agenda;
+    private final FrameFormat format;
     private final Bench bench;
     private final Map<String, SimulatedDevice> devices = new LinkedHashMap<>();
 
-    public DeviceRack(Agenda agenda, Bench bench) {
+    public DeviceRack(Agenda agenda, FrameFormat format, Bench bench) {
         this.agenda = agenda;
+        this.format = format;
         this.bench = bench;
         agenda.afterSteps(bench.recorder()::flush);
     }
 
     /** Returns where the air should deliver the device's frames and calls. */
     public Station install(DeviceSetup setup, Antenna antenna) {
-        SimulatedDevice device = new SimulatedDevice(agenda, setup, bench, antenna);
+        SimulatedDevice device = new SimulatedDevice(agenda, setup, bench, format, antenna);
         devices.put(setup.provisioning().name(), device);
         return device;
     }

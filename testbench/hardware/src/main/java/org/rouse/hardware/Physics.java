@@ -1,12 +1,8 @@
 package org.rouse.hardware;
 
-import org.rouse.wire.Frame;
-
-/** The fixed figures of the simulated hardware. */
+/** The fixed figures of the simulated hardware, but for those in {@link FrameFormat} and {@link ContendedChannel}. */
 public final class Physics {
     public static final long MAX_CHANNEL_WAIT_US = 250_000;
-    static final long CHANNEL_ACCESS_US = 1_300;
-    static final long BYTE_AIRTIME_US = 32;
     static final long WAKE_ADDRESS_US = 2_000;
     static final long MAX_LATE_US = 5_000_000;
     static final double GOOD_STATE_LOSS = 0.02;
@@ -20,9 +16,4 @@ public final class Physics {
     static final double AWAKE_MA = 6;
 
     private Physics() {}
-
-    /** For one hop. */
-    public static long airtimeUs(Frame frame) {
-        return CHANNEL_ACCESS_US + (Frame.HEADER_BYTES + frame.payloadBytes()) * BYTE_AIRTIME_US;
-    }
 }

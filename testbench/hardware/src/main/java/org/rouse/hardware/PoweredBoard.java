@@ -98,7 +98,7 @@ final class PoweredBoard implements Board {
     }
 
     void frameArrives(Frame frame) {
-        if (receiver.listenedThroughout(agenda.nowUs() - Physics.airtimeUs(frame), agenda.nowUs())) {
+        if (receiver.listenedThroughout(agenda.nowUs() - device.format().airtimeUs(frame), agenda.nowUs())) {
             wakeFor(program -> program.received(frame));
         }
     }
@@ -215,7 +215,13 @@ final class PoweredBoard implements Board {
     }
 
     @Override
+    public int payloadLimitBytes() {
+        return device.format().payloadLimitBytes();
+    }
+
+    @Override
     public void send(Frame frame) {
+        device.format().requireFits(frame);
         framesQueued++;
         antenna.send(frame, new Antenna.Sender() {
             @Override

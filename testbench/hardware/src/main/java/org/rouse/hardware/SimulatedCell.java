@@ -24,29 +24,37 @@ public final class SimulatedCell {
     private final Recorder recorder;
     private final Agenda agenda;
     private final Air air;
+    private final FrameFormat format;
     private final DeviceRack devices;
     private final List<Port> ports = new ArrayList<>();
     private final Map<Long, Air.Place> vacancies = new HashMap<>();
     private BiConsumer<Frame, List<Long>> overhearer = (frame, hardwareIds) -> {};
     private int callsThisSecond;
 
-    public SimulatedCell(Loop loop, String name, List<DeviceSetup> setups, Settings.Radio radio, Bench bench) {
-        this(loop, name, setups, radio, bench, device -> false);
+    public SimulatedCell(
+            Loop loop, String name, List<DeviceSetup> setups, Settings.Radio radio, long seed, Bench bench) {
+        this(loop, name, setups, radio, seed, bench, device -> false);
     }
 
-    /** The devices whose names {@code runsElsewhere} accepts get only a path here; see {@link #admit}. */
+    /**
+     * The devices whose names {@code runsElsewhere} accepts get only a path here; see {@link #admit}.
+     *
+     * @param seed the scenario's, which fixes the pairs of radios that are hidden from each other
+     */
     public SimulatedCell(
             Loop loop,
             String name,
             List<DeviceSetup> setups,
             Settings.Radio radio,
+            long seed,
             Bench bench,
             Predicate<String> runsElsewhere) {
         this.name = name;
         this.recorder = bench.recorder();
         this.agenda = new Agenda(loop);
-        this.air = new Air(agenda, radio, bench.random(), this::deliver);
-        this.devices = new DeviceRack(agenda, bench);
+        this.air = new Air(agenda, radio, seed, bench.random(), this::deliver);
+        this.format = FrameFormat.of(radio);
+        this.devices = new DeviceRack(agenda, format, bench);
         for (DeviceSetup setup : setups) {
             Air.Place place = air.addPlace(setup.provisioning().hardwareId(), setup.link());
             if (runsElsewhere.test(setup.provisioning().name())) {
@@ -59,6 +67,10 @@ public final class SimulatedCell {
 
     public String name() {
         return name;
+    }
+
+    public FrameFormat format() {
+        return format;
     }
 
     public DeviceRack devices() {
@@ -127,10 +139,16 @@ public final class SimulatedCell {
 
     /** One gateway's radio. */
     public final class Port implements GatewayRadio {
+        private final DataChannel.Transmitter transmitter = air.addGateway();
         private @Nullable Listener listener;
         private boolean detached;
 
         private Port() {}
+
+        @Override
+        public int payloadLimitBytes() {
+            return format.payloadLimitBytes();
+        }
 
         @Override
         public void listen(Listener newListener) {
@@ -139,9 +157,10 @@ public final class SimulatedCell {
 
         @Override
         public void send(long ticket, Frame frame, List<Long> hardwareIds) {
+            format.requireFits(frame);
             List<Long> addressees = List.copyOf(hardwareIds);
             overhearer.accept(frame, addressees);
-            agenda.input(() -> air.sendDown(frame, addressees, new Report(ticket, false)));
+            agenda.input(() -> air.sendDown(transmitter, frame, addressees, new Report(ticket, false)));
         }
 
         @Override

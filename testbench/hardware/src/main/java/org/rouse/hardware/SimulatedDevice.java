@@ -23,6 +23,7 @@ final class SimulatedDevice implements Station {
     private final Agenda agenda;
     private final Provisioning provisioning;
     private final Bench bench;
+    private final FrameFormat format;
     private final Antenna antenna;
     private final Flash flash;
     private final DebugPort log;
@@ -37,10 +38,11 @@ final class SimulatedDevice implements Station {
     private final List<Fitness> troubles = new ArrayList<>(0);
 
     /** It has no power until {@link #restorePower}. */
-    SimulatedDevice(Agenda agenda, DeviceSetup setup, Bench bench, Antenna antenna) {
+    SimulatedDevice(Agenda agenda, DeviceSetup setup, Bench bench, FrameFormat format, Antenna antenna) {
         this.agenda = agenda;
         this.provisioning = setup.provisioning();
         this.bench = bench;
+        this.format = format;
         this.antenna = antenna;
         this.flash = bench.flash().apply(provisioning.hardwareId());
         this.log = new DebugPort(agenda, provisioning, bench, awakeUs -> meter.claimUnavoidable(awakeUs));
@@ -202,6 +204,10 @@ final class SimulatedDevice implements Station {
 
     Provisioning provisioning() {
         return provisioning;
+    }
+
+    FrameFormat format() {
+        return format;
     }
 
     DebugPort log() {

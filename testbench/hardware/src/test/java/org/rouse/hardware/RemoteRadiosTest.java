@@ -28,7 +28,8 @@ class RemoteRadiosTest {
     private final Ear ear = new Ear(rig.clock);
     private final List<byte[]> carried = new ArrayList<>();
     private final RemoteRadio radio = new RemoteRadio(rig.clock, "gw", "backup", toHub(this::toRadio));
-    private final RemoteDevice device = new RemoteDevice(rig.clock, "gw", lone, rig.bench, toHub(this::toDevice));
+    private final RemoteDevice device =
+            new RemoteDevice(rig.clock, "gw", lone, FrameFormat.QUEUE, rig.bench, toHub(this::toDevice));
     private boolean deviceHearsCell = true;
 
     RemoteRadiosTest() {
@@ -56,6 +57,21 @@ class RemoteRadiosTest {
         assertThat(rig.probe(0).left).hasSize(1);
         assertThat(rig.probe(0).frames).containsExactly(startUs + 100_000 + 2 * 5_556 + 2 * SOCKET_US);
         assertThat(hub.dropped()).isZero();
+        assertThat(radio.payloadLimitBytes()).isEqualTo(106);
+    }
+
+    @Test
+    void aContendedCellTellsItsPayloadLimitAndTakesNoLargerFrame() {
+        Rig contended = new Rig(Settings.Radio.DEFAULT.contended(0), new Link(1, 0));
+        hub.host(contended.cell, List.of("backup"));
+        rig.clock.advance(SECOND_US);
+        long droppedBefore = hub.dropped();
+        radio.send(1, frame(97), List.of(id(0)));
+        radio.send(2, frame(98), List.of(id(0)));
+        rig.clock.advance(SOCKET_US);
+
+        assertThat(radio.payloadLimitBytes()).isEqualTo(97);
+        assertThat(hub.dropped() - droppedBefore).isEqualTo(1);
     }
 
     @Test

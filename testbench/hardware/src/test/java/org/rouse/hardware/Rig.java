@@ -56,7 +56,7 @@ final class Rig implements FirmwareImage {
 
     Rig(long seed, Settings.Radio settings, List<DeviceSetup> setups, String... elsewhere) {
         bench = new Bench(this, id -> new MemoryFlash(), new SplittableRandom(seed), recorder, LockObserver.NONE);
-        cell = new SimulatedCell(clock, "gw", setups, settings, bench, List.of(elsewhere)::contains);
+        cell = new SimulatedCell(clock, "gw", setups, settings, seed, bench, List.of(elsewhere)::contains);
         radio = cell.attach();
         radio.listen(ear);
         cell.devices().powerOn();

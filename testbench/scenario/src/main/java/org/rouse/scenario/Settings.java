@@ -30,9 +30,30 @@ public record Settings(
         faults = List.copyOf(faults);
     }
 
-    /** The adjustable parts of the radio model. {@code duplicate} and {@code reorder} are shares of frames. */
-    public record Radio(Duration burst, Duration wakeCall, double duplicate, double reorder) {
+    /** How radios get their turn on the data channel. */
+    public enum Access {
+        /** In one queue, so that nothing collides. */
+        QUEUE,
+        /** By IEEE 802.15.4's unslotted CSMA-CA. */
+        CSMA
+    }
+
+    /**
+     * The adjustable parts of the radio model. {@code duplicate} and {@code reorder} are shares of frames.
+     *
+     * @param hidden under CSMA, the share of pairs of devices and relays that cannot sense each other
+     */
+    public record Radio(
+            Duration burst, Duration wakeCall, double duplicate, double reorder, Access access, double hidden) {
         public static final Radio DEFAULT = new Radio(Duration.ZERO, Duration.ofMillis(12), 0, 0);
+
+        public Radio(Duration burst, Duration wakeCall, double duplicate, double reorder) {
+            this(burst, wakeCall, duplicate, reorder, Access.QUEUE, 0);
+        }
+
+        public Radio contended(double hiddenShare) {
+            return new Radio(burst, wakeCall, duplicate, reorder, Access.CSMA, hiddenShare);
+        }
     }
 
     /** Reads a length of time as scenario.yaml writes it, such as 150ms or 8h. */

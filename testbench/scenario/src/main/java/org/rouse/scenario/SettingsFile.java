@@ -31,6 +31,8 @@ final class SettingsFile {
             "coordinators",
             "replicas",
             "start",
+            "radio",
+            "hidden",
             "burst",
             "wake_call",
             "duplicate",
@@ -65,6 +67,10 @@ final class SettingsFile {
                 "wake_call: " + print(radio.wakeCall()),
                 "duplicate: " + BigDecimal.valueOf(radio.duplicate()).toPlainString(),
                 "reorder: " + BigDecimal.valueOf(radio.reorder()).toPlainString()));
+        if (radio.access() == Settings.Access.CSMA) {
+            lines.add("radio: csma");
+            lines.add("hidden: " + BigDecimal.valueOf(radio.hidden()).toPlainString());
+        }
         if (!settings.faults().isEmpty()) {
             lines.add("faults:");
             settings.faults().forEach(fault -> lines.add("  - " + FaultEntry.print(fault)));
@@ -97,7 +103,12 @@ final class SettingsFile {
                 fields.optional("burst", Fields::duration, Duration.ZERO),
                 fields.optional("wake_call", Fields::duration, Settings.Radio.DEFAULT.wakeCall()),
                 fields.optional("duplicate", SettingsFile::share, 0.0),
-                fields.optional("reorder", SettingsFile::share, 0.0));
+                fields.optional("reorder", SettingsFile::share, 0.0),
+                fields.optional("radio", SettingsFile::access, Settings.Access.QUEUE),
+                fields.optional("hidden", SettingsFile::share, 0.0));
+        if (radio.hidden() > 0 && radio.access() != Settings.Access.CSMA) {
+            fields.complain("hidden", "has a meaning only where frames can collide; add radio: csma");
+        }
         List<Fault> faults = new ArrayList<>();
         for (Fields entry : fields.items("faults")) {
             Fault fault = new FaultEntry(entry, site, coordinators).read();
@@ -115,6 +126,14 @@ final class SettingsFile {
             throw new BadCell("is neither 3 nor 5");
         }
         return Integer.parseInt(text);
+    }
+
+    private static Settings.Access access(String text) {
+        return switch (text) {
+            case "queue" -> Settings.Access.QUEUE;
+            case "csma" -> Settings.Access.CSMA;
+            default -> throw new BadCell("is neither queue nor csma");
+        };
     }
 
     private static double share(String text) {

@@ -45,6 +45,8 @@ class ScenarioFolderTest {
                 coordinators: 5
                 start: 2027-03-01 14:00
                 burst: 150ms
+                radio: csma
+                hidden: 0.3
                 duplicate: 0.01
                 faults:
                   - {at: 40s, do: rollback, target: follower b01, for: 30s}
@@ -62,6 +64,8 @@ class ScenarioFolderTest {
         ScenarioFolder.write(loaded, folder);
 
         assertThat(loaded.settings().duration()).hasSeconds(90);
+        assertThat(loaded.settings().radio().access()).isEqualTo(Settings.Access.CSMA);
+        assertThat(loaded.settings().radio().hidden()).isEqualTo(0.3);
         assertThat(loaded.settings().start()).isEqualTo("2027-03-01T14:00:00Z");
         assertThat(loaded.settings().faults())
                 .hasSize(5)
@@ -85,6 +89,8 @@ class ScenarioFolderTest {
                 faults:
                   - {at: 1s, do: override, target: leader b01}
                   - {when: locked smoke:b1, do: kill, target: coordinator 4}
+                radio: cmsa
+                hidden: 0.3
                 """);
         Files.writeString(folder.resolve("links.csv"), "b01/c01/lab-1/fan,1,20\n", StandardOpenOption.APPEND);
         Files.writeString(folder.resolve("stimuli.csv"), """
@@ -104,6 +110,8 @@ class ScenarioFolderTest {
                         "scenario.yaml:4: 'do' is 'override'",
                         "did you mean smoke:b01?",
                         "scenario.yaml:5: 'target'",
+                        "scenario.yaml:6: 'radio' is 'cmsa', which is neither queue nor csma",
+                        "scenario.yaml:7: 'hidden'",
                         "links.csv:269: device 'b01/c01/lab-1/fan' has a row already",
                         "stimuli.csv:2: device 'b01/c01/lab-1/c02' is not in the site; did you mean",
                         "stimuli.csv:3: point 'speed' has the role actuator",

@@ -56,6 +56,11 @@ final class GatewayMachine extends SimulatedNode {
 
     private record Radio(GatewayRadio port, SimulatedProcess process) implements GatewayRadio {
         @Override
+        public int payloadLimitBytes() {
+            return port.payloadLimitBytes();
+        }
+
+        @Override
         public void listen(Listener listener) {
             port.listen(new Listener() {
                 @Override

@@ -97,7 +97,13 @@ public final class SimulatedCampus implements Cluster {
             Bench bench = new Bench(FirmwareImage.ROUSE, id -> new MemoryFlash(), random.split(), recorder, locks);
             cells.put(
                     name,
-                    new SimulatedCell(clock, name, setups, scenario.settings().radio(), bench));
+                    new SimulatedCell(
+                            clock,
+                            name,
+                            setups,
+                            scenario.settings().radio(),
+                            scenario.settings().seed(),
+                            bench));
         });
     }
 

@@ -45,6 +45,11 @@ public final class Air {
         return ACCESS_US + BYTE_US * (Frame.HEADER_BYTES + payloadBytes);
     }
 
+    /** An empty frame, as large as the radio allows. */
+    public DownlinkPacker newFrame() {
+        return new DownlinkPacker(radio.payloadLimitBytes());
+    }
+
     public void send(DownlinkPacker items, Collection<Peer> peers, Sent sent) {
         radio.send(
                 frames.await(sent),

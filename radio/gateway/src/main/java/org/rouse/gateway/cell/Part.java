@@ -8,6 +8,7 @@ import org.rouse.tuples.Value;
 import org.rouse.wire.Cover;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Fragments;
+import org.rouse.wire.Frame;
 import org.rouse.wire.Hints;
 import org.rouse.wire.Op;
 import org.rouse.wire.OpCodec;
@@ -34,7 +35,7 @@ public final class Part {
     }
 
     /** Ops up to this size fit a frame beside any numbers and hints. */
-    private static final int SURELY_FITS_BYTES = 70;
+    private static final int SURELY_FITS_BYTES = Frame.LEAST_PAYLOAD_LIMIT_BYTES - 36;
 
     private final int device;
     private final long number;

@@ -50,6 +50,7 @@ final class Framer {
             return Contact.NEVER;
         }
         Round round = new Round(
+                air.newFrame(),
                 backlog,
                 (int) jobs.stream().filter(job -> job.kind() == Kind.ASK).count(),
                 nowUs);

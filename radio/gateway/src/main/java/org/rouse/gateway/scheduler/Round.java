@@ -36,7 +36,7 @@ final class Round {
     private final Backlog backlog;
     private final long handedUs;
     private final int asking;
-    private final DownlinkPacker frame = new DownlinkPacker();
+    private final DownlinkPacker frame;
     private final Map<Contact, Share> shares = new LinkedHashMap<>();
     private long oldestUs = Long.MAX_VALUE;
     private Downlink.@Nullable Attend sharedAttend;
@@ -62,8 +62,9 @@ final class Round {
     }
 
     /** {@code asking} is how many parts wait for a vote in the whole cell. */
-    Round(Backlog backlog, int asking, long nowUs) {
+    Round(DownlinkPacker frame, Backlog backlog, int asking, long nowUs) {
         this.asking = asking;
+        this.frame = frame;
         this.backlog = backlog;
         this.handedUs = nowUs;
     }

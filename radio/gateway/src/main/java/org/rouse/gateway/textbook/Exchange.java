@@ -307,7 +307,7 @@ final class Exchange {
     }
 
     private void send(List<Downlink> items, Air.Sent sent) {
-        DownlinkPacker frame = new DownlinkPacker();
+        DownlinkPacker frame = air.newFrame();
         items.forEach(frame::add);
         air.send(frame, List.of(peer), sent);
     }

@@ -38,6 +38,9 @@ public final class CellHub {
         Guest guest = datagram == null ? null : guest(new Address(datagram.cell(), datagram.radio()));
         if (datagram != null && guest != null && guest.take(datagram.body())) {
             guest.peer = from;
+            if (guest instanceof GatewayGuest gateway && datagram.body() instanceof Datagram.Attach) {
+                guest.tell(new Datagram.Attached(gateway.radio.payloadLimitBytes()));
+            }
         } else {
             dropped++;
         }
@@ -54,7 +57,7 @@ public final class CellHub {
         if (known != null || cell == null) {
             return known;
         }
-        DeviceGuest device = new DeviceGuest(address);
+        DeviceGuest device = new DeviceGuest(address, cell.format().payloadLimitBytes());
         device.antenna = cell.admit(address.radio(), device).orElse(null);
         if (device.antenna == null) {
             return null;
@@ -93,7 +96,7 @@ public final class CellHub {
 
         @Override
         boolean take(Datagram.Body body) {
-            if (body instanceof Datagram.SendDown down) {
+            if (body instanceof Datagram.SendDown down && down.frame().payloadBytes() <= radio.payloadLimitBytes()) {
                 radio.send(down.ticket(), down.frame(), down.hardwareIds());
                 return true;
             }
@@ -121,15 +124,19 @@ public final class CellHub {
     }
 
     private static final class DeviceGuest extends Guest implements Station {
+        private final int payloadLimitBytes;
         private @Nullable Antenna antenna;
 
-        DeviceGuest(Address address) {
+        DeviceGuest(Address address, int payloadLimitBytes) {
             super(address);
+            this.payloadLimitBytes = payloadLimitBytes;
         }
 
         @Override
         boolean take(Datagram.Body body) {
-            if (body instanceof Datagram.SendUp up && antenna != null) {
+            if (body instanceof Datagram.SendUp up
+                    && antenna != null
+                    && up.frame().payloadBytes() <= payloadLimitBytes) {
                 antenna.send(up.frame(), new Antenna.Sender() {
                     @Override
                     public boolean isHeard() {

@@ -16,6 +16,15 @@ record Datagram(long cell, long radio, Body body) {
     /** To the cell: this radio is here. */
     record Attach(boolean isGateway) implements Body {}
 
+    /** From the cell, to a gateway that has said so. */
+    record Attached(int payloadLimitBytes) implements Body {
+        Attached {
+            if (payloadLimitBytes < Frame.LEAST_PAYLOAD_LIMIT_BYTES || payloadLimitBytes > Frame.MAX_PAYLOAD_BYTES) {
+                throw new IllegalArgumentException("no radio has a payload limit of " + payloadLimitBytes + " bytes");
+            }
+        }
+    }
+
     /** To the cell, from a gateway. */
     record SendDown(long ticket, Frame frame, List<Long> hardwareIds) implements Body {}
 

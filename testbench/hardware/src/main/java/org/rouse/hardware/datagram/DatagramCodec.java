@@ -21,6 +21,7 @@ final class DatagramCodec {
     private static final byte CALL = 4;
     private static final byte ARRIVED = 5;
     private static final byte SENT = 6;
+    private static final byte ATTACHED = 7;
     private static final byte DEVICE = 1;
     private static final byte GROUP = 2;
     private static final byte CELL = 3;
@@ -38,6 +39,8 @@ final class DatagramCodec {
         out.put(VERSION).putLong(datagram.cell()).putLong(datagram.radio());
         if (body instanceof Datagram.Attach attach) {
             out.put(ATTACH).put(flag(attach.isGateway()));
+        } else if (body instanceof Datagram.Attached attached) {
+            out.put(ATTACHED).put((byte) attached.payloadLimitBytes());
         } else if (body instanceof Datagram.SendDown down) {
             putFrame(out.put(SEND_DOWN).putLong(down.ticket()), down.frame()).putShort((short) addressees);
             down.hardwareIds().forEach(out::putLong);
@@ -72,6 +75,7 @@ final class DatagramCodec {
     private static Datagram.Body body(ByteBuffer in) {
         return switch (in.get()) {
             case ATTACH -> new Datagram.Attach(in.get() != 0);
+            case ATTACHED -> new Datagram.Attached(in.get());
             case SEND_DOWN -> new Datagram.SendDown(in.getLong(), frame(in), addressees(in));
             case SEND_UP -> new Datagram.SendUp(in.getLong(), frame(in));
             case CALL -> new Datagram.Call(in.getLong(), addresses(in));

@@ -7,6 +7,7 @@ import org.rouse.hardware.Antenna;
 import org.rouse.hardware.Bench;
 import org.rouse.hardware.DeviceRack;
 import org.rouse.hardware.DeviceSetup;
+import org.rouse.hardware.FrameFormat;
 import org.rouse.hardware.Physics;
 import org.rouse.hardware.Station;
 import org.rouse.platform.Loop;
@@ -21,16 +22,18 @@ public final class RemoteDevice {
     private static final long REPORT_TIMEOUT_US = Physics.MAX_CHANNEL_WAIT_US + 50_000;
 
     private final Agenda agenda;
+    private final FrameFormat format;
     private final CellLink link;
     private final DeviceRack rack;
     private final Station station;
     private final Map<Long, Antenna.Sender> unreported = new HashMap<>();
     private long tickets;
 
-    public RemoteDevice(Loop loop, String cell, DeviceSetup setup, Bench bench, Peer hub) {
+    public RemoteDevice(Loop loop, String cell, DeviceSetup setup, FrameFormat format, Bench bench, Peer hub) {
         this.agenda = new Agenda(loop);
+        this.format = format;
         this.link = new CellLink(loop, cell, setup.provisioning().name(), hub);
-        this.rack = new DeviceRack(agenda, bench);
+        this.rack = new DeviceRack(agenda, format, bench);
         this.station = rack.install(setup, this::send);
         loop.execute(() -> link.stayAttached(false));
     }
@@ -62,7 +65,7 @@ public final class RemoteDevice {
             link.send(new Datagram.SendUp(ticket, frame));
             agenda.after(REPORT_TIMEOUT_US, () -> report(ticket, false));
         } else {
-            agenda.after(Physics.airtimeUs(frame), () -> report(ticket, true));
+            agenda.after(format.airtimeUs(frame), () -> report(ticket, true));
         }
     }
 

@@ -11,9 +11,16 @@ import org.rouse.wire.WakeAddress;
 public final class RemoteRadio implements GatewayRadio {
     private final CellLink link;
     private @Nullable Listener listener;
+    private int payloadLimitBytes = Frame.LEAST_PAYLOAD_LIMIT_BYTES;
 
     public RemoteRadio(Loop loop, String cell, String gateway, Peer hub) {
         this.link = new CellLink(loop, cell, gateway, hub);
+    }
+
+    /** Until the cell has said, it is what every radio can carry. */
+    @Override
+    public int payloadLimitBytes() {
+        return payloadLimitBytes;
     }
 
     /** The first call attaches it to the cell. */
@@ -43,6 +50,8 @@ public final class RemoteRadio implements GatewayRadio {
         }
         if (body instanceof Datagram.Arrived arrived) {
             listener.received(arrived.frame(), arrived.hops());
+        } else if (body instanceof Datagram.Attached attached) {
+            payloadLimitBytes = attached.payloadLimitBytes();
         } else if (body instanceof Datagram.Sent sent && sent.isCall()) {
             listener.callSent(sent.ticket(), sent.left());
         } else if (body instanceof Datagram.Sent sent) {

@@ -22,6 +22,7 @@ import org.rouse.hardware.DeviceRack;
 import org.rouse.hardware.DeviceSetup;
 import org.rouse.hardware.FirmwareImage;
 import org.rouse.hardware.FlashFile;
+import org.rouse.hardware.FrameFormat;
 import org.rouse.hardware.LockObserver;
 import org.rouse.hardware.SimulatedCell;
 import org.rouse.hardware.datagram.CellHub;
@@ -108,6 +109,7 @@ public final class DevicesShell {
                     name,
                     setups,
                     scenario.settings().radio(),
+                    scenario.settings().seed(),
                     bench(settings, name, setups),
                     elsewhere::contains);
             hub.host(
@@ -132,6 +134,7 @@ public final class DevicesShell {
                 shell.loop,
                 device.cell(),
                 setups.get(0),
+                FrameFormat.of(settings.scenario().settings().radio()),
                 bench(settings, name, setups),
                 datagram -> port.send(hub, datagram));
         shell.add(remote.devices());

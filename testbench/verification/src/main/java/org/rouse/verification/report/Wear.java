@@ -35,7 +35,9 @@ final class Wear {
         double unavoidableUc =
                 totals.stream().mapToDouble(Energy::unavoidableUc).sum();
         // The meters start at time 0, so what was committed before it cost them nothing.
-        long commits = history.commits().stream().filter(commit -> commit.decidedUs() >= 0).count();
+        long commits = history.commits().stream()
+                .filter(commit -> commit.decidedUs() >= 0)
+                .count();
         json.put("extra_uc_a_firing", rounded(extraUc / commits));
         json.put("unavoidable_uc_a_firing", rounded(unavoidableUc / commits));
         Optional<Energy> worst = totals.stream().max(Comparator.comparingDouble(Energy::days));
