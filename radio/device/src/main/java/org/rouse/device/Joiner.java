@@ -1,5 +1,6 @@
 package org.rouse.device;
 
+import org.rouse.tuples.Value;
 import static org.rouse.device.Timing.NEVER;
 
 import java.util.ArrayList;
@@ -96,9 +97,10 @@ final class Joiner {
             return;
         }
         askAtUs = NEVER;
-        List<Frame> copies = new ArrayList<>();
+        Value nameplate = token == 0 ? null : board.provisioning().nameplate().toValue();
+List<Frame> copies = new ArrayList<>();
         while (copies.size() < Timing.joinCopies(tries)) {
-            copies.add(link.sealJoin(count++, new Uplink.Join(nonce, token, windowInMs)));
+            copies.add(link.sealJoin(count++, new Uplink.Join(nonce, token, windowInMs, nameplate)));
         }
         outbox.send(copies, () -> sent((board.uptimeUs() - askedUs) / copies.size()));
     }

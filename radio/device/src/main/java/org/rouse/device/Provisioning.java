@@ -1,5 +1,6 @@
 package org.rouse.device;
 
+import org.rouse.tuples.Nameplate;
 import java.util.List;
 import org.rouse.wire.DeviceKeys;
 
@@ -19,4 +20,10 @@ public record Provisioning(
     public Provisioning {
         points = List.copyOf(points);
     }
+
+public Nameplate nameplate() {
+List<Nameplate.Rating> ratings = points.stream().map(point -> new Nameplate.Rating(point.name(), point.role().name(), point.type().name(), point.min(), point.max(), point.expiresMs())).toList();
+List<String> deadbands = points.stream().map(point -> Nameplate.deadband(point.name(), point.deadband())).toList();
+return Nameplate.of(ratings, Nameplate.settings(wakePeriodUs / 1_000, onDemand, allowanceUa, deadbands));
+}
 }

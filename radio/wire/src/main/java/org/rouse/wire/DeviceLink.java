@@ -1,5 +1,6 @@
 package org.rouse.wire;
 
+import org.rouse.tuples.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -67,11 +68,10 @@ public final class DeviceLink {
     /** The caller never uses a count twice with one nonce. */
     public Frame sealJoin(long count, Uplink.Join join) {
         byte[] clear = new ByteWriter().fixed(join.nonce(), Long.BYTES).toArray();
-        byte[] plain = new ByteWriter()
-                .fixed(join.token(), 4)
-                .varint(join.windowInMs())
-                .toArray();
-        return uplink.seal(Nonces.join(join.nonce(), count), hardwareId, count, clear, plain);
+        ByteWriter plain = new ByteWriter().fixed(join.token(), 4).varint(join.windowInMs());
+Value nameplate = join.nameplate();
+if (nameplate != null) { ValueCodec.write(plain, nameplate); }
+        return uplink.seal(Nonces.join(join.nonce(), count), hardwareId, count, clear, plain.toArray());
     }
 
     /** Nothing if the frame is forged, repeated, from an earlier epoch or malformed. */

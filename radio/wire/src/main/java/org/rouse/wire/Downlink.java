@@ -132,10 +132,10 @@ public sealed interface Downlink {
         }
     }
 
-    /** A tuple of an actuator or slot, in a {@link Welcome}. With a level above zero it is a hold. */
-    record Held(int point, long id, Value value, int level) {
+    /** A tuple of an actuator or slot, in a {@link Welcome}. With a level above zero it is an {@link Op.Hold}. */
+    record Held(int point, long id, Value value, int level, int owner, int lastsMs) {
         public Held(int point, long id, Value value) {
-            this(point, id, value, 0);
+            this(point, id, value, 0, Op.NO_OWNER, 0);
         }
     }
 

@@ -8,6 +8,9 @@ public sealed interface Op {
     /** The level of a {@code safety} hold. That of {@code comfort} is 1. */
     int HIGHEST_LEVEL = 4;
 
+    /** The owner of a hold that was made before holds had owners. Any hold or release of its level ends it. */
+    int NO_OWNER = 0;
+
     int point();
 
     /** Whether committing it changes the bag. */
@@ -28,11 +31,20 @@ public sealed interface Op {
     /** Commands an actuator, or adds a tuple to a slot. */
     record Put(int point, Value value) implements Op {}
 
-    /** Keeps an actuator's output at this value against lower levels: for so long, or with zero until its release. */
-    record Hold(int point, int level, Value value, int lastsMs) implements Op {}
+    /**
+     * Keeps an actuator's output at this value against lower levels and older holds: for so long, or with zero until its
+     * release. It replaces the hold of the same level and owner.
+     *
+     * @param owner a digest of the owner's name
+     */
+    record Hold(int point, int level, int owner, Value value, int lastsMs) implements Op {
+        public Hold(int point, int level, Value value, int lastsMs) {
+            this(point, level, NO_OWNER, value, lastsMs);
+        }
+    }
 
-    /** Ends an actuator's hold at this level, if it has one. */
-    record Release(int point, int level) implements Op {}
+    /** Ends an actuator's hold of this level and owner, if it has one. */
+    record Release(int point, int level, int owner) implements Op {}
 
     /** Takes a slot's oldest tuple with this value. */
     record Get(int point, Value value) implements Op {}

@@ -10,6 +10,11 @@ public final class OpCodec {
     private static final int POINT_BITS = 16;
     private static final int MAX_POINT = (1 << POINT_BITS) - 1;
 
+    /** Flags beside a level. Flash that was written before they existed has neither. */
+    private static final int OWNED = 8;
+
+    private static final int TIMED = 16;
+    private static final int LEVEL_MASK = OWNED - 1;
     private static final int RD = 0;
     private static final int NONE = 1;
     private static final int PUT = 2;
@@ -40,10 +45,10 @@ public final class OpCodec {
             } else if (op instanceof Op.Get get) {
                 ValueCodec.write(head(out, more, GET, op), get.value());
             } else if (op instanceof Op.Hold hold) {
-                ValueCodec.write(
-                        head(out, more, HOLD, op).varint(hold.level() - 1).varint(hold.lastsMs()), hold.value());
+                writePlace(head(out, more, HOLD, op), hold.level(), hold.owner());
+ValueCodec.write(out.varint(hold.lastsMs()), hold.value());
             } else if (op instanceof Op.Release release) {
-                head(out, more, RELEASE, op).varint(release.level() - 1);
+                writePlace(head(out, more, RELEASE, op), release.level(), release.owner());
             } else if (op instanceof Op.RdEvent rd) {
                 head(out, more, RD_EVENT, op).varint(rd.sample());
             } else {
@@ -68,7 +73,7 @@ public final class OpCodec {
                         case RD_EVENT -> new Op.RdEvent(point, in.number());
                         case GET_EVENT -> new Op.GetEvent(point, in.number());
                         case HOLD -> readHold(in, point);
-                        default -> new Op.Release(point, readLevel(in));
+                        default -> readRelease(in, point);
                     });
         } while ((head & MORE) != 0);
         return List.copyOf(ops);
@@ -76,23 +81,48 @@ public final class OpCodec {
 
     /** A level goes above the bits of the point, so that a base value costs no more for it. */
     public static void write(ByteWriter out, Downlink.Held held) {
-        ValueCodec.write(out.varint(held.level() << POINT_BITS | held.point()).signed(held.id()), held.value());
+        int place = held.level() | flagOf(held.owner()) | (held.lastsMs() > 0 ? TIMED : 0);
+writeOwner(out.varint(place << POINT_BITS | held.point()), held.owner());
+if (held.lastsMs() > 0) { out.varint(held.lastsMs()); }
+ValueCodec.write(out.signed(held.id()), held.value());
     }
 
     public static Downlink.Held readHeld(ByteReader in) {
-        int place = in.upTo(Op.HIGHEST_LEVEL << POINT_BITS | MAX_POINT);
-        return new Downlink.Held(place & MAX_POINT, in.signed(), ValueCodec.read(in), place >> POINT_BITS);
+        int head = in.upTo((TIMED | OWNED | Op.HIGHEST_LEVEL) << POINT_BITS | MAX_POINT);
+int place = head >> POINT_BITS;
+in.require((place & LEVEL_MASK) <= Op.HIGHEST_LEVEL, "a level is unknown");
+int owner = readOwner(in, place);
+int lastsMs = (place & TIMED) == 0 ? 0 : in.natural();
+return new Downlink.Held(head & MAX_POINT, in.signed(), ValueCodec.read(in), place & LEVEL_MASK, owner, lastsMs);
     }
 
     private static Op readHold(ByteReader in, int point) {
-        int level = readLevel(in);
-        int lastsMs = in.natural();
-        return new Op.Hold(point, level, ValueCodec.read(in), lastsMs);
-    }
+        Op.Release place = readRelease(in, point);
+int lastsMs = in.natural();
+return new Op.Hold(point, place.level(), place.owner(), ValueCodec.read(in), lastsMs);
+}
 
-    private static int readLevel(ByteReader in) {
-        return in.upTo(Op.HIGHEST_LEVEL - 1) + 1;
-    }
+private static Op.Release readRelease(ByteReader in, int point) {
+int place = in.upTo(OWNED | LEVEL_MASK);
+in.require((place & LEVEL_MASK) < Op.HIGHEST_LEVEL, "a level is unknown");
+return new Op.Release(point, (place & LEVEL_MASK) + 1, readOwner(in, place));
+}
+
+private static void writePlace(ByteWriter out, int level, int owner) {
+writeOwner(out.varint((level - 1) | flagOf(owner)), owner);
+}
+
+private static int flagOf(int owner) {
+return owner == Op.NO_OWNER ? 0 : OWNED;
+}
+
+private static void writeOwner(ByteWriter out, int owner) {
+if (owner != Op.NO_OWNER) { out.fixed(owner, Integer.BYTES); }
+}
+
+private static int readOwner(ByteReader in, int place) {
+return (place & OWNED) == 0 ? Op.NO_OWNER : (int) in.fixed(Integer.BYTES);
+}
 
     private static ByteWriter head(ByteWriter out, boolean more, int verb, Op op) {
         out.u8((more ? MORE : 0) | verb << 4 | Math.min(op.point(), FAR_POINT));

@@ -9,7 +9,7 @@ public sealed interface Uplink {
      * Something that the device keeps until it hears that it is logged. Numbers run from 1 in each incarnation.
      *
      * @param point for a READING or an OVERFLOW, otherwise zero
-     * @param value for a READING alone
+     * @param value a READING's; for a BOOT, the device's {@link org.rouse.tuples.Nameplate}
      * @param beforeCut it was taken before the last power cut
      * @param ms its age when the frame was made or, if {@code beforeCut}, at least how long after the sample before it
      */
@@ -85,8 +85,9 @@ public sealed interface Uplink {
      *
      * @param token that of the newest {@link Downlink.Challenge}, or zero
      * @param windowInMs the time from the making of the frame to its next scheduled window
+     * @param nameplate its {@link org.rouse.tuples.Nameplate}, which it need send only with a token
      */
-    record Join(long nonce, int token, int windowInMs) implements Uplink {}
+    record Join(long nonce, int token, int windowInMs, @Nullable Value nameplate) implements Uplink {}
 
     /**
      * Answers a ping or an attend.

@@ -70,7 +70,8 @@ final class UplinkCodec {
     }
 
     private void writeSample(ByteWriter out, Sample taken) {
-        int flags = (taken.beforeCut() ? SAMPLE_BEFORE_CUT : 0) | (taken.point() != 0 ? SAMPLE_POINT : 0);
+        boolean extended = taken.kind() == Sample.Kind.BOOT ? taken.value() != null : taken.point() != 0;
+int flags = (taken.beforeCut() ? SAMPLE_BEFORE_CUT : 0) | (extended ? SAMPLE_POINT : 0);
         sample = writeFrom(out.u8(SAMPLE | flags | KINDS.indexOf(taken.kind())), sample, taken.number());
         if (taken.point() != 0) {
             out.varint(taken.point());
@@ -115,9 +116,12 @@ final class UplinkCodec {
     private Uplink readSample(ByteReader in, int head) {
         Sample.Kind kind = in.choice(KINDS, head & 7);
         sample = readFrom(in, sample);
-        int point = (head & SAMPLE_POINT) == 0 ? 0 : in.natural();
+        // A boot has no point, so there the flag says that a nameplate follows.
+boolean extended = (head & SAMPLE_POINT) != 0;
+boolean boot = kind == Sample.Kind.BOOT;
+int point = extended && !boot ? in.natural() : 0;
         long ms = in.number();
-        Value value = kind == Sample.Kind.READING ? ValueCodec.read(in) : null;
+        Value value = kind == Sample.Kind.READING || (boot && extended) ? ValueCodec.read(in) : null;
         return new Sample(sample, kind, point, value, (head & SAMPLE_BEFORE_CUT) != 0, ms);
     }
 

@@ -1,5 +1,6 @@
 package org.rouse.wire;
 
+import org.rouse.tuples.Value;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -24,7 +25,7 @@ class LinkTest {
             assertThat(device.open(changed)).isEmpty();
         }
         assertThat(device.open(down)).isPresent();
-        for (Frame up : List.of(device.seal(1, 0, APPLIED), device.sealJoin(0, new Uplink.Join(5, 6, 7)))) {
+        for (Frame up : List.of(device.seal(1, 0, APPLIED), device.sealJoin(0, new Uplink.Join(5, 6, 7, Value.of(8))))) {
             for (Frame changed : withEachBitFlipped(up)) {
                 assertThat(gateway.open(changed)).isEmpty();
             }

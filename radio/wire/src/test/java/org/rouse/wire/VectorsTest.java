@@ -107,7 +107,7 @@ class VectorsTest {
                 "F2",
                 device.seal(
                         2, 5, DeviceLink.pack(List.of(new Uplink.Applied(300))).get(0)));
-        frame("F3", device.sealJoin(1, new Uplink.Join(NONCE, 0x0a0b0c0d, 4321)));
+        frame("F3", device.sealJoin(1, new Uplink.Join(NONCE, 0x0a0b0c0d, 4321, null)));
     }
 
     private static Downlink prepare(int device, long number, Op op) {

@@ -27,7 +27,7 @@ final class Translation {
     static Downlink.Welcome welcome(Peer peer, Welcome welcome, long floor) {
         List<Downlink.Held> tuples = welcome.getTuplesList().stream()
                 .map(held -> new Downlink.Held(
-                        held.getPoint(), held.getId(), Protos.value(held.getValue()), held.getLevel()))
+                        held.getPoint(), held.getId(), Protos.value(held.getValue()), held.getLevel(), held.getOwner(), held.getLastsMs()))
                 .toList();
         return new Downlink.Welcome(
                 peer.address(),
@@ -85,9 +85,9 @@ final class Translation {
             case NONE -> new Op.None(point, Protos.condition(op.getCondition()));
             case PUT -> new Op.Put(point, Protos.value(op.getValue()));
             case HOLD ->
-                new Op.Hold(point, level(op), Protos.value(op.getValue()), (int)
+                new Op.Hold(point, level(op), op.getOwner(), Protos.value(op.getValue()), (int)
                         Math.min(op.getLastsMs(), Integer.MAX_VALUE));
-            case RELEASE -> new Op.Release(point, level(op));
+            case RELEASE -> new Op.Release(point, level(op), op.getOwner());
             case UNRECOGNIZED -> throw new IllegalArgumentException("verb " + op.getVerbValue() + " is unknown");
         };
     }

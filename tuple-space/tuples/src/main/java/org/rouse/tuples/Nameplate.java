@@ -1,0 +1,102 @@
+package org.rouse.tuples;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a device says that it was installed with. The radio names a point by its index on the device, so the shard must
+ * learn from the device itself whether its points are the site's, and in which order it has them.
+ *
+ * @param points a digest of its points that does not depend on their order
+ * @param settings a digest of what else it was installed with, never zero
+ * @param order which permutation of the points, sorted by name, the device has
+ */
+public record Nameplate(int points, int settings, BigInteger order) {
+    private static final int SETTINGS_BITS = 16;
+    private static final int SETTINGS_MASK = (1 << SETTINGS_BITS) - 1;
+
+    /** All that a device and the site must agree on about one point. */
+    public record Rating(
+            String name,
+            String role,
+            String type,
+            @Nullable BigDecimal min,
+            @Nullable BigDecimal max,
+            long expiresMs) {
+        private String text() {
+            return String.join("\t", name, role, type, plain(min), plain(max), Long.toString(expiresMs));
+        }
+    }
+
+    /** Of a device that has these points, in this order. */
+    public static Nameplate of(List<Rating> points, int settings) {
+        List<String> unused = new ArrayList<>(points.stream().map(Rating::name).sorted().toList());
+        BigInteger order = BigInteger.ZERO;
+        BigInteger weight = BigInteger.ONE;
+        for (Rating point : points) {
+            int choice = unused.indexOf(point.name());
+            order = order.add(weight.multiply(BigInteger.valueOf(choice)));
+            weight = weight.multiply(BigInteger.valueOf(unused.size()));
+            unused.remove(choice);
+        }
+        return new Nameplate(digest(points.stream().map(Rating::text).sorted()), settings, order);
+    }
+
+    /** The digest of a device's settings. {@code deadbands} has {@link #deadband} for each point, in any order. */
+    public static int settings(long wakePeriodMs, boolean onDemand, double allowanceUa, List<String> deadbands) {
+        Stream<String> own = Stream.of(wakePeriodMs + " " + onDemand + " " + plain(BigDecimal.valueOf(allowanceUa)));
+        return Math.floorMod(digest(Stream.concat(own, deadbands.stream().filter(text -> !text.isEmpty()).sorted())), SETTINGS_MASK) + 1;
+    }
+
+    public static String deadband(String point, @Nullable BigDecimal deadband) {
+        return deadband == null ? "" : point + "\t" + plain(deadband);
+    }
+
+    /** Reads what {@link #toValue} gave. Anything else gives the nameplate of no real device. */
+    public static Nameplate of(Value value) {
+        BigInteger bits = value instanceof Value.Decimal decimal
+                ? decimal.number().toBigInteger().abs()
+                : BigInteger.ZERO;
+        return new Nameplate(
+                bits.intValue(),
+                bits.shiftRight(Integer.SIZE).intValue() & SETTINGS_MASK,
+                bits.shiftRight(Integer.SIZE + SETTINGS_BITS));
+    }
+
+    /** As one number, which the radio and the gateway carry without knowing its parts. */
+    public Value toValue() {
+        long digests = (long) settings << Integer.SIZE | Integer.toUnsignedLong(points);
+        return Value.of(new BigDecimal(order.shiftLeft(Integer.SIZE + SETTINGS_BITS).or(BigInteger.valueOf(digests))));
+    }
+
+    /** For each of the device's indexes, the place in {@code names} of its point. They are the names of its points. */
+    public int[] placesIn(List<String> names) {
+        List<String> unused = new ArrayList<>(names.stream().sorted().toList());
+        int[] places = new int[names.size()];
+        BigInteger rest = order;
+        for (int index = 0; index < places.length; index++) {
+            BigInteger[] split = rest.divideAndRemainder(BigInteger.valueOf(unused.size()));
+            places[index] = names.indexOf(unused.remove(split[1].intValue()));
+            rest = split[0];
+        }
+        return places;
+    }
+
+    private static int digest(Stream<String> lines) {
+        CRC32 crc = new CRC32();
+        crc.update(lines.collect(Collectors.joining("\n")).getBytes(UTF_8));
+        return (int) crc.getValue();
+    }
+
+    private static String plain(@Nullable BigDecimal number) {
+        return number == null ? "" : number.stripTrailingZeros().toPlainString();
+    }
+}
