@@ -1,10 +1,10 @@
 package org.rouse.device;
 
-import org.rouse.tuples.Value;
 import static org.rouse.device.Timing.NEVER;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.rouse.tuples.Value;
 import org.rouse.wire.DeviceLink;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Frame;
@@ -98,7 +98,7 @@ final class Joiner {
         }
         askAtUs = NEVER;
         Value nameplate = token == 0 ? null : board.provisioning().nameplate().toValue();
-List<Frame> copies = new ArrayList<>();
+        List<Frame> copies = new ArrayList<>();
         while (copies.size() < Timing.joinCopies(tries)) {
             copies.add(link.sealJoin(count++, new Uplink.Join(nonce, token, windowInMs, nameplate)));
         }

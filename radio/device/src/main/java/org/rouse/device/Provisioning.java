@@ -1,7 +1,7 @@
 package org.rouse.device;
 
-import org.rouse.tuples.Nameplate;
 import java.util.List;
+import org.rouse.tuples.Nameplate;
 import org.rouse.wire.DeviceKeys;
 
 /**
@@ -21,9 +21,19 @@ public record Provisioning(
         points = List.copyOf(points);
     }
 
-public Nameplate nameplate() {
-List<Nameplate.Rating> ratings = points.stream().map(point -> new Nameplate.Rating(point.name(), point.role().name(), point.type().name(), point.min(), point.max(), point.expiresMs())).toList();
-List<String> deadbands = points.stream().map(point -> Nameplate.deadband(point.name(), point.deadband())).toList();
-return Nameplate.of(ratings, Nameplate.settings(wakePeriodUs / 1_000, onDemand, allowanceUa, deadbands));
-}
+    public Nameplate nameplate() {
+        List<Nameplate.Rating> ratings = points.stream()
+                .map(point -> new Nameplate.Rating(
+                        point.name(),
+                        point.role().name(),
+                        point.type().name(),
+                        point.min(),
+                        point.max(),
+                        point.expiresMs()))
+                .toList();
+        List<String> deadbands = points.stream()
+                .map(point -> Nameplate.deadband(point.name(), point.deadband()))
+                .toList();
+        return Nameplate.of(ratings, Nameplate.settings(wakePeriodUs / 1_000, onDemand, allowanceUa, deadbands));
+    }
 }

@@ -85,14 +85,22 @@ final class Reporter {
             sending = true;
             tries++;
             outbox.whenSent(this::sent);
-}
-return samples.stream().map(this::withNameplate).toList();
-}
+        }
+        return samples.stream().map(this::withNameplate).toList();
+    }
 
-/** A boot tells the shard what the device is installed with. Flash need not keep that. */
-private Uplink.Sample withNameplate(Uplink.Sample sample) {
-return sample.kind() != Uplink.Sample.Kind.BOOT ? sample : new Uplink.Sample(sample.number(), sample.kind(), 0, board.provisioning().nameplate().toValue(), sample.beforeCut(), sample.ms());
-}
+    /** A boot tells the shard what the device is installed with. Flash need not keep that. */
+    private Uplink.Sample withNameplate(Uplink.Sample sample) {
+        return sample.kind() != Uplink.Sample.Kind.BOOT
+                ? sample
+                : new Uplink.Sample(
+                        sample.number(),
+                        sample.kind(),
+                        0,
+                        board.provisioning().nameplate().toValue(),
+                        sample.beforeCut(),
+                        sample.ms());
+    }
 
     boolean hasOnlyAHeartbeat() {
         return memory.backlog().hasOnlyAHeartbeat();

@@ -1,9 +1,9 @@
 package org.rouse.wire;
 
-import org.rouse.tuples.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.rouse.tuples.Value;
 import org.rouse.wire.Drops.Cause;
 
 /** A device's end of its radio link: it seals frames for the gateway, and opens the gateway's. */
@@ -69,8 +69,10 @@ public final class DeviceLink {
     public Frame sealJoin(long count, Uplink.Join join) {
         byte[] clear = new ByteWriter().fixed(join.nonce(), Long.BYTES).toArray();
         ByteWriter plain = new ByteWriter().fixed(join.token(), 4).varint(join.windowInMs());
-Value nameplate = join.nameplate();
-if (nameplate != null) { ValueCodec.write(plain, nameplate); }
+        Value nameplate = join.nameplate();
+        if (nameplate != null) {
+            ValueCodec.write(plain, nameplate);
+        }
         return uplink.seal(Nonces.join(join.nonce(), count), hardwareId, count, clear, plain.toArray());
     }
 

@@ -84,7 +84,8 @@ public final class GatewayLink {
             return drops.dropped(Cause.FORGED);
         }
         ByteReader in = new ByteReader(plain.get());
-        Uplink join = new Uplink.Join(nonce, (int) in.fixed(4), in.natural(), in.hasMore() ? ValueCodec.read(in) : null);
+        Uplink join =
+                new Uplink.Join(nonce, (int) in.fixed(4), in.natural(), in.hasMore() ? ValueCodec.read(in) : null);
         return Optional.of(new Received(frame.source(), 0, frame.counter(), List.of(join)));
     }
 }

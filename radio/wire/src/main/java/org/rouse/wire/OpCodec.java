@@ -46,7 +46,7 @@ public final class OpCodec {
                 ValueCodec.write(head(out, more, GET, op), get.value());
             } else if (op instanceof Op.Hold hold) {
                 writePlace(head(out, more, HOLD, op), hold.level(), hold.owner());
-ValueCodec.write(out.varint(hold.lastsMs()), hold.value());
+                ValueCodec.write(out.varint(hold.lastsMs()), hold.value());
             } else if (op instanceof Op.Release release) {
                 writePlace(head(out, more, RELEASE, op), release.level(), release.owner());
             } else if (op instanceof Op.RdEvent rd) {
@@ -82,47 +82,52 @@ ValueCodec.write(out.varint(hold.lastsMs()), hold.value());
     /** A level goes above the bits of the point, so that a base value costs no more for it. */
     public static void write(ByteWriter out, Downlink.Held held) {
         int place = held.level() | flagOf(held.owner()) | (held.lastsMs() > 0 ? TIMED : 0);
-writeOwner(out.varint(place << POINT_BITS | held.point()), held.owner());
-if (held.lastsMs() > 0) { out.varint(held.lastsMs()); }
-ValueCodec.write(out.signed(held.id()), held.value());
+        writeOwner(out.varint(place << POINT_BITS | held.point()), held.owner());
+        if (held.lastsMs() > 0) {
+            out.varint(held.lastsMs());
+        }
+        ValueCodec.write(out.signed(held.id()), held.value());
     }
 
     public static Downlink.Held readHeld(ByteReader in) {
         int head = in.upTo((TIMED | OWNED | Op.HIGHEST_LEVEL) << POINT_BITS | MAX_POINT);
-int place = head >> POINT_BITS;
-in.require((place & LEVEL_MASK) <= Op.HIGHEST_LEVEL, "a level is unknown");
-int owner = readOwner(in, place);
-int lastsMs = (place & TIMED) == 0 ? 0 : in.natural();
-return new Downlink.Held(head & MAX_POINT, in.signed(), ValueCodec.read(in), place & LEVEL_MASK, owner, lastsMs);
+        int place = head >> POINT_BITS;
+        in.require((place & LEVEL_MASK) <= Op.HIGHEST_LEVEL, "a level is unknown");
+        int owner = readOwner(in, place);
+        int lastsMs = (place & TIMED) == 0 ? 0 : in.natural();
+        return new Downlink.Held(
+                head & MAX_POINT, in.signed(), ValueCodec.read(in), place & LEVEL_MASK, owner, lastsMs);
     }
 
     private static Op readHold(ByteReader in, int point) {
         Op.Release place = readRelease(in, point);
-int lastsMs = in.natural();
-return new Op.Hold(point, place.level(), place.owner(), ValueCodec.read(in), lastsMs);
-}
+        int lastsMs = in.natural();
+        return new Op.Hold(point, place.level(), place.owner(), ValueCodec.read(in), lastsMs);
+    }
 
-private static Op.Release readRelease(ByteReader in, int point) {
-int place = in.upTo(OWNED | LEVEL_MASK);
-in.require((place & LEVEL_MASK) < Op.HIGHEST_LEVEL, "a level is unknown");
-return new Op.Release(point, (place & LEVEL_MASK) + 1, readOwner(in, place));
-}
+    private static Op.Release readRelease(ByteReader in, int point) {
+        int place = in.upTo(OWNED | LEVEL_MASK);
+        in.require((place & LEVEL_MASK) < Op.HIGHEST_LEVEL, "a level is unknown");
+        return new Op.Release(point, (place & LEVEL_MASK) + 1, readOwner(in, place));
+    }
 
-private static void writePlace(ByteWriter out, int level, int owner) {
-writeOwner(out.varint((level - 1) | flagOf(owner)), owner);
-}
+    private static void writePlace(ByteWriter out, int level, int owner) {
+        writeOwner(out.varint((level - 1) | flagOf(owner)), owner);
+    }
 
-private static int flagOf(int owner) {
-return owner == Op.NO_OWNER ? 0 : OWNED;
-}
+    private static int flagOf(int owner) {
+        return owner == Op.NO_OWNER ? 0 : OWNED;
+    }
 
-private static void writeOwner(ByteWriter out, int owner) {
-if (owner != Op.NO_OWNER) { out.fixed(owner, Integer.BYTES); }
-}
+    private static void writeOwner(ByteWriter out, int owner) {
+        if (owner != Op.NO_OWNER) {
+            out.fixed(owner, Integer.BYTES);
+        }
+    }
 
-private static int readOwner(ByteReader in, int place) {
-return (place & OWNED) == 0 ? Op.NO_OWNER : (int) in.fixed(Integer.BYTES);
-}
+    private static int readOwner(ByteReader in, int place) {
+        return (place & OWNED) == 0 ? Op.NO_OWNER : (int) in.fixed(Integer.BYTES);
+    }
 
     private static ByteWriter head(ByteWriter out, boolean more, int verb, Op op) {
         out.u8((more ? MORE : 0) | verb << 4 | Math.min(op.point(), FAR_POINT));

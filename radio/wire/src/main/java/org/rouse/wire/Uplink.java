@@ -87,7 +87,8 @@ public sealed interface Uplink {
      * @param windowInMs the time from the making of the frame to its next scheduled window
      * @param nameplate its {@link org.rouse.tuples.Nameplate}, which it need send only with a token
      */
-    record Join(long nonce, int token, int windowInMs, @Nullable Value nameplate) implements Uplink {}
+    record Join(
+            long nonce, int token, int windowInMs, @Nullable Value nameplate) implements Uplink {}
 
     /**
      * Answers a ping or an attend.

@@ -71,7 +71,7 @@ final class UplinkCodec {
 
     private void writeSample(ByteWriter out, Sample taken) {
         boolean extended = taken.kind() == Sample.Kind.BOOT ? taken.value() != null : taken.point() != 0;
-int flags = (taken.beforeCut() ? SAMPLE_BEFORE_CUT : 0) | (extended ? SAMPLE_POINT : 0);
+        int flags = (taken.beforeCut() ? SAMPLE_BEFORE_CUT : 0) | (extended ? SAMPLE_POINT : 0);
         sample = writeFrom(out.u8(SAMPLE | flags | KINDS.indexOf(taken.kind())), sample, taken.number());
         if (taken.point() != 0) {
             out.varint(taken.point());
@@ -117,9 +117,9 @@ int flags = (taken.beforeCut() ? SAMPLE_BEFORE_CUT : 0) | (extended ? SAMPLE_POI
         Sample.Kind kind = in.choice(KINDS, head & 7);
         sample = readFrom(in, sample);
         // A boot has no point, so there the flag says that a nameplate follows.
-boolean extended = (head & SAMPLE_POINT) != 0;
-boolean boot = kind == Sample.Kind.BOOT;
-int point = extended && !boot ? in.natural() : 0;
+        boolean extended = (head & SAMPLE_POINT) != 0;
+        boolean boot = kind == Sample.Kind.BOOT;
+        int point = extended && !boot ? in.natural() : 0;
         long ms = in.number();
         Value value = kind == Sample.Kind.READING || (boot && extended) ? ValueCodec.read(in) : null;
         return new Sample(sample, kind, point, value, (head & SAMPLE_BEFORE_CUT) != 0, ms);

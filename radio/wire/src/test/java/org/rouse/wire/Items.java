@@ -54,15 +54,25 @@ final class Items {
     }
 
     Downlink welcome(int device, int mostTuples) {
-        List<Downlink.Held> tuples =
-                some(0, mostTuples, () -> new Downlink.Held(random.nextInt(20), random.nextLong(), value(), random.nextInt(5), owner(), random.nextInt(2) * natural()));
+        List<Downlink.Held> tuples = some(
+                0,
+                mostTuples,
+                () -> new Downlink.Held(
+                        random.nextInt(20),
+                        random.nextLong(),
+                        value(),
+                        random.nextInt(5),
+                        owner(),
+                        random.nextInt(2) * natural()));
         return new Downlink.Welcome(
                 device, random.nextLong(), random.nextInt(1, 1000), number(), some(0, 4, this::natural), tuples);
     }
 
     Uplink uplink() {
         return switch (random.nextInt(9)) {
-case 8 -> new Uplink.Sample(number(), Uplink.Sample.Kind.BOOT, 0, random.nextBoolean() ? null : value(), false, number());
+            case 8 ->
+                new Uplink.Sample(
+                        number(), Uplink.Sample.Kind.BOOT, 0, random.nextBoolean() ? null : value(), false, number());
             case 0 ->
                 new Uplink.Sample(
                         number(), Uplink.Sample.Kind.READING, natural(), value(), random.nextBoolean(), number());
@@ -106,8 +116,8 @@ case 8 -> new Uplink.Sample(number(), Uplink.Sample.Kind.BOOT, 0, random.nextBoo
             case 2 -> new Op.Put(point, value());
             case 3 -> new Op.Get(point, value());
             case 4 -> new Op.RdEvent(point, number());
-case 5 -> new Op.Hold(point, random.nextInt(1, 5), owner(), value(), natural());
-case 6 -> new Op.Release(point, random.nextInt(1, 5), owner());
+            case 5 -> new Op.Hold(point, random.nextInt(1, 5), owner(), value(), natural());
+            case 6 -> new Op.Release(point, random.nextInt(1, 5), owner());
             default -> new Op.GetEvent(point, number());
         };
     }
@@ -135,9 +145,11 @@ case 6 -> new Op.Release(point, random.nextInt(1, 5), owner());
                 .number();
     }
 
-    private int owner() { return random.nextInt(2) * random.nextInt(); }
+    private int owner() {
+        return random.nextInt(2) * random.nextInt();
+    }
 
-private long number() {
+    private long number() {
         return random.nextLong() >>> random.nextInt(9, 64);
     }
 

@@ -1,6 +1,5 @@
 package org.rouse.wire;
 
-import org.rouse.tuples.Value;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.rouse.tuples.Value;
 import org.rouse.wire.Drops.Cause;
 
 class LinkTest {
@@ -25,7 +25,8 @@ class LinkTest {
             assertThat(device.open(changed)).isEmpty();
         }
         assertThat(device.open(down)).isPresent();
-        for (Frame up : List.of(device.seal(1, 0, APPLIED), device.sealJoin(0, new Uplink.Join(5, 6, 7, Value.of(8))))) {
+        for (Frame up :
+                List.of(device.seal(1, 0, APPLIED), device.sealJoin(0, new Uplink.Join(5, 6, 7, Value.of(8))))) {
             for (Frame changed : withEachBitFlipped(up)) {
                 assertThat(gateway.open(changed)).isEmpty();
             }

@@ -38,7 +38,8 @@ public record Nameplate(int points, int settings, BigInteger order) {
 
     /** Of a device that has these points, in this order. */
     public static Nameplate of(List<Rating> points, int settings) {
-        List<String> unused = new ArrayList<>(points.stream().map(Rating::name).sorted().toList());
+        List<String> unused =
+                new ArrayList<>(points.stream().map(Rating::name).sorted().toList());
         BigInteger order = BigInteger.ZERO;
         BigInteger weight = BigInteger.ONE;
         for (Rating point : points) {
@@ -53,7 +54,14 @@ public record Nameplate(int points, int settings, BigInteger order) {
     /** The digest of a device's settings. {@code deadbands} has {@link #deadband} for each point, in any order. */
     public static int settings(long wakePeriodMs, boolean onDemand, double allowanceUa, List<String> deadbands) {
         Stream<String> own = Stream.of(wakePeriodMs + " " + onDemand + " " + plain(BigDecimal.valueOf(allowanceUa)));
-        return Math.floorMod(digest(Stream.concat(own, deadbands.stream().filter(text -> !text.isEmpty()).sorted())), SETTINGS_MASK) + 1;
+        return Math.floorMod(
+                        digest(Stream.concat(
+                                own,
+                                deadbands.stream()
+                                        .filter(text -> !text.isEmpty())
+                                        .sorted())),
+                        SETTINGS_MASK)
+                + 1;
     }
 
     public static String deadband(String point, @Nullable BigDecimal deadband) {
@@ -74,7 +82,8 @@ public record Nameplate(int points, int settings, BigInteger order) {
     /** As one number, which the radio and the gateway carry without knowing its parts. */
     public Value toValue() {
         long digests = (long) settings << Integer.SIZE | Integer.toUnsignedLong(points);
-        return Value.of(new BigDecimal(order.shiftLeft(Integer.SIZE + SETTINGS_BITS).or(BigInteger.valueOf(digests))));
+        return Value.of(
+                new BigDecimal(order.shiftLeft(Integer.SIZE + SETTINGS_BITS).or(BigInteger.valueOf(digests))));
     }
 
     /** For each of the device's indexes, the place in {@code names} of its point. They are the names of its points. */

@@ -1,10 +1,10 @@
 package org.rouse.gateway.cell;
 
-import org.rouse.messages.proto.GatewayItem;
-import org.rouse.messages.Protos;
-import org.rouse.tuples.Value;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.GatewayItem;
+import org.rouse.tuples.Value;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Uplink;
 
@@ -46,8 +46,8 @@ final class Joining {
             peer.reply(welcome);
         } else {
             GatewayItem.Builder item = peer.item().setJoin(join.nonce());
-Value nameplate = join.nameplate();
-peer.tell(nameplate == null ? item : item.setNameplate(Protos.data(nameplate)));
+            Value nameplate = join.nameplate();
+            peer.tell(nameplate == null ? item : item.setNameplate(Protos.data(nameplate)));
             passedOnUs = Math.min(passedOnUs, nowUs);
             if (peer.incarnation == 0 && nowUs - passedOnUs > SHARD_IS_SLOW_US) {
                 peer.reply(challenge.after(Math.min(2 * (nowUs - passedOnUs), LONGEST_WAIT_FOR_SHARD_US)));

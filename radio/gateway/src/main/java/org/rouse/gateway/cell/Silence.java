@@ -2,7 +2,7 @@ package org.rouse.gateway.cell;
 
 /** Weighs a device's unanswered tries, and paces them once loss is no longer a likely cause. */
 public final class Silence {
-    private static final double UNLIKELY = 1e-4;
+    private static final double UNLIKELY = 1e-5;
     /** Losses come in bursts, so many quick tries prove little. */
     private static final long SHORTEST_US = 1_500_000;
 

@@ -27,7 +27,12 @@ final class Translation {
     static Downlink.Welcome welcome(Peer peer, Welcome welcome, long floor) {
         List<Downlink.Held> tuples = welcome.getTuplesList().stream()
                 .map(held -> new Downlink.Held(
-                        held.getPoint(), held.getId(), Protos.value(held.getValue()), held.getLevel(), held.getOwner(), held.getLastsMs()))
+                        held.getPoint(),
+                        held.getId(),
+                        Protos.value(held.getValue()),
+                        held.getLevel(),
+                        held.getOwner(),
+                        held.getLastsMs()))
                 .toList();
         return new Downlink.Welcome(
                 peer.address(),
