@@ -27,5 +27,10 @@
       <groupId>org.rouse</groupId>
       <artifactId>rouse-verification</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.rouse</groupId>
+      <artifactId>rouse-network</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

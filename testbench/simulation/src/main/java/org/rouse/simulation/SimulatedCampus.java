@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ import org.rouse.gateway.Protocol;
 import org.rouse.hardware.Bench;
 import org.rouse.hardware.DeviceSetup;
 import org.rouse.hardware.FirmwareImage;
+import org.rouse.hardware.Flash;
 import org.rouse.hardware.LockObserver;
 import org.rouse.hardware.MemoryFlash;
 import org.rouse.hardware.SimulatedCell;
@@ -80,21 +82,36 @@ public final class SimulatedCampus implements Cluster {
             Recorder recorder,
             LockObserver locks,
             Consumer<Decision> decisions) {
+        this(clock, scenario, protocol, sizes, recorder, locks, decisions, Map.of(), id -> new MemoryFlash());
+    }
+
+    /** For devices that were installed earlier: their cells' secrets, and their flash by hardware id. */
+    SimulatedCampus(
+            VirtualClock clock,
+            Scenario scenario,
+            Protocol protocol,
+            Sizes sizes,
+            Recorder recorder,
+            LockObserver locks,
+            Consumer<Decision> decisions,
+            Map<String, CellSecret> installedSecrets,
+            LongFunction<Flash> flash) {
+        secrets.putAll(installedSecrets);
         this.clock = clock;
         this.scenario = scenario;
         this.recorder = recorder;
         SplittableRandom random = new SplittableRandom(scenario.settings().seed());
         random.nextBytes(campusSecret);
         this.network = new SimulatedNetwork(clock, random.split());
-        buildCells(random.split(), recorder, locks);
+        buildCells(random.split(), recorder, locks, flash);
         buildCoordinators(random.split(), sizes, recorder, decisions);
         buildGateways(random.split(), protocol);
         this.client = new SimulatedClient(clock, List.copyOf(coordinators.values()), scenario.site());
     }
 
-    private void buildCells(SplittableRandom random, Recorder recorder, LockObserver locks) {
+    private void buildCells(SplittableRandom random, Recorder recorder, LockObserver locks, LongFunction<Flash> flash) {
         DeviceSetup.byCell(scenario, this::secret).forEach((name, setups) -> {
-            Bench bench = new Bench(FirmwareImage.ROUSE, id -> new MemoryFlash(), random.split(), recorder, locks);
+            Bench bench = new Bench(FirmwareImage.ROUSE, flash, random.split(), recorder, locks);
             cells.put(
                     name,
                     new SimulatedCell(
