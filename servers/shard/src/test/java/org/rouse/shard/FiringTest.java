@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Outcome.ABORTED;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -314,6 +315,20 @@ class FiringTest {
 
         campus.pass(70_000);
         assertThat(campus.outcomes("r")).containsExactly(COMMITTED);
+    }
+
+    @Test
+    void theClockShowsTheDate() {
+        TestCampus campus = new TestCampus(Instant.parse("2027-12-24T23:59:00Z").toEpochMilli() * 1000, """
+                rule r; when
+                rd clock ("month", 12); rd clock ("day", 25); rd clock ("year", 2027)
+                rd clock ("monthday", in 1015..415); rd clock ("date", ?today)
+                do; put a/store (?today); end""");
+        campus.pass(58_000);
+        assertThat(campus.outcomes("r")).isEmpty();
+
+        campus.pass(2_000);
+        assertThat(campus.tuples("a/store")).containsExactly("(\"2027-12-25\")");
     }
 
     @Test

@@ -1,7 +1,5 @@
 package org.rouse.site;
 
-import java.math.BigDecimal;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +13,7 @@ import org.rouse.tuples.Value;
 
 /** Checks the lines of one expanded rule, in order, against the points that they name. */
 final class RuleCheck {
-    private static final List<Point> CLOCK =
-            List.of(clockPoint("hour", 0, 23), clockPoint("minute", 0, 59), clockPoint("weekday", 1, 7));
+    private static final List<Point> CLOCK = ClockLines.POINTS;
 
     private final String file;
     private final Inventory inventory;
@@ -56,7 +53,8 @@ final class RuleCheck {
 
     private @Nullable String objectionToBagLine(Line line, String bag) {
         if (bag.equals(Names.CLOCK)) {
-            return objectionToPointLine(line, CLOCK, true);
+            String objection = ClockLines.objectionToDate(line);
+            return objection != null ? objection : objectionToPointLine(line, CLOCK, true);
         }
         if (line instanceof Line.Seek seek && Names.isHealth(bag)) {
             return HealthLines.objection(seek, inventory);
@@ -210,17 +208,5 @@ final class RuleCheck {
 
     private static String mismatch(Point point, String subject, Point.Type type) {
         return point.name() + " holds a " + point.type() + ", and " + subject + " a " + type;
-    }
-
-    private static Point clockPoint(String name, int min, int max) {
-        return new Point(
-                name,
-                Point.Role.SENSOR,
-                Point.Type.NUMBER,
-                BigDecimal.valueOf(min),
-                BigDecimal.valueOf(max),
-                null,
-                null,
-                Collections.emptySortedMap());
     }
 }

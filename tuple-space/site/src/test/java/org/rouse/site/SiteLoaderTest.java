@@ -111,6 +111,8 @@ class SiteLoaderTest {
             put b3/* ("speed", 1)              | matches no device
             put b1/lab-1/fan ("speed", ?n)     | ?n has no value
             rd clock ("huor", 3)               | did you mean hour?
+            rd clock ("date", "25/12/2027")    | write a date of the calendar
+            rd clock ("date", "2027-02-30")    | write a date of the calendar
             """)
     void aLineThatCannotWorkIsAMistake(String line, String cause) {
         files.put("rules/b.rules", "rule r\nwhen\n  get b2/door (\"badge\", ?who)\ndo\n  " + line + "\nend\n");

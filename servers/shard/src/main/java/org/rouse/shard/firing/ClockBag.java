@@ -5,6 +5,7 @@ import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.List;
 import org.rouse.messages.Protos;
+import org.rouse.rules.ClockFace;
 import org.rouse.rules.Names;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Participant;
@@ -12,7 +13,6 @@ import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Ticked;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
-import org.rouse.tuples.Value;
 
 /** Keeps the bag {@code clock} at the site's local time. */
 public final class ClockBag {
@@ -44,10 +44,7 @@ public final class ClockBag {
                 .map(Entry::tuple)
                 .toList();
         Ticked.Builder ticked = Ticked.newBuilder();
-        for (Tuple tuple : List.of(
-                Tuple.point("hour", Value.of(time.getHour())),
-                Tuple.point("minute", Value.of(time.getMinute())),
-                Tuple.point("weekday", Value.of(time.getDayOfWeek().getValue())))) {
+        for (Tuple tuple : ClockFace.at(time.toLocalDateTime())) {
             if (!shown.contains(tuple)) {
                 participant.sweeps().builtInShows(Names.CLOCK, tuple);
                 ticked.addTuples(Protos.data(new Entry(tenure.uniqueId(), tuple)));

@@ -18,6 +18,11 @@ final class ClockBag {
         return List.of(
                 Tuple.point("hour", Value.of(time.getHour())),
                 Tuple.point("minute", Value.of(time.getMinute())),
-                Tuple.point("weekday", Value.of(time.getDayOfWeek().getValue())));
+                Tuple.point("weekday", Value.of(time.getDayOfWeek().getValue())),
+                Tuple.point("day", Value.of(time.getDayOfMonth())),
+                Tuple.point("month", Value.of(time.getMonthValue())),
+                Tuple.point("monthday", Value.of(100L * time.getMonthValue() + time.getDayOfMonth())),
+                Tuple.point("year", Value.of(time.getYear())),
+                Tuple.point("date", Value.of(time.toLocalDate().toString())));
     }
 }
