@@ -10,6 +10,7 @@ import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
 import javax.security.auth.x500.X500Principal;
+import org.rouse.platform.Transport;
 
 /**
  * Who a certificate says a node is. Only a coordinator can have a name that starts as coordinators' names do, so
@@ -33,7 +34,7 @@ public record Identity(Kind kind, String name) {
     }
 
     public static boolean isCoordinator(String name) {
-        return name.startsWith(COORDINATOR_PREFIX);
+        return Transport.isCoordinator(name);
     }
 
     static Identity of(X509Certificate certificate) {

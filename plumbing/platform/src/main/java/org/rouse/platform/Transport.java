@@ -23,6 +23,10 @@ public interface Transport {
         return false;
     }
 
+    static boolean isCoordinator(String node) {
+        return node.startsWith("coordinator-");
+    }
+
     /** Takes the messages of one mailbox. */
     interface Receiver {
         void receive(String from, byte[] message);

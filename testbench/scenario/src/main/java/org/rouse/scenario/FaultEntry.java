@@ -1,11 +1,14 @@
 package org.rouse.scenario;
 
+import static org.rouse.scenario.Fault.Action.CUT;
 import static org.rouse.scenario.Fault.Action.ISOLATE;
 import static org.rouse.scenario.Fault.Action.JAM;
 import static org.rouse.scenario.Fault.Action.KILL;
 import static org.rouse.scenario.Fault.Action.OVERRIDE;
 import static org.rouse.scenario.Fault.Action.PAUSE;
 import static org.rouse.scenario.Fault.Action.ROLLBACK;
+import static org.rouse.scenario.Fault.Action.SLOW;
+import static org.rouse.scenario.Fault.Action.SLOW_DISK;
 import static org.rouse.scenario.Fault.Action.WIPE;
 
 import java.time.Duration;
@@ -140,7 +143,7 @@ final class FaultEntry {
         }
         return target instanceof Fault.Devices
                 ? List.of(KILL, WIPE, JAM, OVERRIDE, Fault.Action.FAULT, Fault.Action.LOW_BATTERY)
-                : List.of(KILL, Fault.Action.STOP, PAUSE, ISOLATE, WIPE, ROLLBACK);
+                : List.of(KILL, Fault.Action.STOP, PAUSE, ISOLATE, CUT, SLOW, SLOW_DISK, WIPE, ROLLBACK);
     }
 
     private static Fault.Action action(String text, List<Fault.Action> allowed) {

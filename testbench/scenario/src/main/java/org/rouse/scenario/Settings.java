@@ -20,6 +20,7 @@ public record Settings(
         int replicas,
         Instant start,
         Radio radio,
+        Wire wire,
         List<Fault> faults) {
     public static final Duration SETTLING = Duration.ofSeconds(60);
 
@@ -56,6 +57,11 @@ public record Settings(
         }
     }
 
+    /** The network between any two coordinators: a delay each way, and the share of packets that are lost. */
+    public record Wire(Duration delay, double loss) {
+        public static final Wire PERFECT = new Wire(Duration.ZERO, 0);
+    }
+
     /** Reads a length of time as scenario.yaml writes it, such as 150ms or 8h. */
     public static Duration duration(String text) {
         try {
@@ -67,22 +73,26 @@ public record Settings(
 
     /** Three coordinators, the default radio and no faults. */
     public static Settings of(long seed, Duration warmup, Duration duration) {
-        return new Settings(seed, warmup, duration, 3, 3, DEFAULT_START, Radio.DEFAULT, List.of());
+        return new Settings(seed, warmup, duration, 3, 3, DEFAULT_START, Radio.DEFAULT, Wire.PERFECT, List.of());
     }
 
     public Settings withSeed(long newSeed) {
-        return new Settings(newSeed, warmup, duration, coordinators, replicas, start, radio, faults);
+        return new Settings(newSeed, warmup, duration, coordinators, replicas, start, radio, wire, faults);
     }
 
     public Settings withCluster(int newCoordinators, int newReplicas) {
-        return new Settings(seed, warmup, duration, newCoordinators, newReplicas, start, radio, faults);
+        return new Settings(seed, warmup, duration, newCoordinators, newReplicas, start, radio, wire, faults);
     }
 
     public Settings withRadio(Radio newRadio) {
-        return new Settings(seed, warmup, duration, coordinators, replicas, start, newRadio, faults);
+        return new Settings(seed, warmup, duration, coordinators, replicas, start, newRadio, wire, faults);
+    }
+
+    public Settings withWire(Wire newWire) {
+        return new Settings(seed, warmup, duration, coordinators, replicas, start, radio, newWire, faults);
     }
 
     public Settings withFaults(List<Fault> newFaults) {
-        return new Settings(seed, warmup, duration, coordinators, replicas, start, radio, newFaults);
+        return new Settings(seed, warmup, duration, coordinators, replicas, start, radio, wire, newFaults);
     }
 }

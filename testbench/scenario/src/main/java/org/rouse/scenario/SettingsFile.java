@@ -37,6 +37,8 @@ final class SettingsFile {
             "wake_call",
             "duplicate",
             "reorder",
+            "wire_delay",
+            "wire_loss",
             "faults");
 
     private SettingsFile() {}
@@ -70,6 +72,10 @@ final class SettingsFile {
         if (radio.access() == Settings.Access.CSMA) {
             lines.add("radio: csma");
             lines.add("hidden: " + BigDecimal.valueOf(radio.hidden()).toPlainString());
+        }
+        if (!settings.wire().equals(Settings.Wire.PERFECT)) {
+            lines.add("wire_delay: " + print(settings.wire().delay()));
+            lines.add("wire_loss: " + BigDecimal.valueOf(settings.wire().loss()).toPlainString());
         }
         if (!settings.faults().isEmpty()) {
             lines.add("faults:");
@@ -109,6 +115,9 @@ final class SettingsFile {
         if (radio.hidden() > 0 && radio.access() != Settings.Access.CSMA) {
             fields.complain("hidden", "has a meaning only where frames can collide; add radio: csma");
         }
+        Settings.Wire wire = new Settings.Wire(
+                fields.optional("wire_delay", Fields::duration, Duration.ZERO),
+                fields.optional("wire_loss", SettingsFile::share, 0.0));
         List<Fault> faults = new ArrayList<>();
         for (Fields entry : fields.items("faults")) {
             Fault fault = new FaultEntry(entry, site, coordinators).read();
@@ -118,7 +127,7 @@ final class SettingsFile {
         }
         return duration == null
                 ? null
-                : new Settings(seed, warmup, duration, coordinators, replicas, start, radio, faults);
+                : new Settings(seed, warmup, duration, coordinators, replicas, start, radio, wire, faults);
     }
 
     private static int replicas(String text) {

@@ -14,6 +14,7 @@ import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 import org.rouse.platform.VirtualClock;
 import org.rouse.replication.disk.simulated.SimulatedDisk;
+import org.rouse.simulation.play.Slowness;
 
 /** A coordinator and its disk. A kill cuts the power, so it is harsher than a signal: unsynced writes are lost. */
 final class CoordinatorMachine extends SimulatedNode {
@@ -23,6 +24,7 @@ final class CoordinatorMachine extends SimulatedNode {
     private SimulatedDisk disk;
     private SimulatedDisk oldDisk;
     private @Nullable CoordinatorNode node;
+    private boolean slowDisk;
 
     CoordinatorMachine(
             String name,
@@ -41,6 +43,7 @@ final class CoordinatorMachine extends SimulatedNode {
 
     @Override
     void boot(SimulatedProcess process, Transport transport) {
+        setSlowDisk(slowDisk);
         // With loops to spare, a shard's leader and its log pass their work to each other. Half of the nodes do that.
         List<Loop> loops = Collections.nCopies(transport.self().hashCode() % 2 == 0 ? 1 : 64, process);
         NodeResources resources = new NodeResources(loops, process::execute, transport, disk, random.split());
@@ -61,6 +64,11 @@ final class CoordinatorMachine extends SimulatedNode {
 
     SimulatedDisk disk() {
         return disk;
+    }
+
+    void setSlowDisk(boolean slowed) {
+        slowDisk = slowed;
+        disk.setSyncUs(slowed ? Slowness.SYNC_US : SimulatedDisk.USUAL_SYNC_US);
     }
 
     void copyDisk() {

@@ -102,7 +102,8 @@ public final class SimulatedCampus implements Cluster {
         this.recorder = recorder;
         SplittableRandom random = new SplittableRandom(scenario.settings().seed());
         random.nextBytes(campusSecret);
-        this.network = new SimulatedNetwork(clock, random.split());
+        this.network =
+                new SimulatedNetwork(clock, random.split(), scenario.settings().wire());
         buildCells(random.split(), recorder, locks, flash);
         buildCoordinators(random.split(), sizes, recorder, decisions);
         buildGateways(random.split(), protocol);
@@ -264,6 +265,9 @@ public final class SimulatedCampus implements Cluster {
             case JAM -> cell(name).jam(begins);
             case PAUSE -> node.setPaused(begins);
             case ISOLATE -> network.isolate(name, begins);
+            case CUT -> network.cutFromGateways(name, begins);
+            case SLOW -> node.setSlow(begins);
+            case SLOW_DISK -> named(coordinators, name).setSlowDisk(begins);
             case STOP -> {
                 if (begins) {
                     CompletableFuture<Void> unused =

@@ -8,6 +8,8 @@ import java.util.random.RandomGenerator;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 import org.rouse.platform.VirtualClock;
+import org.rouse.scenario.Settings;
+import org.rouse.simulation.play.WireConnection;
 
 /** The campus's wired network. Messages between two nodes keep their order, and die with the connection. */
 public final class SimulatedNetwork {
@@ -26,10 +28,13 @@ public final class SimulatedNetwork {
     private final Set<String> isolated = new HashSet<>();
     private final Set<Route> cut = new HashSet<>();
     private final Map<String, Long> delaysUs = new HashMap<>();
+    private final Set<String> cutFromGateways = new HashSet<>();
+    private final Settings.Wire wire;
     private long jitterUs = USUAL_JITTER_US;
     private double loss;
 
-    SimulatedNetwork(VirtualClock clock, RandomGenerator random) {
+    SimulatedNetwork(VirtualClock clock, RandomGenerator random, Settings.Wire wire) {
+        this.wire = wire;
         this.clock = clock;
         this.random = random;
     }
@@ -54,6 +59,10 @@ public final class SimulatedNetwork {
         set(isolated, node, begins);
     }
 
+    void cutFromGateways(String coordinator, boolean begins) {
+        set(cutFromGateways, coordinator, begins);
+    }
+
     boolean isIsolated(String node) {
         return isolated.contains(node);
     }
@@ -74,9 +83,13 @@ public final class SimulatedNetwork {
     }
 
     private boolean carries(String from, String to) {
-        return (isolated.isEmpty() && cut.isEmpty())
+        return (isolated.isEmpty() && cut.isEmpty() && cutFromGateways.isEmpty())
                 || from.equals(to)
-                || !(isolated.contains(from) || isolated.contains(to) || cut.contains(new Route(from, to)));
+                || !(shuns(from, to) || shuns(to, from) || cut.contains(new Route(from, to)));
+    }
+
+    private boolean shuns(String node, String other) {
+        return isolated.contains(node) || (cutFromGateways.contains(node) && !Transport.isCoordinator(other));
     }
 
     private record Route(String from, String to) {}
@@ -86,6 +99,7 @@ public final class SimulatedNetwork {
         private final SimulatedProcess process;
         private final Map<String, Receiver> mailboxes = new HashMap<>();
         private final Map<String, long[]> lastArrivalsUs = new HashMap<>();
+        private final Map<String, WireConnection> connections = new HashMap<>();
 
         Endpoint(String name, SimulatedProcess process) {
             this.name = name;
@@ -130,10 +144,20 @@ public final class SimulatedNetwork {
 
         private long delayUs(String node, int bytes) {
             long[] lastUs = lastArrivalsUs.computeIfAbsent(node, unused -> new long[1]);
-            long aloneUs =
-                    clock.nowUs() + LEAST_LATENCY_US + random.nextLong(jitterUs + 1) + delaysUs.getOrDefault(name, 0L);
+            long aloneUs = overWireUs(node)
+                    + LEAST_LATENCY_US
+                    + random.nextLong(jitterUs + 1)
+                    + delaysUs.getOrDefault(name, 0L);
             lastUs[0] = Math.max(lastUs[0], aloneUs) + bytes / BYTES_PER_US;
             return lastUs[0] - clock.nowUs();
+        }
+
+        private long overWireUs(String node) {
+            return Transport.isCoordinator(name) && Transport.isCoordinator(node)
+                    ? connections
+                            .computeIfAbsent(node, unused -> new WireConnection(wire))
+                            .arrivalUs(clock.nowUs(), random)
+                    : clock.nowUs();
         }
 
         private void receive(String from, String mailbox, byte[] message) {

@@ -11,6 +11,7 @@ abstract class SimulatedNode {
     private SimulatedProcess process;
     private int kills = 1;
     private boolean paused;
+    private boolean slow;
 
     /** It is down until {@link #revive}. */
     SimulatedNode(String name, VirtualClock clock, SimulatedNetwork network) {
@@ -42,6 +43,7 @@ abstract class SimulatedNode {
         if (kills > 0 && --kills == 0) {
             SimulatedProcess next = new SimulatedProcess(clock);
             next.setPaused(paused);
+            next.setSlow(slow);
             next.execute(() -> boot(next, network.connect(name, next)));
             process = next;
         }
@@ -50,6 +52,11 @@ abstract class SimulatedNode {
     final void setPaused(boolean pause) {
         paused = pause;
         process.setPaused(pause);
+    }
+
+    final void setSlow(boolean slowed) {
+        slow = slowed;
+        process.setSlow(slowed);
     }
 
     final boolean isReachable() {

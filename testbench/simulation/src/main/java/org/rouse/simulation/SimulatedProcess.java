@@ -4,20 +4,31 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import org.rouse.platform.Loop;
 import org.rouse.platform.VirtualClock;
+import org.rouse.simulation.play.Slowness;
 
 /**
  * One life of a node, as a loop on the shared clock. Once it is killed nothing of it runs again. While it is paused,
  * what falls due waits, and then runs in order.
+ *
+ * <p>A task takes no time, unless the process is slow. Then it runs only in its share of each period, and gets through only
+ * so many tasks in that share.
  */
 final class SimulatedProcess implements Loop {
     /** Stands for the socket buffers of a stopped process. */
     private static final int MOST_WAITING = 100_000;
+
+    /** About what a coordinator with two busy cores takes for a task at the campus peak. */
+    private static final long SLOW_TASK_US = 20;
 
     private final VirtualClock clock;
     private final ArrayDeque<Task> waiting = new ArrayDeque<>();
     private boolean dead;
     private long diedUs;
     private boolean paused;
+    private boolean slow;
+    private long periodsFromUs;
+    private long freeAtUs;
+    private boolean catchingUp;
     private long wallSkewUs;
 
     SimulatedProcess(VirtualClock clock) {
@@ -80,14 +91,39 @@ final class SimulatedProcess implements Loop {
         }
     }
 
+    void setSlow(boolean slowed) {
+        periodsFromUs = clock.nowUs();
+        slow = slowed;
+    }
+
     void jumpWallClock(long byUs) {
         wallSkewUs += byUs;
     }
 
     private void catchUp() {
-        while (!paused && !waiting.isEmpty()) {
+        while (!paused && !waiting.isEmpty() && heldUpUs() == 0) {
             waiting.remove().runNow();
         }
+        catchUpWhenFree();
+    }
+
+    private void catchUpWhenFree() {
+        if (!paused && !waiting.isEmpty() && !catchingUp) {
+            catchingUp = true;
+            clock.after(heldUpUs(), () -> {
+                catchingUp = false;
+                catchUp();
+            });
+        }
+    }
+
+    private long heldUpUs() {
+        if (!slow) {
+            return 0;
+        }
+        long freeUs = Math.max(freeAtUs, clock.nowUs());
+        long intoPeriodUs = Math.floorMod(freeUs - periodsFromUs, Slowness.PERIOD_US);
+        return freeUs - clock.nowUs() + (intoPeriodUs < Slowness.RUNS_US ? 0 : Slowness.PERIOD_US - intoPeriodUs);
     }
 
     private final class Task implements Timer, Runnable {
@@ -107,8 +143,9 @@ final class SimulatedProcess implements Loop {
             if (dead || action == null) {
                 return;
             }
-            if (paused || !waiting.isEmpty()) {
+            if (paused || !waiting.isEmpty() || heldUpUs() > 0) {
                 waiting.add(this);
+                catchUpWhenFree();
             } else {
                 runNow();
             }
@@ -116,6 +153,7 @@ final class SimulatedProcess implements Loop {
 
         void runNow() {
             if (action != null) {
+                freeAtUs = clock.nowUs() + SLOW_TASK_US;
                 action.run();
             }
         }

@@ -51,6 +51,15 @@ class BoundsTest {
     }
 
     @Test
+    void aCutOrSlowCoordinatorIsNoExcuseWhileGatewaysReachAnother() {
+        command(1000, 60_000).fault(0, 50_000, "cut", Target.COORDINATOR, "coordinator-1");
+        story.fault(0, 50_000, "cut", Target.COORDINATOR, "coordinator-2");
+        story.fault(0, 50_000, "slow", Target.COORDINATOR, "coordinator-3");
+        story.fault(0, 50_000, "slow-disk", Target.COORDINATOR, "coordinator-3").breaks(Check.LOCK_BOUND, FAN);
+        story.fault(0, 50_000, "cut", Target.COORDINATOR, "coordinator-3").passes(Check.LOCK_BOUND);
+    }
+
+    @Test
     void aClusterThatLosesAllPowerMustRecoverByItself() {
         for (int number = 1; number <= 3; number++) {
             story.fault(0, 50_000, "kill", Target.COORDINATOR, "coordinator-" + number);

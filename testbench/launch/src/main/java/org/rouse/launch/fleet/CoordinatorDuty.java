@@ -34,6 +34,7 @@ final class CoordinatorDuty implements Worker.Duty {
     private final Recorder recorder;
     private final Set<String> watchedRules;
     private final Semaphore carryOn = new Semaphore(0);
+    private final Impairments impairments;
     private final CoordinatorShell shell;
 
     CoordinatorDuty(Worker worker, Threads threads) throws IOException {
@@ -43,6 +44,7 @@ final class CoordinatorDuty implements Worker.Duty {
         watchedRules = Set.copyOf(briefing.getInterest().getRulesList());
         CoordinatorJob job = briefing.getJob().getCoordinator();
         String host = briefing.getJob().getHost();
+        impairments = new Impairments(briefing, threads);
         shell = CoordinatorShell.start(
                 new CoordinatorShell.Settings(
                         Credentials.coordinatorFolder(Path.of(briefing.getCredentialsFolder()), job.getNumber()),
@@ -51,7 +53,7 @@ final class CoordinatorDuty implements Worker.Duty {
                         briefing.getLayout().getReplicas(),
                         new InetSocketAddress(host, job.getPort()),
                         new InetSocketAddress(host, job.getApiPort()),
-                        briefing.getIsolated()),
+                        impairments),
                 threads,
                 new RecordingListener(recorder, this::wallUs, this::decided, CoordinatorShell::halt));
         shell.handOverAtExit();
@@ -60,7 +62,7 @@ final class CoordinatorDuty implements Worker.Duty {
     @Override
     public CompletableFuture<Report.Builder> obey(Order order) {
         switch (order.getKindCase()) {
-            case ISOLATE -> shell.transport().isolateFrom(node -> order.getIsolate());
+            case IMPAIR -> impairments.set(order.getImpair());
             case CARRY_ON -> carryOn.release();
             case SURVEY -> {
                 return shell.node().status().thenApply(CoordinatorDuty::survey);

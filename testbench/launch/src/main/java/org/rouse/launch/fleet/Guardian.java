@@ -3,6 +3,7 @@ package org.rouse.launch.fleet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import org.rouse.simulation.play.Slowness;
 
 /**
  * Something that must be undone even if the runner is killed outright. A small shell waits for the end of its standard
@@ -28,6 +29,13 @@ final class Guardian implements AutoCloseable {
     /** Stops a process with SIGSTOP. Left like that, it could never notice that its runner has gone. */
     static Guardian pausing(long pid) {
         return new Guardian("kill -STOP \"$1\"", "kill -CONT \"$1\"", Long.toString(pid));
+    }
+
+    /** Lets a process run for only its share of each period. */
+    static Guardian slowing(long pid) {
+        String cycle = "while kill -STOP \"$1\"; do sleep %s; kill -CONT \"$1\"; sleep %s; done"
+                .formatted((Slowness.PERIOD_US - Slowness.RUNS_US) / 1e6, Slowness.RUNS_US / 1e6);
+        return new Guardian("{ " + cycle + " & }", "kill -KILL $!; wait; kill -CONT \"$1\"", Long.toString(pid));
     }
 
     /** Deletes a folder that the runner made. The second try is for files that dying workers were still writing. */

@@ -31,8 +31,10 @@ public final class Layouts {
      * cores for them, and beyond that neighbours share. A gateway that a fault will stop always has its own.
      */
     static Layout local(Scenario scenario, int cores, IntSupplier ports) {
-        Layout.Builder layout =
-                Layout.newBuilder().setReplicas(scenario.settings().replicas());
+        Layout.Builder layout = Layout.newBuilder()
+                .setReplicas(scenario.settings().replicas())
+                .setWireDelayUs(scenario.settings().wire().delay().toNanos() / 1000)
+                .setWireLoss(scenario.settings().wire().loss());
         for (int number = 1; number <= scenario.settings().coordinators(); number++) {
             job(layout, Identity.coordinator(number).name())
                     .getCoordinatorBuilder()

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.rouse.launch.proto.Briefing;
+import org.rouse.launch.proto.Impairment;
 import org.rouse.launch.proto.Job;
 import org.rouse.launch.proto.Order;
 import org.rouse.launch.proto.Report;
@@ -16,7 +17,7 @@ import org.rouse.scenario.Fault;
 
 /**
  * One job of a fleet, through all the lives of its process. Faults may overlap, so the process follows the set of those
- * in force: it is dead during any kill, stop, wipe or rollback, and a life that begins during a pause or an isolation starts
+ * in force: it is dead during any kill, stop, wipe or rollback, and a life that begins during another fault starts
  * that way. Any thread may call it.
  */
 public final class Slot {
@@ -30,8 +31,15 @@ public final class Slot {
     private final Fleet.Listener listener;
     private final Set<Fault.Action> inForce = EnumSet.noneOf(Fault.Action.class);
     private Child child;
-    private @Nullable Guardian pause;
+    private Brake brake = Brake.OFF;
+    private @Nullable Guardian braking;
     private boolean closed;
+
+    private enum Brake {
+        OFF,
+        SLOWED,
+        PAUSED
+    }
 
     Slot(Briefing briefing, List<String> command, Path log, Fleet.Listener listener) throws IOException {
         this.briefing = briefing;
@@ -90,8 +98,8 @@ public final class Slot {
                 child.kill();
                 child.awaitEnd();
                 changeDisk(action);
-            } else if (action == Fault.Action.ISOLATE) {
-                child.tell(Order.newBuilder().setIsolate(begins));
+            } else if (!wasDead) {
+                child.tell(Order.newBuilder().setImpair(impairment()));
             }
             if (wasDead && !isDead()) {
                 child = spawn();
@@ -99,7 +107,7 @@ public final class Slot {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot bring " + job().getName() + " back after " + action, e);
         }
-        setPaused(inForce.contains(Fault.Action.PAUSE) && !isDead());
+        followBrakes();
     }
 
     /** Starts it again after it has died by itself, or by another's hand. */
@@ -110,21 +118,20 @@ public final class Slot {
 
     /** Keeps the disk as it is now, for a later rollback. The process stands still for the moment that this takes. */
     public synchronized void keepDisk() {
-        boolean wasPaused = pause != null;
-        setPaused(!isDead());
+        setBrake(isDead() ? Brake.OFF : Brake.PAUSED);
         try {
             data.keep();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot keep the disk of " + job().getName() + " for a rollback", e);
         } finally {
-            setPaused(wasPaused);
+            followBrakes();
         }
     }
 
     synchronized void kill() {
         closed = true;
         child.kill();
-        setPaused(false);
+        setBrake(Brake.OFF);
     }
 
     synchronized void awaitEnd() {
@@ -143,19 +150,41 @@ public final class Slot {
         }
     }
 
-    private void setPaused(boolean paused) {
-        if (paused && pause == null) {
-            pause = Guardian.pausing(child.pid());
-        } else if (!paused && pause != null) {
-            pause.close();
-            pause = null;
+    private void followBrakes() {
+        if (isDead()) {
+            setBrake(Brake.OFF);
+        } else if (inForce.contains(Fault.Action.PAUSE)) {
+            setBrake(Brake.PAUSED);
+        } else {
+            setBrake(inForce.contains(Fault.Action.SLOW) ? Brake.SLOWED : Brake.OFF);
         }
     }
 
-    private Child spawn() throws IOException {
-        Briefing now = briefing.toBuilder()
+    private void setBrake(Brake wanted) {
+        if (wanted == brake) {
+            return;
+        }
+        if (braking != null) {
+            braking.close();
+        }
+        brake = wanted;
+        braking = switch (wanted) {
+            case OFF -> null;
+            case SLOWED -> Guardian.slowing(child.pid());
+            case PAUSED -> Guardian.pausing(child.pid());
+        };
+    }
+
+    private Impairment impairment() {
+        return Impairment.newBuilder()
                 .setIsolated(inForce.contains(Fault.Action.ISOLATE))
+                .setCutFromGateways(inForce.contains(Fault.Action.CUT))
+                .setSlowDisk(inForce.contains(Fault.Action.SLOW_DISK))
                 .build();
+    }
+
+    private Child spawn() throws IOException {
+        Briefing now = briefing.toBuilder().setImpairment(impairment()).build();
         return new Child(command, log, now, report -> listener.heard(this, report), code -> listener.died(this, code));
     }
 }

@@ -144,9 +144,9 @@ public final class Worker {
                         cell -> Objects.requireNonNull(radios.get(cell), cell),
                         Protocol.valueOf(briefing.getProtocol())),
                 threads);
-        shell.isolate(briefing.getIsolated());
+        shell.isolate(briefing.getImpairment().getIsolated());
         return order -> {
-            shell.isolate(order.getIsolate());
+            shell.isolate(order.getImpair().getIsolated());
             return DONE_AT_ONCE;
         };
     }

@@ -37,7 +37,7 @@ final class CoordinatorShare {
                             link.cue().getReplicas(),
                             machine.address(),
                             machine.api(),
-                            false),
+                            CoordinatorShell.Rigging.NONE),
                     new Threads(loop -> new RunClock(loop, steppedUs)),
                     new RecordingListener(unskewed, runUs, decision -> {}, CoordinatorShell::halt));
             shell.handOverAtExit(() -> link.cue().getStage().getNumber() < Cue.Stage.OVER_VALUE);

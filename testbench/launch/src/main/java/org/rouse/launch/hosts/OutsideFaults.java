@@ -24,7 +24,8 @@ import org.rouse.site.Table;
 /** Turns a table of what was done to machines into a part of the record, by which the time bounds are judged. */
 public final class OutsideFaults {
     private static final String PART = "outside.faults";
-    private static final Set<String> ACTIONS = Set.of("kill", "wipe", "pause", "isolate");
+    private static final Set<String> ACTIONS = Set.of("kill", "wipe", "pause", "isolate", "cut", "slow", "slow-disk");
+    private static final Set<String> COORDINATORS_ONLY = Set.of("cut", "slow", "slow-disk");
 
     private final Hosts hosts;
     private final Site site;
@@ -62,7 +63,10 @@ public final class OutsideFaults {
                 .orElseThrow(() -> row.bad("machine", "runs no coordinator or cells in " + hosts.file()));
         String action = row.required("do");
         if (!ACTIONS.contains(action)) {
-            throw row.bad("do", "must be kill, wipe, pause or isolate");
+            throw row.bad("do", "must be kill, wipe, pause, isolate, cut, slow or slow-disk");
+        }
+        if (machine.role() != Machine.Role.COORDINATOR && COORDINATORS_ONLY.contains(action)) {
+            throw row.bad("do", "can be done only to a coordinator");
         }
         long fromUs = timeUs(row, "from");
         hit(machine, action, fromUs, false);

@@ -21,6 +21,8 @@ import org.rouse.network.NodeCredentials;
 import org.rouse.network.ThreadLoop;
 import org.rouse.network.TlsTransport;
 import org.rouse.platform.Loop;
+import org.rouse.platform.Transport;
+import org.rouse.replication.disk.Disk;
 import org.rouse.replication.disk.file.FileDisk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +38,7 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
     // Long enough for a request that is passing through this node to finish its round on the radio.
     private static final long LAST_ANSWERS_MS = 500;
 
-    /** {@code listen} is where the other nodes reach it. A node starts {@code isolated} only under a fault. */
+    /** {@code listen} is where the other nodes reach it. */
     public record Settings(
             Path credentials,
             Path data,
@@ -44,7 +46,20 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
             int replicas,
             InetSocketAddress listen,
             InetSocketAddress api,
-            boolean isolated) {}
+            Rigging rigging) {}
+
+    /** What a test bench puts between a node and its network and disk. */
+    public interface Rigging {
+        Rigging NONE = new Rigging() {};
+
+        default Transport around(TlsTransport transport) {
+            return transport;
+        }
+
+        default Disk around(Disk disk) {
+            return disk;
+        }
+    }
 
     public static CoordinatorShell start(Settings settings, Threads threads, NodeListener listener) throws IOException {
         NodeCredentials credentials = NodeCredentials.load(settings.credentials());
@@ -54,7 +69,7 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
         Duration nap = thrifty ? THRIFTY_NAP : ThreadLoop.SHORT_NAP;
         TlsTransport transport = threads.network(Math.max(1, Math.min(4, Threads.cores() / 2)), nap)
                 .coordinator(credentials, settings.listen(), settings.coordinators());
-        transport.isolateFrom(node -> settings.isolated());
+        Transport rigged = settings.rigging().around(transport);
         // A client's transaction passes through these loops seven times, and would meet a nap at each.
         Duration loopsNap = thrifty ? THRIFTY_NAP : Duration.ZERO;
         List<Loop> loops = IntStream.range(0, Math.max(2, Math.min(MOST_LOOPS, Threads.cores() / 2)))
@@ -66,8 +81,8 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
                         loops,
                         threads.loop("stand-in"),
                         threads.pool("background", 2),
-                        transport,
-                        disk,
+                        rigged,
+                        settings.rigging().around(disk),
                         Threads.freshRandom(),
                         Runtime.getRuntime().maxMemory()),
                 listener);

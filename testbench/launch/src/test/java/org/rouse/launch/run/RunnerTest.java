@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,30 @@ class RunnerTest {
         assertThat(record.answers()).extracting(Answer::outcome).contains(Outcome.COMMITTED, Outcome.REFUSED);
         assertThat(ProcessHandle.current().descendants()).isEmpty();
         assertThat(fleetFolders(out)).isEmpty();
+    }
+
+    @Test
+    void slowNodesAndALongWireDelayWorkAndBreakNoPromise() throws Exception {
+        Path scenario = Scenarios.write(
+                folder.resolve("scenario"),
+                12,
+                "{at: 3s, do: slow, target: leader b1, for: 2s}",
+                "{at: 5s, do: cut, target: leader b2, for: 2s}",
+                "{at: 8s, do: slow-disk, target: coordinators, for: 3s}");
+        Files.writeString(scenario.resolve("scenario.yaml"), "wire_delay: 20ms\n", StandardOpenOption.APPEND);
+        Path out = folder.resolve("out");
+
+        Report report = Runner.run(scenario, out, Protocol.WAKE_AWARE, line -> {});
+
+        assertThat(report.violations()).isEmpty();
+        RunRecord record = RecordFolder.read(out);
+        assertThat(record.bags()).contains(new RecordLine.Bag("b1/calls", List.of(Tuple.point("count", Value.of(23)))));
+        List<Long> tookMs = record.transactions().stream()
+                .filter(attempt -> attempt.rule() != null && attempt.outcome() == Outcome.COMMITTED)
+                .map(attempt -> (attempt.decidedUs() - attempt.begunUs()) / 1000)
+                .toList();
+        assertThat(tookMs).allMatch(ms -> ms >= 40).anyMatch(ms -> ms >= 400);
+        assertThat(ProcessHandle.current().descendants()).isEmpty();
     }
 
     @Test

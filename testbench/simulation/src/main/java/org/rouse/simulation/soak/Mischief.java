@@ -2,6 +2,7 @@ package org.rouse.simulation.soak;
 
 import static org.rouse.record.FaultLine.Target.COORDINATOR;
 import static org.rouse.record.FaultLine.Target.GATEWAY;
+import static org.rouse.replication.disk.simulated.SimulatedDisk.USUAL_SYNC_US;
 import static org.rouse.simulation.SimulatedNetwork.USUAL_JITTER_US;
 
 import java.time.Duration;
@@ -17,7 +18,6 @@ import org.rouse.simulation.play.Play;
 
 /** The faults that a scenario file cannot name: those of the wired network, of disks and clocks, and site edits. */
 final class Mischief {
-    private static final long USUAL_SYNC_US = 500;
 
     /** No leader and no gateway's session lasts at this loss, so the time bounds run from its end. */
     private static final double CRIPPLING_LOSS = 0.3;

@@ -86,7 +86,13 @@ public final class CoordinatorCommand implements Callable<Integer> {
         InetSocketAddress own = listen == null ? listed : Addresses.parse(listen);
         CoordinatorShell shell = CoordinatorShell.start(
                 new CoordinatorShell.Settings(
-                        credentials, data, coordinators, replicas, own, Addresses.parse(api), false),
+                        credentials,
+                        data,
+                        coordinators,
+                        replicas,
+                        own,
+                        Addresses.parse(api),
+                        CoordinatorShell.Rigging.NONE),
                 new Threads(UnaryOperator.identity()),
                 CoordinatorShell::halt);
         shell.handOverAtExit();

@@ -17,7 +17,7 @@ import org.rouse.replication.disk.Disk;
 
 /** A disk in memory whose syncs take virtual time. It outlives the nodes that use it: call {@link #crash} between. */
 public final class SimulatedDisk implements Disk {
-    private static final long USUAL_SYNC_US = 500;
+    public static final long USUAL_SYNC_US = 500;
     private static final int BYTES_PER_US = 500;
 
     private final Loop clock;
