@@ -16,6 +16,10 @@
       <artifactId>rouse-rules</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.rouse</groupId>
+      <artifactId>rouse-wire</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.google.protobuf</groupId>
       <artifactId>protobuf-java</artifactId>
     </dependency>

@@ -51,7 +51,7 @@ public record DeviceSetup(Provisioning provisioning, Link link, List<Reading> fi
                     point.expiry() == null ? 0 : point.expiry().toMillis(),
                     point.deadband()));
         }
-        long hardwareId = HardwareId.of(device.name(), unit);
+        long hardwareId = device.hardwareId() != null ? device.hardwareId() : HardwareId.of(device.name(), unit);
         Provisioning provisioning = new Provisioning(
                 device.name(),
                 hardwareId,

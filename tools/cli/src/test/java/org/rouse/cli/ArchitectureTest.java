@@ -31,8 +31,8 @@ class ArchitectureTest {
             platform:
             rules: tuples
             site: rules
-            messages: rules
             wire: tuples
+            messages: rules wire
             device: wire
             gateway: wire messages platform
             replication: platform

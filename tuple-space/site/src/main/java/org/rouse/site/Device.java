@@ -7,7 +7,10 @@ import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Names;
 
-/** A row of devices.csv, with its points in the order of points.csv. {@code cell} is its gateway's name. */
+/**
+ * A row of devices.csv, with its points in the order of points.csv. {@code cell} is its gateway's name. Without a {@code
+ * hardwareId} the device's id follows from its name.
+ */
 public record Device(
         String name,
         String cell,
@@ -16,7 +19,8 @@ public record Device(
         double allowanceUa,
         List<Point> points,
         SortedMap<String, String> labels,
-        boolean outOfService) {
+        boolean outOfService,
+        @Nullable Long hardwareId) {
     public static final double DEFAULT_ALLOWANCE_UA = 6;
 
     public Device {
@@ -31,13 +35,13 @@ public record Device(
             double allowanceUa,
             List<Point> points,
             SortedMap<String, String> labels) {
-        this(name, cell, wakePeriod, onDemand, allowanceUa, points, labels, false);
+        this(name, cell, wakePeriod, onDemand, allowanceUa, points, labels, false, null);
     }
 
     Device with(Point another) {
         List<Point> more = new ArrayList<>(points);
         more.add(another);
-        return new Device(name, cell, wakePeriod, onDemand, allowanceUa, more, labels, outOfService);
+        return new Device(name, cell, wakePeriod, onDemand, allowanceUa, more, labels, outOfService, hardwareId);
     }
 
     public String building() {

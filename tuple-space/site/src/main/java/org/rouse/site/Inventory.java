@@ -25,7 +25,7 @@ final class Inventory {
     private static final Table DEVICE_TABLE = new Table(
             DEVICES,
             List.of("device", "gateway", "wake_period_s", "on_demand"),
-            List.of("allowance_ua", "out_of_service"));
+            List.of("allowance_ua", "out_of_service", HardwareIds.COLUMN));
     private static final Table POINT_TABLE = new Table(
             POINTS,
             List.of("device", "point", "role", "type"),
@@ -36,6 +36,7 @@ final class Inventory {
     private final Findings warnings;
     private final Register gatewayNames = new Register(GATEWAYS, "gateway");
     private final Register deviceNames = new Register(DEVICES, "device");
+    private final HardwareIds hardwareIds = new HardwareIds();
     private final List<Gateway> gateways = new ArrayList<>();
     private final Map<String, Device> devices = new LinkedHashMap<>();
     private final Set<String> withUnreadPoints = new HashSet<>();
@@ -125,7 +126,8 @@ final class Inventory {
                 mistakes.cell(DEVICES, row, () -> allowanceUa(row), 0.0),
                 List.of(),
                 row.labels(),
-                mistakes.cell(DEVICES, row, () -> row.has("out_of_service") && row.truth("out_of_service"), false));
+                mistakes.cell(DEVICES, row, () -> row.has("out_of_service") && row.truth("out_of_service"), false),
+                hardwareIds.read(row, mistakes.stricter()));
         if (!name.isEmpty()) {
             devices.put(name, device);
         }

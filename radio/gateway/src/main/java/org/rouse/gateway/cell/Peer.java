@@ -8,11 +8,11 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.gateway.shards.Session;
+import org.rouse.messages.Units;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Fragments;
-import org.rouse.wire.HardwareId;
 
 /**
  * A device as its gateway knows it. It can be owed three things: its {@link #parts}; an {@link #errands errand}, which
@@ -53,7 +53,7 @@ public final class Peer {
 
     Peer(DeviceSpec spec) {
         this.spec = spec;
-        this.hardwareId = HardwareId.of(spec.getName(), spec.getReplacements() + 1);
+        this.hardwareId = Units.hardwareId(spec);
         this.windows = new Windows(spec.getWakePeriodMs() * 1_000L, path);
     }
 

@@ -40,17 +40,20 @@ public final class Repairs {
 
     /** Which unit is the device now, from 1. */
     public CompletableFuture<Integer> unit(String device) {
-        return new Shards(coordinator, List.of(Names.building(device)))
-                .order(any -> Mend.newBuilder().setReplacementsOf(device))
-                .thenApply(answers -> answers.values().iterator().next().getReplacements() + 1);
+        return fitted(device).thenApply(fitted -> fitted.getReplacements() + 1);
     }
 
     /** Makes this unit the device, in a new version of the site with the same files. It is safe to repeat. */
     public CompletableFuture<AppliedSite> replace(String device, int unit, String who) {
         List<Unit> units = List.of(
                 Unit.newBuilder().setDevice(device).setReplacements(unit - 1).build());
-        return unit(device)
-                .thenCompose(present -> {
+        return fitted(device)
+                .thenCompose(fitted -> {
+                    if (fitted.getListedHardware()) {
+                        throw new MistakeException(device
+                                + " has a hardware_id in devices.csv; write the new unit's there, and apply the site");
+                    }
+                    int present = fitted.getReplacements() + 1;
                     if (unit < present) {
                         throw new MistakeException(
                                 device + " is unit " + present + " now, and an earlier unit never comes back");
@@ -64,5 +67,10 @@ public final class Repairs {
                             .thenCompose(files ->
                                     coordinator.apply(files, who, device + " is now unit " + unit, version, units));
                 });
+    }
+
+    private CompletableFuture<Mended> fitted(String device) {
+        return Shards.order(
+                coordinator, Names.building(device), Mend.newBuilder().setReplacementsOf(device));
     }
 }

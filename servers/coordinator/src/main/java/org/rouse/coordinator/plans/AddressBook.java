@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.rouse.coordinator.proto.CellEntry;
+import org.rouse.messages.Units;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.DeviceSpecOrBuilder;
@@ -50,13 +51,20 @@ final class AddressBook {
                 > device.getReplacements();
     }
 
-    /** Gives a device that has its name and cell the number of its unit, and its address. */
+    /** Gives a device that has its name and cell the number of its unit, and its address. Another hardware id is a new unit. */
     void fit(DeviceSpec.Builder device) {
         int replacements = Math.max(
                 known.getOrDefault(device.getName(), DeviceSpec.getDefaultInstance())
                         .getReplacements(),
                 named.getOrDefault(device.getName(), Unit.getDefaultInstance()).getReplacements());
-        device.setReplacements(replacements).setAddress(address(device));
+        device.setReplacements(replacements);
+        DeviceSpec before = known.get(device.getName());
+        if (before != null
+                && before.getReplacements() == replacements
+                && Units.hardwareId(before) != Units.hardwareId(device)) {
+            device.setReplacements(replacements + 1);
+        }
+        device.setAddress(address(device));
     }
 
     /** A new unit gets a new address, or the old one would go on obeying. A backup's unit keeps the one in its flash. */

@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import org.rouse.coordinator.proto.CellEntry;
 import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.messages.Protos;
+import org.rouse.messages.Units;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.DeviceSpec;
@@ -25,8 +26,11 @@ import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
 import org.rouse.site.Device;
 import org.rouse.site.Gateway;
+import org.rouse.site.Mistake;
 import org.rouse.site.Point;
 import org.rouse.site.Site;
+import org.rouse.site.SiteFiles;
+import org.rouse.site.SiteMistakes;
 import org.rouse.site.StoreBag;
 import org.rouse.tuples.Value;
 
@@ -90,6 +94,7 @@ public final class PlanCompiler {
 
     private void addDevices() {
         Company company = new Company(site);
+        Map<Long, String> namesByHardwareId = new HashMap<>();
         for (Device device : site.devices()) {
             DeviceSpec.Builder spec = DeviceSpec.newBuilder()
                     .setName(device.name())
@@ -100,10 +105,24 @@ public final class PlanCompiler {
                     .addAllGroups(company.wakeGroups(device))
                     .setWidestRule(company.widestRule(device))
                     .putAllLabels(device.labels())
+                    .setHardwareId(Objects.requireNonNullElse(device.hardwareId(), 0L))
                     .setOutOfService(device.outOfService());
             book.fit(spec);
+            claimHardware(spec, namesByHardwareId);
             device.points().forEach(point -> spec.addPoints(spec(point)));
             plan(device.building()).addDevices(spec);
+        }
+    }
+
+    /** Only here is it known which id follows from a name, since that depends on the unit. */
+    private static void claimHardware(DeviceSpec.Builder device, Map<Long, String> namesByHardwareId) {
+        String other = namesByHardwareId.put(Units.hardwareId(device), device.getName());
+        if (other != null) {
+            throw new SiteMistakes(List.of(new Mistake(
+                    SiteFiles.DEVICES,
+                    0,
+                    other + " and " + device.getName()
+                            + " would be the same hardware; give each a hardware_id of its own")));
         }
     }
 

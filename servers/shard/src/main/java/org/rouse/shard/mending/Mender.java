@@ -106,7 +106,7 @@ public final class Mender implements Cells.Listener {
                             .build());
                     return;
                 }
-                answer.setReplacements(device.getReplacements());
+                answer.setReplacements(device.getReplacements()).setListedHardware(device.getHardwareId() != 0);
             }
             default -> {}
         }

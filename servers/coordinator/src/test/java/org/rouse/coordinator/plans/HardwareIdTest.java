@@ -1,0 +1,73 @@
+package org.rouse.coordinator.plans;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.coordinator.proto.CellEntry;
+import org.rouse.coordinator.proto.StoredPlan;
+import org.rouse.messages.Units;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.site.Site;
+import org.rouse.site.SiteFiles;
+import org.rouse.site.SiteLoader;
+import org.rouse.wire.HardwareId;
+
+class HardwareIdTest {
+    private static final String OF_ITS_NAME = "%016x".formatted(HardwareId.of("a/fan"));
+
+    private List<StoredPlan> plans = List.of();
+    private List<CellEntry> book = List.of();
+    private long version;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"f4:ce:36:00:1a:2b:3c:4d", "F4-CE-36-00-1A-2B-3C-4D", "0xF4CE36001A2B3C4D", "f4ce 3600 1a2b 3c4d"
+            })
+    void anIdIsReadAsLabelsPrintIt(String written) {
+        assertThat(Units.hardwareId(fan(written, ""))).isEqualTo(0xf4ce36001a2b3c4dL);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1.23457E+15", "124b001a2b3c4d", "0000000000000000"})
+    void anIdThatASpreadsheetHasSpoiltIsRefused(String written) {
+        assertThatThrownBy(() -> fan(written, "")).hasMessageContaining("devices.csv:2: hardware_id");
+    }
+
+    @Test
+    void writingDownTheIdThatADeviceHasKeepsItsUnitAndAnotherIdIsANewUnit() {
+        DeviceSpec first = fan("", "");
+
+        assertThat(fan(OF_ITS_NAME, "").toBuilder().clearHardwareId().build()).isEqualTo(first);
+        DeviceSpec second = fan("f4:ce:36:00:1a:2b:3c:4d", "");
+        assertThat(second.getReplacements()).isOne();
+        assertThat(second.getAddress()).isNotEqualTo(first.getAddress());
+    }
+
+    @Test
+    void twoDevicesAreNeverTheSameHardware() {
+        assertThatThrownBy(() -> fan("f4ce36001a2b3c4d", "F4:CE:36:00:1A:2B:3C:4D"))
+                .hasMessageContaining("already on line 2");
+        assertThatThrownBy(() -> fan("", OF_ITS_NAME))
+                .hasMessageContaining("a/fan and a/lamp would be the same hardware");
+    }
+
+    private DeviceSpec fan(String fanId, String lampId) {
+        Site site = SiteLoader.load(SiteFiles.of(Map.of(
+                SiteFiles.GATEWAYS,
+                "gateway\ngw\n",
+                SiteFiles.DEVICES,
+                "device,gateway,wake_period_s,on_demand,Hardware ID\na/fan,gw,5,yes," + fanId + "\na/lamp,gw,5,yes,"
+                        + lampId,
+                SiteFiles.POINTS,
+                "device,point,role,type\n")));
+        CompiledSite compiled = PlanCompiler.compile(site, ++version, plans, book, List.of());
+        plans = compiled.changedPlans();
+        book = compiled.book();
+        return Packing.plan(plans.get(0)).getDevices(0);
+    }
+}
