@@ -17,6 +17,8 @@ public interface Board {
     byte BLANK = 0;
 
     int TIMERS = 16;
+    /** A sleeping board needs this long to wake. */
+    long WAKING_US = 2_000;
 
     Provisioning provisioning();
 

@@ -1,6 +1,5 @@
 package org.rouse.device;
 
-import java.util.List;
 import org.rouse.wire.Uplink.Sample.Kind;
 
 /** What a board knows of its own condition. Where several apply, it gives the last. */
@@ -10,12 +9,15 @@ public enum Fitness {
     OVERRIDE(Kind.OVERRIDDEN),
     FAULT(Kind.UNFIT);
 
-    static final List<Fitness> IN_FLASH = List.of(OK, FAULT, OVERRIDE, LOW_BATTERY);
-
-    final Kind sample;
+    private final Kind sample;
 
     Fitness(Kind sample) {
         this.sample = sample;
+    }
+
+    /** The sample that tells of it. */
+    public Kind sample() {
+        return sample;
     }
 
     public boolean takesPart() {

@@ -1,4 +1,4 @@
-/** Device firmware. */
+/** What firmware and the board that it runs on know of each other. The firmware is in the packages below. */
 @NullMarked
 package org.rouse.device;
 

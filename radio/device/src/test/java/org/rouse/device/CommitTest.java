@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.rouse.device.memory.Room;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Drops;

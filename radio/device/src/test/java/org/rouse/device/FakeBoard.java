@@ -11,6 +11,7 @@ import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rouse.device.firmware.Participant;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Frame;
 
@@ -119,7 +120,7 @@ final class FakeBoard implements Board {
 
     private void wakeFor(Runnable action) {
         if (!listening && Math.max(radioFreeUs, flashFreeUs) <= nowUs && wakingUntilUs < nowUs) {
-            wakingUntilUs = nowUs + Timing.WAKING_US;
+            wakingUntilUs = nowUs + WAKING_US;
         }
         at(Math.max(nowUs, wakingUntilUs), action);
     }

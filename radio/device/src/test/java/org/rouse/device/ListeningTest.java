@@ -10,6 +10,7 @@ import static org.rouse.device.Rig.put;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.rouse.device.memory.LinkMemory;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Hints;
 import org.rouse.wire.Uplink;
@@ -84,7 +85,7 @@ class ListeningTest {
     void aPingIsAnsweredWithTheNextWindowAndNoWrite() {
         rig.board.windowUs = rig.board.nowUs + 4_321_000;
         rig.tell(new Downlink.Ping(ME, 5));
-        assertThat(rig.heard).containsOnly(new Uplink.Pong(5, 4321, 0, false)).hasSize(Timing.UNKNOWN_PATH.hops());
+        assertThat(rig.heard).containsOnly(new Uplink.Pong(5, 4321, 0, false)).hasSize(LinkMemory.UNKNOWN_PATH.hops());
         assertThat(rig.board.writeSizes).isEmpty();
     }
 

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.rouse.device.FakeBoard.Cut;
+import org.rouse.device.flash.FlashImage;
+import org.rouse.device.flash.FlashLayout;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Downlink;
@@ -99,7 +101,7 @@ class PowerCutTest {
             rig.tell(prepare(number, 1, new Op.Put(NOTE, note), new Op.Get(NOTE, note)));
             rig.tell(commit(number));
         }
-        assertThat(new FlashImage(rig.board.provisioning().points(), rig.board::readFlash).checkpointPosition)
+        assertThat(new FlashImage(rig.board.provisioning().points(), rig.board::readFlash).checkpointPosition())
                 .isPositive();
         rig.board.sensors.clear();
         rig.board.cutPower();

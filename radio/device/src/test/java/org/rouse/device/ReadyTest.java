@@ -20,6 +20,7 @@ import org.rouse.wire.Cover;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.OfferClock;
 import org.rouse.wire.Op;
+import org.rouse.wire.Uplink;
 import org.rouse.wire.Uplink.Answer;
 import org.rouse.wire.Uplink.Vote;
 
@@ -89,6 +90,30 @@ class ReadyTest {
         assertThat(rig.bag()).contains("ppm=1200");
         rig.tell(release(2));
         assertThat(rig.bag()).contains("ppm=700");
+    }
+
+    @Test
+    void aSampleThatBreaksAReadyLockButNotThePartThatFollowsLeavesThePartOkAlsoAfterAPowerCut() {
+        callAfter(highPpm());
+        rig.sense(PPM, 1300);
+
+        assertThat(rig.ask(prepare(2, 2, highPpm()))).isEqualTo(Answer.OK);
+        assertThat(rig.last(Vote.class).sample())
+                .isEqualTo(rig.last(Uplink.Sample.class).number());
+        assertThat(rig.board.log.starting("unlock")).isEmpty();
+        assertThat(rig.bag()).contains("ppm=1300");
+        rig.board.cutPower();
+        rig.board.runMs(100);
+        assertThat(rig.ask(prepare(2, 2, highPpm()))).isEqualTo(Answer.OK);
+    }
+
+    @Test
+    void aSampleThatBreaksThePartTooLeavesItWithdrawn() {
+        callAfter(highPpm());
+        rig.sense(PPM, 700);
+
+        assertThat(rig.ask(prepare(2, 2, highPpm()))).isEqualTo(Answer.WITHDRAWN);
+        assertThat(rig.bag()).contains("ppm=1200");
     }
 
     @Test

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.rouse.device.flash.FlashImage;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Relation;

@@ -3,9 +3,9 @@ package org.rouse.hardware;
 import java.util.List;
 import org.rouse.device.Board;
 import org.rouse.device.Firmware;
-import org.rouse.device.FlashImage;
-import org.rouse.device.Participant;
 import org.rouse.device.Provisioning;
+import org.rouse.device.firmware.Participant;
+import org.rouse.device.flash.FlashImage;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 

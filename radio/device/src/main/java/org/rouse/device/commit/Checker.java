@@ -1,0 +1,131 @@
+package org.rouse.device.commit;
+
+import java.math.BigDecimal;
+import java.util.List;
+import org.rouse.device.Point;
+import org.rouse.device.memory.Bag;
+import org.rouse.device.memory.Lock;
+import org.rouse.device.memory.Memory;
+import org.rouse.device.memory.Room;
+import org.rouse.tuples.Value;
+import org.rouse.wire.Op;
+import org.rouse.wire.Uplink.Answer;
+
+/** Checks a new part against the bag as the device's lower-numbered locks will leave it. */
+final class Checker {
+    private final Memory memory;
+
+    Checker(Memory memory) {
+        this.memory = memory;
+    }
+
+    Answer check(long number, List<Op> ops) {
+        if (!ops.stream().allMatch(this::isAllowed)) {
+            return Answer.REFUSED;
+        }
+        if (ops.stream().anyMatch(op -> memory.heldAt(op.point()) > 0 || isTakenByALock(op))) {
+            return Answer.RETRY;
+        }
+        Bag bag = memory.bag().copy();
+        memory.locks().stream().filter(lock -> lock.number() < number).forEach(lock -> overfills(bag, lock.ops()));
+        // Above the floor, a lower part may have yet to arrive, or be over without the device knowing.
+        boolean mayChange = number > memory.floor();
+        for (Op op : ops) {
+            if (!bag.meets(op)) {
+                return mayChange && mayBeMetLater(op) ? Answer.RETRY : Answer.NOK;
+            }
+            if (overfills(bag, List.of(op))) {
+                return mayChange ? Answer.RETRY : Answer.REFUSED;
+            }
+        }
+        for (Lock lock : memory.locks()) {
+            if (lock.number() > number && overfills(bag, lock.ops())) {
+                return Answer.RETRY;
+            }
+        }
+        if (hasRoomFor(ops)) {
+            return Answer.OK;
+        }
+        return memory.locks().isEmpty() && memory.hasRoomForNumber() ? Answer.REFUSED : Answer.RETRY;
+    }
+
+    /** Whether every tuple that the lock takes is there. */
+    boolean canApply(Lock lock) {
+        Bag bag = memory.bag().copy();
+        for (Op op : lock.ops()) {
+            if (op.writes() && !bag.meets(op)) {
+                return false;
+            }
+            bag.perform(0, 0, op);
+        }
+        return true;
+    }
+
+    private static boolean overfills(Bag bag, List<Op> ops) {
+        boolean overfull = false;
+        for (Op op : ops) {
+            bag.perform(0, 0, op);
+            overfull |= bag.of(op.point()).size() > Room.TUPLES_A_POINT;
+        }
+        return overfull;
+    }
+
+    /** An event never comes back, so two takers cannot both be right in either order. */
+    private boolean isTakenByALock(Op op) {
+        return op instanceof Op.GetEvent
+                && memory.locks().stream().anyMatch(lock -> lock.ops().contains(op));
+    }
+
+    private boolean mayBeMetLater(Op op) {
+        return switch (memory.points().get(op.point()).role()) {
+            case SENSOR -> false;
+            case EVENT -> op instanceof Op.None || memory.bag().meets(op);
+            case ACTUATOR, SLOT -> true;
+        };
+    }
+
+    private boolean hasRoomFor(List<Op> ops) {
+        if (memory.locks().size() >= Room.LOCKS || !memory.hasRoomForNumber()) {
+            return false;
+        }
+        int bytes = Lock.bytesFor(ops);
+        return memory.poolBytes() + bytes <= Room.POOL_FOR_LOCKS_BYTES
+                || (memory.locks().isEmpty()
+                        && bytes <= Room.SMALL_PART_BYTES
+                        && ops.stream().noneMatch(op -> op instanceof Op.Put || op instanceof Op.Hold));
+    }
+
+    private boolean isAllowed(Op op) {
+        if (op.point() >= memory.points().size()) {
+            return false;
+        }
+        Point point = memory.points().get(op.point());
+        if (op instanceof Op.Put put) {
+            return (point.role() == Point.Role.ACTUATOR || point.role() == Point.Role.SLOT)
+                    && takes(point, put.value());
+        } else if (op instanceof Op.Hold hold) {
+            // Without a base value the output would stay where it is when the hold ends.
+            return point.role() == Point.Role.ACTUATOR
+                    && !memory.bag().of(op.point()).isEmpty()
+                    && takes(point, hold.value());
+        } else if (op instanceof Op.Release) {
+            return point.role() == Point.Role.ACTUATOR;
+        } else if (op instanceof Op.Get) {
+            return point.role() == Point.Role.SLOT;
+        } else if (op instanceof Op.GetEvent || op instanceof Op.RdEvent) {
+            return point.role() == Point.Role.EVENT;
+        }
+        return true;
+    }
+
+    private static boolean takes(Point point, Value value) {
+        if (value instanceof Value.Decimal decimal) {
+            BigDecimal min = point.min();
+            BigDecimal max = point.max();
+            return point.type() == Point.Type.NUMBER
+                    && (min == null || decimal.number().compareTo(min) >= 0)
+                    && (max == null || decimal.number().compareTo(max) <= 0);
+        }
+        return point.type() == (value instanceof Value.Bool ? Point.Type.BOOLEAN : Point.Type.STRING);
+    }
+}

@@ -1,0 +1,122 @@
+package org.rouse.device.flash;
+
+import static org.rouse.device.flash.FlashLayout.CHECKPOINT_HEAD_BYTES;
+import static org.rouse.device.flash.FlashLayout.CHECKSUM_BYTES;
+import static org.rouse.device.flash.FlashLayout.RING_BYTES;
+import static org.rouse.device.flash.FlashLayout.RING_START;
+import static org.rouse.device.flash.FlashLayout.SLOT_BYTES;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.rouse.device.Point;
+import org.rouse.device.Provisioning;
+import org.rouse.device.memory.Effect;
+import org.rouse.device.memory.Memory;
+import org.rouse.tuples.Entry;
+import org.rouse.wire.ByteReader;
+import org.rouse.wire.ByteWriter;
+
+/** What a device's flash says: its newest whole checkpoint, and every whole record after that. */
+public final class FlashImage {
+    /** Reads a range of flash. */
+    public interface Source {
+        byte[] read(int offset, int length);
+    }
+
+    private final Source flash;
+
+    private final Memory memory;
+    /** The slot of the checkpoint that was read, or 1 if there is none. */
+    int slot = 1;
+
+    long checkpointPosition;
+    long endPosition;
+    /** What the last record set off, which a power cut may or may not have let happen. */
+    List<Effect> lastEffects = List.of();
+
+    long lastStamp;
+
+    public FlashImage(List<Point> points, Source flash) {
+        this.flash = flash;
+        this.memory = new Memory(points);
+        readCheckpoint();
+        endPosition = checkpointPosition;
+        readRecords();
+    }
+
+    /** How many bytes of records the checkpoint that was read stands for. */
+    public long checkpointPosition() {
+        return checkpointPosition;
+    }
+
+    public Memory memory() {
+        return memory;
+    }
+
+    /** The published tuples in a device's flash, point by point and oldest first. */
+    public static List<Entry> bag(Provisioning provisioning, byte[] flash) {
+        Source source = (offset, length) -> Arrays.copyOfRange(flash, offset, offset + length);
+        return new FlashImage(provisioning.points(), source).memory.bag().entries();
+    }
+
+    private void readCheckpoint() {
+        byte[] newest = new byte[0];
+        for (int candidate = 0; candidate < 2; candidate++) {
+            ByteReader head = new ByteReader(flash.read(candidate * SLOT_BYTES, CHECKPOINT_HEAD_BYTES));
+            long position = head.fixed(6);
+            int length = (int) head.fixed(2);
+            if (position <= checkpointPosition || CHECKPOINT_HEAD_BYTES + length + CHECKSUM_BYTES > SLOT_BYTES) {
+                continue;
+            }
+            ByteReader body =
+                    new ByteReader(flash.read(candidate * SLOT_BYTES + CHECKPOINT_HEAD_BYTES, length + CHECKSUM_BYTES));
+            byte[] changes = body.bytes(length);
+            if (body.fixed(CHECKSUM_BYTES) == FlashLayout.checksum(position, changes)) {
+                newest = changes;
+                slot = candidate;
+                checkpointPosition = position;
+            }
+        }
+        replay(newest);
+    }
+
+    private void readRecords() {
+        while (true) {
+            // A record is shorter than the ring, so its length takes at most two bytes.
+            byte[] head = readRing(endPosition, 2);
+            int headBytes = head[0] < 0 ? 2 : 1;
+            int length = head[0] < 0 ? (head[0] & 0x7F) | (head[1] & 0x7F) << 7 : head[0];
+            int recordBytes = headBytes + length + CHECKSUM_BYTES;
+            if (length == 0 || recordBytes > RING_BYTES) {
+                return;
+            }
+            byte[] record = readRing(endPosition, recordBytes);
+            byte[] changes = Arrays.copyOfRange(record, headBytes, headBytes + length);
+            if (!Arrays.equals(record, FlashLayout.record(endPosition, changes))) {
+                return;
+            }
+            lastEffects = replay(changes);
+            lastStamp = FlashLayout.stamp(endPosition, changes);
+            endPosition += recordBytes;
+        }
+    }
+
+    private List<Effect> replay(byte[] changes) {
+        List<Effect> effects = new ArrayList<>();
+        ChangeCodec.read(changes).forEach(change -> memory.apply(change, effects));
+        return effects;
+    }
+
+    private byte[] readRing(long position, int length) {
+        int offset = (int) (position % RING_BYTES);
+        int first = Math.min(length, RING_BYTES - offset);
+        byte[] start = flash.read(RING_START + offset, first);
+        return first == length
+                ? start
+                : new ByteWriter()
+                        .bytes(start)
+                        .bytes(flash.read(RING_START, length - first))
+                        .toArray();
+    }
+}

@@ -1,0 +1,56 @@
+package org.rouse.device.flash;
+
+import java.util.zip.CRC32;
+import org.rouse.device.Board;
+import org.rouse.wire.ByteWriter;
+
+/**
+ * Where things are in flash: two checkpoint slots, and a ring of journal records.
+ *
+ * <pre>
+ * record:      length (varint, not zero)  changes  checksum (4)
+ * checkpoint:  position (6)  length (2)   changes  checksum (4)
+ * </pre>
+ *
+ * A position counts every byte that the ring has ever been given. Checksums cover it and the format's version, so what
+ * an earlier lap or another format left behind reads as the end of the journal.
+ */
+public final class FlashLayout {
+    static final int SLOT_BYTES = 8 * 1024;
+    static final int RING_START = 2 * SLOT_BYTES;
+    public static final int RING_BYTES = Board.FLASH_BYTES - RING_START;
+    static final int CHECKSUM_BYTES = 4;
+    static final int CHECKPOINT_HEAD_BYTES = 8;
+
+    private static final int VERSION = 1;
+
+    private FlashLayout() {}
+
+    static byte[] record(long position, byte[] changes) {
+        return new ByteWriter()
+                .sized(changes)
+                .fixed(checksum(position, changes), CHECKSUM_BYTES)
+                .toArray();
+    }
+
+    static byte[] checkpoint(long position, byte[] changes) {
+        ByteWriter out =
+                new ByteWriter().fixed(position, 6).fixed(changes.length, 2).bytes(changes);
+        if (out.size() + CHECKSUM_BYTES > SLOT_BYTES) {
+            throw new IllegalStateException("a checkpoint of " + out.size() + " bytes is past the limits in Room");
+        }
+        return out.fixed(checksum(position, changes), CHECKSUM_BYTES).toArray();
+    }
+
+    static long checksum(long position, byte[] changes) {
+        CRC32 crc = new CRC32();
+        crc.update(new ByteWriter().u8(VERSION).fixed(position, 6).toArray());
+        crc.update(changes);
+        return crc.getValue();
+    }
+
+    /** Names a record on the debug port. The checksum tells it from one at that position before a wipe. */
+    static long stamp(long position, byte[] changes) {
+        return checksum(position, changes) << 32 ^ position;
+    }
+}

@@ -1,0 +1,104 @@
+package org.rouse.device.link;
+
+import static org.rouse.device.Board.WAKING_US;
+import static org.rouse.device.Uptime.MS;
+import static org.rouse.device.Uptime.NEVER;
+
+import org.rouse.device.Board;
+import org.rouse.device.battery.Account;
+import org.rouse.wire.Downlink;
+
+/** The listening that a gateway asks of a device beside its votes. The battery account pays for all of it. */
+final class Attention {
+    private final Board board;
+    private final Account account;
+
+    private long expectUntilUs;
+    private long lingerUntilUs;
+    private long attendUntilUs;
+    private long periodUs = 1;
+    private long listenUs;
+    private boolean forSafety;
+
+    Attention(Board board, Account account) {
+        this.board = board;
+        this.account = account;
+    }
+
+    /** Listens until {@link #served}, or for this long. */
+    void expect(long us) {
+        expectUntilUs = Math.max(expectUntilUs, board.uptimeUs() + us);
+    }
+
+    /** What the device was woken for has come. */
+    void served() {
+        expectUntilUs = 0;
+    }
+
+    void linger(int ms) {
+        lingerUntilUs = board.uptimeUs() + Math.min(ms * MS, Timing.LONGEST_LINGER_US);
+    }
+
+    void attend(Downlink.Attend attend) {
+        if (forSafety && !attend.safety() && board.uptimeUs() < attendUntilUs && !account.admits(false)) {
+            return;
+        }
+        forSafety = attend.safety();
+        long longestUs = account.isHalfFull() ? Timing.LONGEST_ATTEND_US : Timing.THRIFTY_ATTEND_US;
+        attendUntilUs = board.uptimeUs() + Math.min(attend.forMs() * MS, longestUs);
+        periodUs = Math.max(attend.periodMs() * MS, Timing.SHORTEST_ATTEND_PERIOD_US);
+        listenUs = attend.listenMs() * MS;
+        tick();
+    }
+
+    void tick() {
+        if (!account.admits(forSafety)) {
+            attendUntilUs = 0;
+        }
+    }
+
+    int attentiveMs() {
+        return account.mayListen() ? (int) (Math.max(0, attendUntilUs - board.uptimeUs()) / MS) : 0;
+    }
+
+    boolean listens() {
+        long nowUs = board.uptimeUs();
+        return account.mayListen()
+                && (nowUs < Math.max(expectUntilUs, lingerUntilUs)
+                        || (nowUs < attendUntilUs && nowUs < slotUs(nowUs) + listenUs));
+    }
+
+    long nextUs() {
+        long nowUs = board.uptimeUs();
+        if (!account.mayListen()) {
+            return NEVER;
+        }
+        if (nowUs < Math.max(expectUntilUs, lingerUntilUs)) {
+            return Math.max(expectUntilUs, lingerUntilUs);
+        }
+        if (nowUs >= attendUntilUs) {
+            return NEVER;
+        }
+        long slotUs = slotUs(nowUs);
+        if (nowUs < slotUs + listenUs) {
+            return Math.min(slotUs + listenUs, attendUntilUs);
+        }
+        long nextSlotUs = Math.min(
+                slotUs + periodUs, windowUs(nowUs) + board.provisioning().wakePeriodUs());
+        return nextSlotUs < attendUntilUs ? nextSlotUs - WAKING_US : NEVER;
+    }
+
+    /** The start of the newest listening slot that the device should be awake, or waking, for. */
+    private long slotUs(long nowUs) {
+        long windowUs = windowUs(nowUs);
+        return windowUs + (nowUs + WAKING_US - windowUs) / periodUs * periodUs;
+    }
+
+    /** Slots count from the newest window's opening, so a gateway need not know which of its frames was heard. */
+    private long windowUs(long nowUs) {
+        long awakeUs = nowUs + WAKING_US;
+        return awakeUs
+                - Math.floorMod(
+                        awakeUs - board.nextWindowUs(), board.provisioning().wakePeriodUs());
+    }
+}

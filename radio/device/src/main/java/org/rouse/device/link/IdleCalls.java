@@ -1,0 +1,56 @@
+package org.rouse.device.link;
+
+import org.rouse.device.Board;
+import org.rouse.device.Uptime;
+import org.rouse.device.battery.Account;
+
+/**
+ * Keeps wake calls that bring nothing from using up the overdraft, which is there for safety parts.
+ *
+ * <p>A call says neither who makes it nor why, so an overdrawn device must still listen to one. But once a few have
+ * brought no frame of its gateway, it masks calls after each for twice as long as after the last. What they cost is
+ * forgiven at the allowance, so the pause stops growing where the allowance pays for the calls that still come through.
+ */
+final class IdleCalls {
+    private static final long A_CALL_US = Board.WAKING_US + Timing.AFTER_CALL_US;
+
+    /** Loss alone can keep the frames of a few calls in a row from a device. */
+    private static final long UNPACED_US = 4 * A_CALL_US;
+
+    private final Board board;
+    private final Account account;
+    private double wastedUs;
+    private long calledUs = Long.MIN_VALUE / 2;
+    private long maskedUntilUs;
+
+    IdleCalls(Board board, Account account) {
+        this.board = board;
+        this.account = account;
+    }
+
+    void called() {
+        if (account.admits(false)) {
+            return;
+        }
+        long sinceUs = board.uptimeUs() - calledUs;
+        calledUs = board.uptimeUs();
+        wastedUs = Math.max(0, wastedUs - account.refillUs(sinceUs)) + Math.min(sinceUs, A_CALL_US);
+        if (wastedUs > UNPACED_US) {
+            maskedUntilUs = calledUs + (long) (A_CALL_US * StrictMath.pow(2, (wastedUs - UNPACED_US) / A_CALL_US));
+        }
+    }
+
+    /** A frame has come from the gateway that serves the cell, which paces its own calls. */
+    void answered() {
+        wastedUs = 0;
+        maskedUntilUs = 0;
+    }
+
+    boolean areMasked() {
+        return board.uptimeUs() < maskedUntilUs;
+    }
+
+    long nextUs() {
+        return areMasked() ? maskedUntilUs : Uptime.NEVER;
+    }
+}

@@ -1,0 +1,90 @@
+package org.rouse.device.link;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.rouse.device.Board;
+import org.rouse.device.Point;
+import org.rouse.device.memory.Memory;
+import org.rouse.device.memory.Stored;
+import org.rouse.tuples.Condition;
+import org.rouse.tuples.Value;
+import org.rouse.wire.Cover;
+import org.rouse.wire.Op;
+import org.rouse.wire.Pacing;
+
+/**
+ * Guesses what a wake call is for, so that the device can vote without waiting for its prepare. It expects a part like
+ * the last. A wrong guess costs a frame and changes nothing.
+ */
+final class Readiness {
+    private static final int NO_POINT = -1;
+
+    private final Board board;
+    private final Memory memory;
+    private int point;
+    private long lockedUs = Long.MIN_VALUE / 2;
+
+    Readiness(Board board, Memory memory) {
+        this.board = board;
+        this.memory = memory;
+        point = memory.points().size() == 1 ? 0 : NO_POINT;
+    }
+
+    /** The device has said ok to this part. */
+    void prepared(List<Op> ops) {
+        Op op = ops.get(0);
+        Point.Role fitting = op instanceof Op.Put ? Point.Role.ACTUATOR : Point.Role.SENSOR;
+        point = Cover.couldCover(ops) && memory.points().get(op.point()).role() == fitting ? op.point() : NO_POINT;
+    }
+
+    /** At the start of a turn. */
+    void tick() {
+        if (!memory.locks().isEmpty()) {
+            lockedUs = board.uptimeUs();
+        }
+    }
+
+    boolean heedsCall() {
+        return !memory.locks().isEmpty() || Pacing.heedsCallAfter(board.uptimeUs() - lockedUs);
+    }
+
+    /** The ops to lock now, if any. A put among them only stands in for the one that is to come. */
+    Optional<List<Op>> guess(long nowMs) {
+        if (point == NO_POINT || !Pacing.answersCallAfter(board.uptimeUs() - lockedUs)) {
+            return Optional.empty();
+        }
+        Point guessed = memory.points().get(point);
+        Optional<Op> op =
+                switch (guessed.role()) {
+                    case ACTUATOR -> standIn(guessed).map(value -> new Op.Put(point, value));
+                    // The lock is on the very value, which a restless sensor would soon break.
+                    case SENSOR ->
+                        memory.bag().of(point).stream()
+                                .map(Stored::value)
+                                .filter(value ->
+                                        Cover.isSmall(value) && nowMs - memory.clockMs() >= Timing.STEADY_SENSOR_MS)
+                                .findFirst()
+                                .map(value -> new Op.Rd(point, Condition.equalTo(value)));
+                    case EVENT, SLOT -> Optional.empty();
+                };
+        return op.map(List::of);
+    }
+
+    private static Optional<Value> standIn(Point actuator) {
+        List<Value> ends = Stream.of(actuator.min(), actuator.max())
+                .filter(Objects::nonNull)
+                .<Value>map(Value::of)
+                .toList();
+        return switch (actuator.type()) {
+            case BOOLEAN -> Optional.of(Value.of(false));
+            case NUMBER ->
+                ends.stream().allMatch(Cover::isSmall)
+                        ? Optional.of(ends.isEmpty() ? Value.of(BigDecimal.ZERO) : ends.get(0))
+                        : Optional.empty();
+            case STRING -> Optional.empty();
+        };
+    }
+}

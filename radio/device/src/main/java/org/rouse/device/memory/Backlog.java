@@ -1,0 +1,97 @@
+package org.rouse.device.memory;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rouse.tuples.Value;
+import org.rouse.wire.Uplink;
+import org.rouse.wire.ValueCodec;
+
+/** The samples that the log does not have yet, in order. */
+public final class Backlog {
+    private static final int OVERHEAD_BYTES = 12;
+    private static final int REPORT_BYTES = 200;
+
+    private final ArrayDeque<Change.Sampled> samples = new ArrayDeque<>(2);
+    private long logged;
+    private long loggedAtMs;
+    private int bytes;
+    private long heartbeat;
+
+    public Backlog(long logged, long loggedAtMs) {
+        this.logged = logged;
+        this.loggedAtMs = loggedAtMs;
+    }
+
+    public long logged() {
+        return logged;
+    }
+
+    public long loggedAtMs() {
+        return loggedAtMs;
+    }
+
+    public long newest() {
+        return logged + samples.size();
+    }
+
+    public long newestAtMs() {
+        return samples.isEmpty() ? loggedAtMs : samples.getLast().atMs();
+    }
+
+    public List<Change.Sampled> samples() {
+        return List.copyOf(samples);
+    }
+
+    public boolean hasOnlyAHeartbeat() {
+        return samples.size() == 1 && heartbeat == newest();
+    }
+
+    /** The newest sample tells nothing new. Flash does not keep this, since a boot follows it with news. */
+    public void markHeartbeat() {
+        heartbeat = newest();
+    }
+
+    public boolean hasRoomFor(@Nullable Value value) {
+        return bytes + bytesFor(value) <= Room.BACKLOG_BYTES;
+    }
+
+    public void add(Change.Sampled sample) {
+        samples.add(sample);
+        bytes += bytesFor(sample.value());
+    }
+
+    public void dropUpTo(long number) {
+        for (; logged < number && !samples.isEmpty(); logged++) {
+            Change.Sampled sample = samples.remove();
+            bytes -= bytesFor(sample.value());
+            loggedAtMs = sample.atMs();
+        }
+    }
+
+    /** The oldest samples above {@code after}, about a frame's worth. Those up to {@code cut} predate this boot. */
+    public List<Uplink.Sample> report(long after, long cut, long nowMs) {
+        List<Uplink.Sample> report = new ArrayList<>();
+        long number = logged;
+        long previousAtMs = loggedAtMs;
+        int reportBytes = 0;
+        for (Change.Sampled sample : samples) {
+            number++;
+            if (number > after) {
+                reportBytes += bytesFor(sample.value());
+                if (reportBytes > REPORT_BYTES) {
+                    break;
+                }
+                long ms = Math.max(0, number <= cut ? sample.atMs() - previousAtMs : nowMs - sample.atMs());
+                report.add(new Uplink.Sample(number, sample.kind(), sample.point(), sample.value(), number <= cut, ms));
+            }
+            previousAtMs = sample.atMs();
+        }
+        return report;
+    }
+
+    private static int bytesFor(@Nullable Value value) {
+        return OVERHEAD_BYTES + (value == null ? 0 : ValueCodec.sizeOf(value));
+    }
+}

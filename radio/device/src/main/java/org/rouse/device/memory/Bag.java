@@ -1,0 +1,100 @@
+package org.rouse.device.memory;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.rouse.device.Point;
+import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.Entry;
+import org.rouse.tuples.Tuple;
+import org.rouse.wire.Op;
+
+/** A device's tuples, point by point and oldest first, and what an op means for them. */
+public final class Bag {
+    private final List<Point> points;
+    private final List<List<Stored>> tuples = new ArrayList<>();
+
+    public Bag(List<Point> points) {
+        this.points = points;
+        points.forEach(point -> tuples.add(new ArrayList<>(1)));
+    }
+
+    public Bag copy() {
+        Bag copy = new Bag(points);
+        for (int point = 0; point < points.size(); point++) {
+            copy.tuples.get(point).addAll(tuples.get(point));
+        }
+        return copy;
+    }
+
+    public List<Stored> of(int point) {
+        return tuples.get(point);
+    }
+
+    public List<Entry> entries() {
+        List<Entry> entries = new ArrayList<>();
+        for (int point = 0; point < points.size(); point++) {
+            for (Stored tuple : of(point)) {
+                entries.add(new Entry(tuple.id(), Tuple.point(points.get(point).name(), tuple.value())));
+            }
+        }
+        return entries;
+    }
+
+    public int bytes() {
+        int bytes = 0;
+        for (List<Stored> ofPoint : tuples) {
+            for (Stored tuple : ofPoint) {
+                bytes += Stored.bytesFor(tuple.value());
+            }
+        }
+        return bytes;
+    }
+
+    /** A sensor's or an actuator's tuple replaces the one before it. */
+    public void add(int point, Stored tuple) {
+        Point.Role role = points.get(point).role();
+        if (role == Point.Role.SENSOR || role == Point.Role.ACTUATOR) {
+            of(point).clear();
+        }
+        of(point).add(tuple);
+    }
+
+    /** Whether the op's pattern is met. A put, a hold and a release have none. */
+    public boolean meets(Op op) {
+        return op instanceof Op.Put || isClaim(op) || find(op).isPresent() != (op instanceof Op.None);
+    }
+
+    /** Carries out the op at this index of this part, and gives the tuple that it put or took. */
+    public Optional<Stored> perform(long number, int index, Op op) {
+        if (op instanceof Op.Put put) {
+            Stored tuple = new Stored(DeviceTupleIds.put(number, index), put.value(), 0);
+            add(op.point(), tuple);
+            return Optional.of(tuple);
+        }
+        Optional<Stored> taken = op.writes() && !isClaim(op) ? find(op) : Optional.empty();
+        taken.ifPresent(of(op.point())::remove);
+        return taken;
+    }
+
+    private static boolean isClaim(Op op) {
+        return op instanceof Op.Hold || op instanceof Op.Release;
+    }
+
+    private Optional<Stored> find(Op op) {
+        return of(op.point()).stream().filter(named(op)).findFirst();
+    }
+
+    private static Predicate<Stored> named(Op op) {
+        if (op instanceof Op.Rd rd) {
+            return tuple -> rd.condition().accepts(tuple.value());
+        } else if (op instanceof Op.None none) {
+            return tuple -> none.condition().accepts(tuple.value());
+        } else if (op instanceof Op.Get get) {
+            return tuple -> get.value().equals(tuple.value());
+        }
+        long event = op instanceof Op.RdEvent rd ? rd.sample() : ((Op.GetEvent) op).sample();
+        return tuple -> DeviceTupleIds.sampleNumber(tuple.id()) == event;
+    }
+}

@@ -1,0 +1,86 @@
+package org.rouse.device.memory;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rouse.device.Fitness;
+import org.rouse.tuples.Value;
+import org.rouse.wire.Downlink;
+import org.rouse.wire.Op;
+import org.rouse.wire.Uplink.Sample.Kind;
+
+/**
+ * One step of what a device keeps in flash. A journal record is a list of them, and so is a checkpoint. Times are in
+ * {@link Memory#clockMs() powered time}.
+ */
+public sealed interface Change {
+    /** Forgets everything but the battery account, and takes the snapshot. Incarnation zero makes the device blank. */
+    record Joined(int address, int incarnation, long floor, List<Downlink.Held> tuples) implements Change {
+        public static final Joined BLANK = new Joined(0, 0, 0, List.of());
+    }
+
+    /** Takes the next sample number. A reading is published, or held back if a lock stands in its way. */
+    record Sampled(Kind kind, int point, @Nullable Value value, long atMs) implements Change {}
+
+    record Locked(long number, int ask, long sample, List<Op> ops) implements Change {}
+
+    /** Makes the lock just taken an offer. */
+    record Offered(long number) implements Change {}
+
+    /** Ends an offer whose number the shard has given to a part of its own, and leaves the number unseen. */
+    record Retracted(long number) implements Change {}
+
+    /** Takes a lock that is ready for any part which its cover covers. It is the device's only lock then. */
+    record Readied(long number, long sample, List<Op> ops) implements Change {}
+
+    /** Makes the ready lock an ordinary one, for the part that has turned out to have its number. */
+    record Narrowed(List<Op> ops) implements Change {}
+
+    record Withdrew(long number) implements Change {}
+
+    /** The part that a withdrawn ready lock has been narrowed to is true after all. */
+    record Renewed(long number) implements Change {}
+
+    record Applied(long number) implements Change {}
+
+    /** Finishes a number, whether it is locked or not. */
+    record Released(long number) implements Change {}
+
+    record Floor(long floor) implements Change {}
+
+    record Logged(long sample) implements Change {}
+
+    record Expired(int point, long sample) implements Change {}
+
+    /** The time of a timed hold is up. */
+    record Lapsed(int point, int level) implements Change {}
+
+    /** A change to {@link LinkMemory}. */
+    sealed interface OfLink extends Change {}
+
+    /** Frame counts below this may have been used. */
+    record Reserved(long count) implements OfLink {}
+
+    /** The wake groups, and the frame that gave them. */
+    record Grouped(int epoch, long counter, List<Integer> groups) implements OfLink {}
+
+    record Tuned(Downlink.Path path) implements OfLink {}
+
+    /** How far the battery account is below full. */
+    record Spent(long ms) implements Change {}
+
+    /** In a checkpoint: a tuple of the bag, or a sample that is held back. */
+    record Kept(int point, Stored tuple, boolean held) implements Change {}
+
+    /** In a checkpoint: a hold that is in force. */
+    record Holding(long id, Op.Hold op) implements Change {
+        public Stored tuple() {
+            return new Stored(id, op.value(), 0);
+        }
+    }
+
+    /** In a checkpoint: what the samples that are logged already have left behind. */
+    record Counted(long logged, long loggedAtMs, Fitness fitness) implements Change {}
+
+    /** In a checkpoint: takes the next sample number for a sample that has had its effect on the bag. */
+    record Unlogged(Sampled sample) implements Change {}
+}

@@ -1,0 +1,334 @@
+package org.rouse.device.memory;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.rouse.device.Fitness;
+import org.rouse.device.Point;
+import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.Value;
+import org.rouse.wire.Op;
+
+/**
+ * All that a device keeps across a power cut. It changes by {@link #apply} alone, which reads neither clock nor board,
+ * so replaying flash rebuilds it exactly.
+ *
+ * <pre>
+ * a number:   unseen --Locked--> locked --Applied or Released--> finished --Floor--> below the floor
+ *             unseen --Released--> finished;  unseen or locked --Floor--> below the floor
+ * a reading:  Sampled --> published, or held while it would break a lock or its point holds another
+ *             held --the last lock in its way ends--> published
+ * </pre>
+ *
+ * A number never moves left, so a late or repeated frame finds nothing to change.
+ */
+public final class Memory {
+    private final List<Point> points;
+    private final NavigableMap<Long, Lock> locks = new TreeMap<>();
+    private final TreeSet<Long> finished = new TreeSet<>();
+    private final LinkMemory link = new LinkMemory();
+    private final List<Change.Kept> held = new ArrayList<>();
+    private Plant plant;
+    private Backlog backlog = new Backlog(0, 0);
+
+    private int address;
+    private int incarnation;
+    private long floor;
+
+    private Fitness fitness = Fitness.OK;
+    private long spentMs;
+
+    public Memory(List<Point> points) {
+        this.points = points;
+        this.plant = new Plant(points, List.of());
+    }
+
+    /** Adds to {@code effects} what is to happen once the change is in flash. */
+    public void apply(Change change, List<Effect> effects) {
+        if (change instanceof Change.Joined joined) {
+            join(joined, effects);
+        } else if (change instanceof Change.Sampled sampled) {
+            sample(sampled, effects);
+        } else if (change instanceof Change.Locked locked) {
+            long number = locked.number();
+            locks.put(number, new Lock(number, locked.ops(), new Lock.Asked(locked.ask()), locked.sample(), false));
+            effects.add(new Effect.Locked(number));
+        } else if (change instanceof Change.Offered offer) {
+            locks.computeIfPresent(offer.number(), (n, lock) -> lock.on(new Lock.Offered()));
+        } else if (change instanceof Change.Readied readied) {
+            Lock.Ready ready = Lock.Ready.of(points, readied.ops().get(0));
+            locks.put(readied.number(), new Lock(readied.number(), readied.ops(), ready, readied.sample(), false));
+            effects.add(new Effect.Readied(readied.number()));
+        } else if (change instanceof Change.Narrowed narrowed) {
+            locks.replaceAll((n, lock) -> lock.basis() instanceof Lock.Ready ? lock.narrowedTo(narrowed.ops()) : lock);
+            publishUnblocked(effects);
+        } else if (change instanceof Change.Retracted retracted) {
+            unlock(retracted.number(), effects);
+        } else if (change instanceof Change.Withdrew withdrew) {
+            locks.computeIfPresent(withdrew.number(), (n, lock) -> lock.withdrawn(true));
+        } else if (change instanceof Change.Renewed renewed) {
+            locks.computeIfPresent(renewed.number(), (n, lock) -> lock.withdrawn(false));
+        } else if (change instanceof Change.Applied applied) {
+            perform(applied.number(), effects);
+            finish(applied.number(), effects);
+        } else if (change instanceof Change.Released released) {
+            finish(released.number(), effects);
+        } else if (change instanceof Change.Floor raised) {
+            floor = raised.floor();
+            List.copyOf(locks.headMap(floor).keySet()).forEach(number -> finish(number, effects));
+            finished.headSet(floor).clear();
+        } else if (change instanceof Change.Logged logged) {
+            backlog.dropUpTo(logged.sample());
+        } else if (change instanceof Change.Lapsed lapsed) {
+            plant.lapse(lapsed, effects);
+        } else if (change instanceof Change.Expired expired) {
+            plant.bag
+                    .perform(0, 0, new Op.GetEvent(expired.point(), expired.sample()))
+                    .ifPresent(event -> effects.add(new Effect.Expire(expired.point(), event)));
+        } else {
+            set(change);
+        }
+    }
+
+    /** The changes that rebuild this memory from nothing. */
+    public List<Change> checkpoint() {
+        List<Change> changes = new ArrayList<>(List.of(
+                new Change.Joined(address, incarnation, floor, List.of()),
+                new Change.Counted(backlog.logged(), backlog.loggedAtMs(), fitness),
+                new Change.Spent(spentMs)));
+        changes.addAll(link.checkpoint());
+        backlog.samples().forEach(sample -> changes.add(new Change.Unlogged(sample)));
+        finished.forEach(number -> changes.add(new Change.Released(number)));
+        for (int point = 0; point < points.size(); point++) {
+            for (Stored tuple : plant.bag.of(point)) {
+                changes.add(new Change.Kept(point, tuple, false));
+            }
+        }
+        for (Lock lock : locks.values()) {
+            changes.add(
+                    lock.basis() instanceof Lock.Ready
+                            ? new Change.Readied(lock.number(), lock.sample(), lock.ops())
+                            : new Change.Locked(
+                                    lock.number(),
+                                    lock.basis() instanceof Lock.Asked asked ? asked.ask() : 0,
+                                    lock.sample(),
+                                    lock.ops()));
+            if (lock.basis() instanceof Lock.Offered) {
+                changes.add(new Change.Offered(lock.number()));
+            }
+            if (lock.withdrawn()) {
+                changes.add(new Change.Withdrew(lock.number()));
+            }
+        }
+        changes.addAll(held);
+        changes.addAll(plant.holds.all());
+        return changes;
+    }
+
+    /** Notes a fresh check of a lock. It needs no flash: after a power cut the vote is only older than it might be. */
+    public Lock recheck(Lock lock, int ask) {
+        Lock checked = new Lock(lock.number(), lock.ops(), new Lock.Asked(ask), backlog.newest(), lock.withdrawn());
+        locks.put(lock.number(), checked);
+        return checked;
+    }
+
+    public List<Point> points() {
+        return points;
+    }
+
+    public boolean isBlank() {
+        return incarnation == 0;
+    }
+
+    public int address() {
+        return address;
+    }
+
+    public int incarnation() {
+        return incarnation;
+    }
+
+    public long floor() {
+        return floor;
+    }
+
+    public boolean isOver(long number) {
+        return number < floor || finished.contains(number);
+    }
+
+    public boolean hasOffer() {
+        return locks().stream().anyMatch(lock -> lock.basis() instanceof Lock.Offered);
+    }
+
+    /** The number that the shard will give out next, unless this device has missed some. */
+    public long nextNumber() {
+        return Math.max(
+                floor, 1 + Math.max(finished.isEmpty() ? 0 : finished.last(), locks.isEmpty() ? 0 : locks.lastKey()));
+    }
+
+    public boolean hasRoomForNumber() {
+        return finished.size() + locks.size() < Room.NUMBERS;
+    }
+
+    public @Nullable Lock lock(long number) {
+        return locks.get(number);
+    }
+
+    /** Lowest number first. */
+    public Collection<Lock> locks() {
+        return locks.values();
+    }
+
+    public Bag bag() {
+        return plant.bag;
+    }
+
+    public Holds holds() {
+        return plant.holds;
+    }
+
+    public @Nullable Stored output(int point) {
+        return plant.output(point);
+    }
+
+    public Backlog backlog() {
+        return backlog;
+    }
+
+    public int heldAt(int point) {
+        return (int) held.stream().filter(kept -> kept.point() == point).count();
+    }
+
+    public int poolBytes() {
+        int bytes = plant.bag.bytes() + plant.holds.bytes();
+        for (Lock lock : locks.values()) {
+            bytes += Lock.bytesFor(lock.ops()) + (lock.basis() instanceof Lock.Ready ? Room.FOR_READY_VALUE_BYTES : 0);
+        }
+        for (Change.Kept kept : held) {
+            bytes += Stored.bytesFor(kept.tuple().value());
+        }
+        return bytes;
+    }
+
+    /** The newest word on it in the samples. */
+    public Fitness fitness() {
+        return fitness;
+    }
+
+    /** A sensor's newest numbered reading, whether published or held back. */
+    public @Nullable Value newestAt(int point) {
+        Value newest = plant.bag.of(point).isEmpty()
+                ? null
+                : plant.bag.of(point).get(0).value();
+        for (Change.Kept kept : held) {
+            newest = kept.point() == point ? kept.tuple().value() : newest;
+        }
+        return newest;
+    }
+
+    /** The newest sample's time. A boot counts on from it, so this powered time never runs ahead of real time. */
+    public long clockMs() {
+        return backlog.newestAtMs();
+    }
+
+    public long spentMs() {
+        return spentMs;
+    }
+
+    public LinkMemory link() {
+        return link;
+    }
+
+    private void set(Change change) {
+        if (change instanceof Change.OfLink ofLink) {
+            link.apply(ofLink);
+        } else if (change instanceof Change.Holding hold) {
+            plant.holds.put(hold);
+        } else if (change instanceof Change.Spent spent) {
+            spentMs = spent.ms();
+        } else if (change instanceof Change.Kept kept) {
+            if (kept.held()) {
+                held.add(kept);
+            } else {
+                plant.bag.add(kept.point(), kept.tuple());
+            }
+        } else if (change instanceof Change.Counted counted) {
+            backlog = new Backlog(counted.logged(), counted.loggedAtMs());
+            fitness = counted.fitness();
+        } else {
+            backlog.add(((Change.Unlogged) change).sample());
+        }
+    }
+
+    private void join(Change.Joined joined, List<Effect> effects) {
+        locks.keySet().forEach(number -> effects.add(new Effect.Unlocked(number)));
+        locks.clear();
+        finished.clear();
+        held.clear();
+        plant = new Plant(points, joined.tuples());
+        backlog = new Backlog(0, 0);
+        address = joined.address();
+        incarnation = joined.incarnation();
+        floor = joined.floor();
+        fitness = Fitness.OK;
+        link.joined();
+        if (!isBlank()) {
+            effects.add(new Effect.Restore(floor, joined.tuples()));
+        }
+    }
+
+    private void sample(Change.Sampled sampled, List<Effect> effects) {
+        backlog.add(sampled);
+        for (Fitness told : Fitness.values()) {
+            fitness = told.sample() == sampled.kind() ? told : fitness;
+        }
+        Value value = sampled.value();
+        if (value != null) {
+            long atMs = points.get(sampled.point()).role() == Point.Role.EVENT ? sampled.atMs() : 0;
+            Stored tuple = new Stored(DeviceTupleIds.sampled(incarnation, backlog.newest()), value, atMs);
+            held.add(new Change.Kept(sampled.point(), tuple, true));
+            publishUnblocked(effects);
+        }
+    }
+
+    private void perform(long number, List<Effect> effects) {
+        Lock lock = locks.get(number);
+        if (lock == null) {
+            throw new IllegalStateException("part " + number + " is applied without its lock");
+        }
+        plant.perform(lock, effects);
+    }
+
+    private void finish(long number, List<Effect> effects) {
+        finished.add(number);
+        unlock(number, effects);
+    }
+
+    private void unlock(long number, List<Effect> effects) {
+        if (locks.remove(number) != null) {
+            effects.add(new Effect.Unlocked(number));
+            publishUnblocked(effects);
+        }
+    }
+
+    private void publishUnblocked(List<Effect> effects) {
+        boolean[] blocked = new boolean[points.size()];
+        for (var samples = held.iterator(); samples.hasNext(); ) {
+            Change.Kept sample = samples.next();
+            int point = sample.point();
+            Point.Role role = points.get(point).role();
+            blocked[point] |= locks().stream()
+                    .anyMatch(
+                            lock -> lock.isBrokenBy(point, role, sample.tuple().value()));
+            if (!blocked[point]) {
+                samples.remove();
+                plant.bag.add(point, sample.tuple());
+                effects.add(new Effect.Publish(point, sample.tuple()));
+            }
+        }
+    }
+}

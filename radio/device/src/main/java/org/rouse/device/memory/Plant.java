@@ -1,0 +1,84 @@
+package org.rouse.device.memory;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rouse.device.Point;
+import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.wire.Downlink;
+import org.rouse.wire.Op;
+
+/** A device's bag together with its holds: what a committed part does to them, and which outputs move for it. */
+final class Plant {
+    final Bag bag;
+    final Holds holds = new Holds();
+    private final List<Point> points;
+
+    /** From a snapshot. */
+    Plant(List<Point> points, List<Downlink.Held> tuples) {
+        this.points = points;
+        this.bag = new Bag(points);
+        for (Downlink.Held tuple : tuples) {
+            if (tuple.level() == 0) {
+                bag.add(tuple.point(), new Stored(tuple.id(), tuple.value(), 0));
+            } else {
+                holds.put(new Change.Holding(tuple.id(), new Op.Hold(tuple.point(), tuple.level(), tuple.value(), 0)));
+            }
+        }
+    }
+
+    /** What should drive the point if it is an actuator: its highest hold, or else its tuple. */
+    @Nullable
+    Stored output(int point) {
+        Stored hold = holds.highest(point);
+        return hold != null || bag.of(point).isEmpty() ? hold : bag.of(point).get(0);
+    }
+
+    void perform(Lock lock, List<Effect> effects) {
+        long number = lock.number();
+        for (int index = 0; index < lock.ops().size(); index++) {
+            Op op = lock.ops().get(index);
+            long id = DeviceTupleIds.put(number, index);
+            Stored before = output(op.point());
+            if (op instanceof Op.Hold hold) {
+                holds.put(new Change.Holding(id, hold));
+                effects.add(new Effect.Hold(number, op.point(), new Stored(id, hold.value(), 0)));
+                follow(number, op.point(), before, effects);
+            } else if (op instanceof Op.Release release) {
+                holds.remove(op.point(), release.level());
+                effects.add(new Effect.Release(number, op.point(), id));
+                follow(number, op.point(), before, effects);
+            } else {
+                bag.perform(number, index, op).ifPresent(tuple -> effects.add(effectOf(number, op, tuple)));
+            }
+        }
+    }
+
+    void lapse(Change.Lapsed lapsed, List<Effect> effects) {
+        Stored before = output(lapsed.point());
+        Change.Holding hold = requireNonNull(holds.remove(lapsed.point(), lapsed.level()));
+        effects.add(new Effect.Lapse(lapsed.point(), hold.tuple()));
+        follow(0, lapsed.point(), before, effects);
+    }
+
+    /** Moves the output if something else drives it now. */
+    private void follow(long number, int point, @Nullable Stored before, List<Effect> effects) {
+        Stored now = output(point);
+        if (now != null && !now.equals(before)) {
+            effects.add(new Effect.Act(number, point, now));
+        }
+    }
+
+    private Effect effectOf(long number, Op op, Stored tuple) {
+        if (!(op instanceof Op.Put)) {
+            return new Effect.Take(number, op.point(), tuple);
+        }
+        if (holds.highest(op.point()) != null) {
+            return new Effect.Base(number, op.point(), tuple);
+        }
+        return points.get(op.point()).role() == Point.Role.ACTUATOR
+                ? new Effect.Act(number, op.point(), tuple)
+                : new Effect.Add(number, op.point(), tuple);
+    }
+}

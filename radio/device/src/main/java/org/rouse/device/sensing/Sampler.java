@@ -1,0 +1,229 @@
+package org.rouse.device.sensing;
+
+import static org.rouse.device.Uptime.MS;
+
+import java.math.BigDecimal;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.rouse.device.Board;
+import org.rouse.device.Fitness;
+import org.rouse.device.Point;
+import org.rouse.device.Reading;
+import org.rouse.device.Uptime;
+import org.rouse.device.commit.Voter;
+import org.rouse.device.memory.Backlog;
+import org.rouse.device.memory.Change;
+import org.rouse.device.memory.ChangeLog;
+import org.rouse.device.memory.Memory;
+import org.rouse.device.memory.Room;
+import org.rouse.device.memory.Stored;
+import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.Value;
+import org.rouse.wire.Uplink.Sample.Kind;
+import org.rouse.wire.ValueCodec;
+
+/**
+ * Turns what the board senses into numbered samples, and withdraws the votes that it makes untrue.
+ *
+ * <pre>
+ * sensed --> numbered, in flash          sensed, no room --> owed --room--> numbered
+ * </pre>
+ *
+ * Of a sensor only the newest value is owed, and of an event only the news that one was lost. A vote is withdrawn when
+ * the value is sensed, and a point that owes a value takes no new lock, so being behind never makes an ok untrue.
+ */
+public final class Sampler {
+    private static final int EARLY_EVENTS = 16;
+    /** Events that occur before the device has joined are kept in RAM for this long. */
+    private static final long EARLY_EVENT_US = 10 * Uptime.SECOND;
+
+    private record Sensed(Reading reading, long atUptimeUs) {}
+
+    private final Board board;
+    private final Memory memory;
+    private final ChangeLog changes;
+    private final Voter voter;
+
+    private final ArrayDeque<Sensed> earlyEvents = new ArrayDeque<>(0);
+    private final OwedReadings owedReadings;
+    private final TreeSet<Integer> owedOverflows = new TreeSet<>();
+    private boolean owesBoot;
+    private long clockAtBootMs;
+
+    public Sampler(Board board, Memory memory, ChangeLog changes, Voter voter, OwedReadings owedReadings) {
+        this.board = board;
+        this.memory = memory;
+        this.changes = changes;
+        this.voter = voter;
+        this.owedReadings = owedReadings;
+    }
+
+    /** After a boot or a join. */
+    public void start() {
+        clockAtBootMs = memory.clockMs();
+        owedReadings.clear();
+        owedOverflows.clear();
+        owesBoot = true;
+        earlyEvents.removeIf(event -> board.uptimeUs() - event.atUptimeUs > EARLY_EVENT_US);
+        if (!earlyEvents.isEmpty()) {
+            // Sample times never go back, so the join is dated with the first event that waited for it.
+            owesBoot = !number(Kind.BOOT, 0, null, earlyEvents.element().atUptimeUs);
+            earlyEvents.forEach(event -> numberEvent(event.reading, event.atUptimeUs));
+            earlyEvents.clear();
+        }
+        fitnessChanged();
+        for (int point = 0; point < memory.points().size(); point++) {
+            if (roleOf(point) == Point.Role.SENSOR) {
+                board.sense(point).ifPresent(this::sampled);
+            }
+        }
+    }
+
+    public void sampled(Reading reading) {
+        Point.Role role = roleOf(reading.point());
+        if (memory.isBlank()) {
+            if (role == Point.Role.EVENT && earlyEvents.size() < EARLY_EVENTS) {
+                earlyEvents.add(new Sensed(reading, board.uptimeUs()));
+            }
+            return;
+        }
+        if (role == Point.Role.SENSOR && isInDeadband(reading)) {
+            owedReadings.remove(reading.point());
+            return;
+        }
+        if (role == Point.Role.SENSOR) {
+            owedReadings.put(reading);
+            catchUp();
+        } else if (role == Point.Role.EVENT) {
+            catchUp();
+            numberEvent(reading, board.uptimeUs());
+        }
+        voter.sensed(reading);
+    }
+
+    public void fitnessChanged() {
+        catchUp();
+        voter.fitnessChanged();
+    }
+
+    public long nowMs() {
+        return clockAtBootMs + board.uptimeUs() / MS;
+    }
+
+    public void tick() {
+        for (int point = 0; point < memory.points().size(); point++) {
+            for (Stored event : expiring(point)) {
+                if (event.atMs() + memory.points().get(point).expiresMs() <= nowMs()) {
+                    changes.write(new Change.Expired(point, DeviceTupleIds.sampleNumber(event.id())));
+                }
+            }
+        }
+        catchUp();
+        if (heartbeatUs() <= board.uptimeUs() && number(board.fitness().sample(), 0, null, board.uptimeUs())) {
+            memory.backlog().markHeartbeat();
+        }
+    }
+
+    public long nextUs() {
+        long nextUs = Uptime.NEVER;
+        for (int point = 0; point < memory.points().size(); point++) {
+            for (Stored event : expiring(point)) {
+                nextUs = Math.min(
+                        nextUs, (event.atMs() + memory.points().get(point).expiresMs() - clockAtBootMs) * MS);
+            }
+        }
+        return nextUs;
+    }
+
+    /** The first window after some quiet minutes, which the receiver is on for anyway. A sample on its way will do as well. */
+    public long heartbeatUs() {
+        Backlog backlog = memory.backlog();
+        if (backlog.newest() > backlog.logged()) {
+            return Uptime.NEVER;
+        }
+        long dueUs = (memory.clockMs() - clockAtBootMs) * MS
+                + quietUs(board.provisioning().hardwareId() + backlog.newest());
+        return dueUs
+                + Math.floorMod(
+                        board.nextWindowUs() - dueUs, board.provisioning().wakePeriodUs());
+    }
+
+    private boolean isInDeadband(Reading reading) {
+        BigDecimal deadband = memory.points().get(reading.point()).deadband();
+        Value last = deadband == null ? null : memory.newestAt(reading.point());
+        return deadband != null && last != null && last.isWithin(deadband, reading.value());
+    }
+
+    private List<Stored> expiring(int point) {
+        if (roleOf(point) != Point.Role.EVENT || memory.points().get(point).expiresMs() == 0) {
+            return List.of();
+        }
+        return memory.bag().of(point).stream()
+                .filter(event -> memory.locks().stream()
+                        .noneMatch(
+                                lock -> lock.vouchesFor(point, DeviceTupleIds.sampleNumber(event.id()), event.value())))
+                .toList();
+    }
+
+    private void catchUp() {
+        long nowUs = board.uptimeUs();
+        if (memory.isBlank() || (owesBoot && !number(Kind.BOOT, 0, null, nowUs))) {
+            return;
+        }
+        // A shard may take BOOT to mean fit, so a fault that outlasts a power cut is told again.
+        Fitness fitness = board.fitness();
+        boolean tellsFitness = fitness != memory.fitness() || (owesBoot && fitness != Fitness.OK);
+        owesBoot = false;
+        if (tellsFitness) {
+            number(fitness.sample(), 0, null, nowUs);
+        }
+        owedReadings.removeIf(reading -> fits(reading, memory.heldAt(reading.point()), Room.POOL_FOR_READINGS_BYTES)
+                && number(Kind.READING, reading.point(), reading, nowUs));
+        owedOverflows.removeIf(point -> number(Kind.OVERFLOW, point, null, nowUs));
+    }
+
+    private void numberEvent(Reading event, long atUptimeUs) {
+        int point = event.point();
+        int tuples = memory.bag().of(point).size() + memory.heldAt(point);
+        if (owesBoot
+                || !fits(event, tuples, Room.POOL_FOR_EVENTS_BYTES)
+                || !number(Kind.READING, point, event, atUptimeUs)) {
+            owedOverflows.add(point);
+        }
+    }
+
+    private boolean fits(Reading reading, int tuples, int poolLimitBytes) {
+        return tuples < Room.TUPLES_A_POINT
+                && ValueCodec.isReadable(reading.value())
+                && ValueCodec.sizeOf(reading.value()) <= Room.SAMPLE_VALUE_BYTES
+                && memory.poolBytes() + Stored.bytesFor(reading.value()) <= poolLimitBytes;
+    }
+
+    private boolean number(Kind kind, int point, @Nullable Reading reading, long atUptimeUs) {
+        var sample = new Change.Sampled(
+                kind, point, reading == null ? null : reading.value(), clockAtBootMs + atUptimeUs / MS);
+        if (!memory.backlog().hasRoomFor(sample.value())) {
+            return false;
+        }
+        changes.write(sample);
+        if (reading != null) {
+            board.log()
+                    .numbered(
+                            reading,
+                            DeviceTupleIds.sampled(
+                                    memory.incarnation(), memory.backlog().newest()));
+        }
+        return true;
+    }
+
+    /** How long a device stays quiet before a heartbeat: 8 to 10 minutes, spread so that a cell falls out of step. */
+    private static long quietUs(long salt) {
+        return 8 * Uptime.MINUTE + Math.floorMod((salt * 0x9e3779b97f4a7c15L) >>> 20, 2 * Uptime.MINUTE);
+    }
+
+    private Point.Role roleOf(int point) {
+        return memory.points().get(point).role();
+    }
+}
