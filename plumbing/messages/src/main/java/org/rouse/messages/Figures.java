@@ -1,7 +1,12 @@
 package org.rouse.messages;
 
+import com.google.protobuf.CodedOutputStream;
 import java.util.Comparator;
+import java.util.List;
 import org.rouse.messages.proto.BatteryRow;
+import org.rouse.messages.proto.CellRow;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.LockRow;
 import org.rouse.messages.proto.TimelineRow;
 
@@ -14,6 +19,10 @@ public final class Figures {
 
     public static final long WAIT_INTERVAL_US = 5_000_000;
     public static final int WAIT_INTERVALS = 60;
+    /** Where the buckets of the histogram for Prometheus end. One more has no end. */
+    public static final List<Long> WAIT_BOUNDS_MS = List.of(
+            10L, 25L, 50L, 75L, 100L, 150L, 200L, 250L, 300L, 400L, 500L, 750L, 1_000L, 2_500L, 5_000L, 15_000L,
+            60_000L);
 
     public static final Comparator<BatteryRow> WORST_FIRST = Comparator.comparing(BatteryRow::getLow)
             .thenComparingDouble(BatteryRow::getEstimatedUa)
@@ -24,13 +33,35 @@ public final class Figures {
     public static final Comparator<TimelineRow> NEWEST_FIRST =
             Comparator.comparingLong(TimelineRow::getBegunUs).reversed().thenComparing(TimelineRow::getTxn);
 
+    public static final Comparator<CellRow> BUSIEST_FIRST = Comparator.comparing(
+                    (CellRow cell) -> cell.getGateway().isEmpty())
+            .thenComparingDouble(CellRow::getChannelUse)
+            .reversed()
+            .thenComparing(CellRow::getName);
+
+    /** At most what a page of decisions takes besides them. */
+    public static final int PAGE_FRAME_BYTES = 64;
+
     private static final double BIN_RATIO = 1.05;
 
     private Figures() {}
 
+    public static int bytesInPage(Decision decision) {
+        return CodedOutputStream.computeMessageSize(Decisions.DECISIONS_FIELD_NUMBER, decision);
+    }
+
     /** Each bin ends 5% above the one before it, and the first at 1 ms. */
     public static int bin(long waitUs) {
         return (int) Math.ceil(Math.log(Math.max(1, waitUs / 1000.0)) / Math.log(BIN_RATIO));
+    }
+
+    /** The first of these bounds that the wait does not pass, or their number. */
+    public static int bucket(List<Long> boundsMs, long waitUs) {
+        int bucket = 0;
+        while (bucket < boundsMs.size() && waitUs > boundsMs.get(bucket) * 1000) {
+            bucket++;
+        }
+        return bucket;
     }
 
     public static long endOfBinMs(int bin) {

@@ -64,14 +64,14 @@ final class Administration {
         call.reply(200, json -> Json.objects(json, "tokens", coordinator.tokens(), token -> Views.token(json, token)));
     }
 
-    void createToken(Call call) {
+    void createToken(Call call, Token by) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
             Fields fields = Fields.ofBody(body, List.of("name", "role", "safety"));
             Token token =
                     new Token(fields.text("name"), fields.choice("role", Token.Role.VIEWER), fields.truth("safety"));
             String secret = Credentials.newTokenSecret();
             call.await(
-                    coordinator.createToken(token, secret),
+                    coordinator.createToken(token, secret, by.name()),
                     done -> call.reply(201, json -> {
                         Views.token(json, token);
                         json.writeStringField("secret", secret);
@@ -79,16 +79,16 @@ final class Administration {
         });
     }
 
-    void revokeToken(Call call) {
-        confirm(call, coordinator.revokeToken(call.path("name")));
+    void revokeToken(Call call, Token by) {
+        confirm(call, coordinator.revokeToken(call.path("name"), by.name()));
     }
 
-    void addCoordinator(Call call) {
-        confirm(call, coordinator.addCoordinator(call.path("name")));
+    void addCoordinator(Call call, Token by) {
+        confirm(call, coordinator.addCoordinator(call.path("name"), by.name()));
     }
 
-    void removeCoordinator(Call call) {
-        confirm(call, coordinator.removeCoordinator(call.path("name")));
+    void removeCoordinator(Call call, Token by) {
+        confirm(call, coordinator.removeCoordinator(call.path("name"), by.name()));
     }
 
     private CompletableFuture<AppliedSite> apply(Buffer body, Token token) {

@@ -98,8 +98,14 @@ public final class ApiServer implements AutoCloseable {
     }
 
     public URI url() {
+        return urlAs(address.getHostString());
+    }
+
+    /** Where others find it: under this name, if it listens on every address. */
+    public URI urlAs(String publicHost) {
+        String host = address.getAddress().isAnyLocalAddress() ? publicHost : address.getHostString();
         try {
-            return new URI(tls ? "https" : "http", null, address.getHostString(), address.getPort(), null, null, null);
+            return new URI(tls ? "https" : "http", null, host, address.getPort(), null, null, null);
         } catch (URISyntaxException notAHost) {
             throw new IllegalStateException(notAHost);
         }

@@ -38,14 +38,14 @@ final class Mending {
         });
     }
 
-    void resume(Call call) {
+    void resume(Call call, Token token) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
             Fields fields = Fields.ofBody(body, List.of("building", "epoch"));
             int epoch = (int) fields.number("epoch", 0, Integer.MAX_VALUE);
             if (epoch == 0) {
                 throw Rejection.invalid("epoch is needed; a comparison gives it");
             }
-            answer(call, repairs.resume(fields.text("building"), epoch));
+            answer(call, repairs.resume(fields.text("building"), epoch, token.name()));
         });
     }
 

@@ -74,6 +74,7 @@ final class Transactions {
         Submit submit = Submit.newBuilder()
                 .setKey(key(fields))
                 .setLines(lines)
+                .setBy(token.name())
                 .setDeadlineMs((int) deadlineMs)
                 .setUrgency(Protos.urgency(priority))
                 .build();

@@ -19,10 +19,12 @@ import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.SiteVersion;
 import org.rouse.coordinator.Token;
 import org.rouse.coordinator.UnavailableException;
+import org.rouse.messages.proto.Actions;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Answer;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.ShardStatus;
@@ -93,6 +95,11 @@ final class FakeCoordinator implements Coordinator {
     }
 
     @Override
+    public CompletableFuture<Actions> actions(Recall recall) {
+        return CompletableFuture.completedFuture(Actions.getDefaultInstance());
+    }
+
+    @Override
     public CompletableFuture<ClusterStatus> status() {
         ShardStatus led = ShardStatus.newBuilder()
                 .setLeader(name())
@@ -103,7 +110,7 @@ final class FakeCoordinator implements Coordinator {
         return completedFuture(new ClusterStatus(
                 1,
                 name(),
-                List.of(new ClusterStatus.Node(name(), true, false, 2, 1)),
+                List.of(new ClusterStatus.Node(name(), true, false, 2, 1, "")),
                 List.of(
                         new ClusterStatus.Building("b1", List.of(name()), led, ""),
                         new ClusterStatus.Building("b2", List.of(name()), null, "a majority"))));
@@ -120,24 +127,24 @@ final class FakeCoordinator implements Coordinator {
     }
 
     @Override
-    public CompletableFuture<Void> createToken(Token token, String secret) {
+    public CompletableFuture<Void> createToken(Token token, String secret, String by) {
         tokens.put(secret, token);
         return CompletableFuture.allOf();
     }
 
     @Override
-    public CompletableFuture<Void> revokeToken(String name) {
+    public CompletableFuture<Void> revokeToken(String name, String by) {
         tokens.values().removeIf(token -> token.name().equals(name));
         return CompletableFuture.allOf();
     }
 
     @Override
-    public CompletableFuture<Void> addCoordinator(String node) {
+    public CompletableFuture<Void> addCoordinator(String node, String by) {
         return failedFuture(new UnavailableException("the catalog has no leader"));
     }
 
     @Override
-    public CompletableFuture<Void> removeCoordinator(String node) {
+    public CompletableFuture<Void> removeCoordinator(String node, String by) {
         return failedFuture(new IllegalStateException("an inner detail"));
     }
 

@@ -8,8 +8,8 @@ import org.rouse.messages.proto.ShardStatus;
 public record ClusterStatus(
         long siteVersion, @Nullable String catalogLeader, List<Node> coordinators, List<Building> buildings) {
 
-    /** A coordinator, with how many shards it holds and leads. One that is {@code leaving} is being removed. */
-    public record Node(String name, boolean up, boolean leaving, int replicas, int leads) {}
+    /** A coordinator, with how many shards it holds and leads. One that is {@code leaving} is being removed. Its URL is empty while it is down. */
+    public record Node(String name, boolean up, boolean leaving, int replicas, int leads, String apiUrl) {}
 
     /** A building's shard. If no leader answered, its status is missing and {@code waitingFor} says why. */
     public record Building(

@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.rouse.messages.proto.Actions;
+import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Unit;
@@ -46,6 +48,9 @@ public interface Coordinator {
     /** The files of a version that the catalog still keeps. */
     CompletableFuture<SiteFiles> source(long version);
 
+    /** What people did to the site, the tokens and the coordinators. Each change takes the name of its token as {@code by}. */
+    CompletableFuture<Actions> actions(Recall recall);
+
     /** Never fails: whatever does not answer within about a second is shown as missing. */
     CompletableFuture<ClusterStatus> status();
 
@@ -62,15 +67,15 @@ public interface Coordinator {
     List<Token> tokens();
 
     /** Adds a token. The caller draws the secret, of which only the hash is kept or sent anywhere. */
-    CompletableFuture<Void> createToken(Token token, String secret);
+    CompletableFuture<Void> createToken(Token token, String secret, String by);
 
-    CompletableFuture<Void> revokeToken(String name);
+    CompletableFuture<Void> revokeToken(String name, String by);
 
     /** Lets the node in. Replicas and leaders then move to it by themselves. */
-    CompletableFuture<Void> addCoordinator(String node);
+    CompletableFuture<Void> addCoordinator(String node, String by);
 
     /** Starts to move the node's replicas away. It is gone from {@link #status} when it holds none. */
-    CompletableFuture<Void> removeCoordinator(String node);
+    CompletableFuture<Void> removeCoordinator(String node, String by);
 
     /** Gives away every leadership of this node, and takes no more. It completes when none is left. */
     CompletableFuture<Void> handOver();

@@ -19,6 +19,8 @@ import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.SiteSummary;
 import org.rouse.coordinator.proto.StoredSite;
 import org.rouse.coordinator.proto.StoredToken;
+import org.rouse.messages.proto.Actions;
+import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Unit;
@@ -79,6 +81,11 @@ public final class CoordinatorNode implements Coordinator {
     public boolean hasRejoined() {
         return hosting.directory().getSiteVersion() > 0
                 && hosting.groups().stream().allMatch(Group::hasRejoined);
+    }
+
+    /** Tells the other nodes where this one serves the API, so that their consoles can link to it. */
+    public void advertise(String apiUrl) {
+        hosting.advertise(apiUrl);
     }
 
     /** How many messages were malformed, or came from a node that may not send them. */
@@ -149,6 +156,11 @@ public final class CoordinatorNode implements Coordinator {
     }
 
     @Override
+    public CompletableFuture<Actions> actions(Recall recall) {
+        return ask(CatalogRequest.newBuilder().setActions(recall), CatalogReply::getActions);
+    }
+
+    @Override
     public CompletableFuture<ClusterStatus> status() {
         return StatusSurvey.take(hosting);
     }
@@ -175,23 +187,23 @@ public final class CoordinatorNode implements Coordinator {
     }
 
     @Override
-    public CompletableFuture<Void> createToken(Token token, String secret) {
-        return change(CatalogRequest.newBuilder().setCreateToken(stored(token, Token.hash(secret))));
+    public CompletableFuture<Void> createToken(Token token, String secret, String by) {
+        return change(CatalogRequest.newBuilder().setBy(by).setCreateToken(stored(token, Token.hash(secret))));
     }
 
     @Override
-    public CompletableFuture<Void> revokeToken(String name) {
-        return change(CatalogRequest.newBuilder().setRevokeToken(name));
+    public CompletableFuture<Void> revokeToken(String name, String by) {
+        return change(CatalogRequest.newBuilder().setBy(by).setRevokeToken(name));
     }
 
     @Override
-    public CompletableFuture<Void> addCoordinator(String node) {
-        return change(CatalogRequest.newBuilder().setAddCoordinator(node));
+    public CompletableFuture<Void> addCoordinator(String node, String by) {
+        return change(CatalogRequest.newBuilder().setBy(by).setAddCoordinator(node));
     }
 
     @Override
-    public CompletableFuture<Void> removeCoordinator(String node) {
-        return change(CatalogRequest.newBuilder().setRemoveCoordinator(node));
+    public CompletableFuture<Void> removeCoordinator(String node, String by) {
+        return change(CatalogRequest.newBuilder().setBy(by).setRemoveCoordinator(node));
     }
 
     @Override

@@ -18,6 +18,8 @@ import org.rouse.coordinator.catalog.Catalog;
 import org.rouse.coordinator.catalog.CatalogHost;
 import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.history.History;
+import org.rouse.coordinator.history.OtherHistories;
+import org.rouse.coordinator.history.SharedHistory;
 import org.rouse.coordinator.peers.Caller;
 import org.rouse.coordinator.peers.GatewayDesk;
 import org.rouse.coordinator.peers.GuardedTransport;
@@ -161,6 +163,10 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
         return random.nextLong() | 1;
     }
 
+    void advertise(String apiUrl) {
+        peers.advertise(apiUrl);
+    }
+
     void beginStopping() {
         stopping = true;
         peers.announce();
@@ -217,7 +223,10 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
                 random.nextLong(),
                 () -> new ShardService(
                         new Shard(name, own, leaders, transport, this, seeds.split()),
-                        new History(name, own, resources.disk(), resources.background(), HISTORY_FILES),
+                        new SharedHistory(
+                                new History(name, own, resources.disk(), resources.background(), HISTORY_FILES),
+                                new OtherHistories(name, own, transport, () -> members(name)),
+                                own),
                         own,
                         leaders,
                         resources.background()));

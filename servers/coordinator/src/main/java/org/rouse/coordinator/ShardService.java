@@ -5,7 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.rouse.coordinator.history.History;
+import org.rouse.coordinator.history.SharedHistory;
 import org.rouse.coordinator.peers.ReplicatedService;
 import org.rouse.coordinator.plans.Packing;
 import org.rouse.coordinator.proto.Question;
@@ -13,6 +13,7 @@ import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.ShardRequest;
 import org.rouse.platform.Loop;
 import org.rouse.replication.Replica;
 import org.rouse.shard.Shard;
@@ -23,13 +24,13 @@ final class ShardService implements ReplicatedService {
     private static final int MOST_POLLS = 1000;
 
     private final Shard shard;
-    private final History history;
+    private final SharedHistory history;
     private final Pulse pulse;
     private final Loop loop;
     private final Executor background;
 
     /** {@code leadersLoop} is the one that the shard was given for its leader, if any. */
-    ShardService(Shard shard, History history, Loop loop, @Nullable Loop leadersLoop, Executor background) {
+    ShardService(Shard shard, SharedHistory history, Loop loop, @Nullable Loop leadersLoop, Executor background) {
         pulse = new Pulse(leadersLoop == null ? Runnable::run : leadersLoop::execute);
         this.history = history;
         this.shard = shard;
@@ -41,17 +42,31 @@ final class ShardService implements ReplicatedService {
     public void answer(Question question, Consumer<Result> result) {
         if (question.hasInstall()) {
             install(question.getInstall(), result);
-        } else if (question.getShard().hasRecall()) {
-            history.recall(
-                    question.getShard().getRecall(),
-                    page -> result.accept(Result.newBuilder()
-                            .setShard(ShardReply.newBuilder().setDecisions(page))
-                            .build()));
-        } else {
-            shard.request(
-                    question.getShard(),
-                    reply -> result.accept(Result.newBuilder().setShard(reply).build()));
+            return;
         }
+        ShardRequest request = question.getShard();
+        Consumer<ShardReply> reply = answer -> result.accept(Result.newBuilder()
+                .setShard(within(request.getMostBytes(), answer))
+                .build());
+        if (request.hasRecall()) {
+            history.recall(
+                    request.getRecall(),
+                    request.getMostBytes(),
+                    page -> reply.accept(
+                            ShardReply.newBuilder().setDecisions(page).build()));
+        } else {
+            shard.request(request, reply);
+        }
+    }
+
+    /** A little more is asked for than is needed now, since the next answer may differ. */
+    private static ShardReply within(int mostBytes, ShardReply reply) {
+        if (mostBytes == 0 || reply.getSerializedSize() <= mostBytes) {
+            return reply;
+        }
+        return ShardReply.newBuilder()
+                .setNeedsBytes(reply.getSerializedSize() + reply.getSerializedSize() / 8)
+                .build();
     }
 
     private void install(StoredPlan stored, Consumer<Result> result) {
@@ -124,6 +139,7 @@ final class ShardService implements ReplicatedService {
     @Override
     public void restore(List<byte[]> snapshot) {
         shard.restore(snapshot);
+        history.add(shard.decisionsAfter(history.cursor()));
     }
 
     @Override

@@ -76,8 +76,14 @@ final class StatusSurvey {
                     .filter(building -> building.status() != null
                             && building.status().getLeader().equals(node))
                     .count();
+            Heartbeat beat = hosting.heartbeat(node);
             nodes.add(new ClusterStatus.Node(
-                    node, hosting.heartbeat(node) != null, seat.getLeaving(), (int) replicas, (int) leads));
+                    node,
+                    beat != null,
+                    seat.getLeaving(),
+                    (int) replicas,
+                    (int) leads,
+                    beat == null ? "" : beat.getApiUrl()));
         }
         done.complete(
                 new ClusterStatus(directory.getSiteVersion(), catalogLeader(), nodes, List.copyOf(buildings.values())));

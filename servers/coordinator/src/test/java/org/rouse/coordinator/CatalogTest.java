@@ -98,7 +98,7 @@ class CatalogTest {
     void aTokenWorksOnEveryNodeOnceCreatedAndOnNoneOnceRevoked() throws IOException {
         Token nurse = new Token("nurse", Token.Role.OPERATOR, false);
 
-        cluster.await(cluster.node(2).createToken(nurse, "her secret"));
+        cluster.await(cluster.node(2).createToken(nurse, "her secret", "admin"));
         for (int node = 1; node <= 3; node++) {
             assertThat(cluster.node(node).token("her secret")).contains(nurse);
             for (String file : cluster.disk(node).list()) {
@@ -106,7 +106,7 @@ class CatalogTest {
                         .doesNotContain("her secret", ADMIN_SECRET);
             }
         }
-        cluster.await(cluster.node(3).revokeToken("nurse"));
+        cluster.await(cluster.node(3).revokeToken("nurse", "admin"));
 
         for (int node = 1; node <= 3; node++) {
             assertThat(cluster.node(node).token("her secret")).isEmpty();
@@ -118,24 +118,26 @@ class CatalogTest {
     void changesThatWouldLockTheAdminOutOrStarveAShardAreRefused() {
         CoordinatorNode node = cluster.node(2);
 
-        assertRefused(node.revokeToken("admin"), "last admin token");
-        assertRefused(node.revokeToken("admim"), "did you mean admin");
-        assertRefused(node.createToken(Token.FIRST, "another"), "revoke it first");
-        assertRefused(node.createToken(new Token("a b", Token.Role.VIEWER, false), "x"), "cannot name a token");
-        assertRefused(node.removeCoordinator("coordinator-1"), "add another coordinator");
-        assertRefused(node.addCoordinator("b1/gw"), "cannot name a coordinator");
+        assertRefused(node.revokeToken("admin", "admin"), "last admin token");
+        assertRefused(node.revokeToken("admim", "admin"), "did you mean admin");
+        assertRefused(node.createToken(Token.FIRST, "another", "admin"), "revoke it first");
+        assertRefused(
+                node.createToken(new Token("a b", Token.Role.VIEWER, false), "x", "admin"), "cannot name a token");
+        assertRefused(node.removeCoordinator("coordinator-1", "admin"), "add another coordinator");
+        assertRefused(node.addCoordinator("b1/gw", "admin"), "cannot name a coordinator");
     }
 
     @Test
     void aWipedNodeDoesNothingForARevokedFirstToken() {
-        cluster.await(cluster.node(1).createToken(new Token("root", Token.Role.ADMIN, true), "new secret"));
-        cluster.await(cluster.node(1).revokeToken("admin"));
+        cluster.await(cluster.node(1).createToken(new Token("root", Token.Role.ADMIN, true), "new secret", "admin"));
+        cluster.await(cluster.node(1).revokeToken("admin", "admin"));
         cluster.kill(3);
         cluster.disk(3).wipe();
         cluster.start(3);
         cluster.clock.advance(0);
 
-        CompletableFuture<Void> early = cluster.node(3).createToken(new Token("x", Token.Role.ADMIN, true), "x");
+        CompletableFuture<Void> early =
+                cluster.node(3).createToken(new Token("x", Token.Role.ADMIN, true), "x", "admin");
 
         assertThatThrownBy(() -> cluster.await(early)).hasCauseInstanceOf(UnavailableException.class);
         cluster.clock.advance(SECOND_US);
@@ -146,7 +148,7 @@ class CatalogTest {
     void aNodeThatIsCatchingUpDoesNotDenyAToken() {
         Token nurse = new Token("nurse", Token.Role.OPERATOR, false);
         cluster.kill(3);
-        cluster.await(cluster.node(1).createToken(nurse, "her secret"));
+        cluster.await(cluster.node(1).createToken(nurse, "her secret", "admin"));
         cluster.loses = mailbox -> true;
         cluster.start(3);
         cluster.clock.advance(SECOND_US / 10);

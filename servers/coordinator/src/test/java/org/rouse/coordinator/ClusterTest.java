@@ -140,13 +140,13 @@ class ClusterTest {
 
         for (int added = 4; added <= 6; added++) {
             cluster.start(added);
-            cluster.await(cluster.node(1).addCoordinator(name(added)));
+            cluster.await(cluster.node(1).addCoordinator(name(added), "admin"));
         }
         cluster.clock.advance(30 * SECOND_US);
         assertThat(cluster.status(4).coordinators()).allMatch(node -> node.replicas() == 3 && node.leads() == 1);
         cluster.kill(3);
         for (int removed = 3; removed >= 1; removed--) {
-            cluster.await(cluster.node(4).removeCoordinator(name(removed)));
+            cluster.await(cluster.node(4).removeCoordinator(name(removed), "admin"));
         }
         cluster.runUntil(() -> cluster.status(4).coordinators().size() == 3, 60);
         List.of(1, 2, 4, 5, 6).forEach(cluster::kill);
@@ -164,10 +164,10 @@ class ClusterTest {
     @Test
     void aRemovedFounderCanBeAddedAgain() {
         TestCluster cluster = started(4, 3, 4);
-        cluster.await(cluster.node(2).removeCoordinator(name(1)));
+        cluster.await(cluster.node(2).removeCoordinator(name(1), "admin"));
         cluster.runUntil(() -> cluster.status(2).coordinators().size() == 3, 60);
 
-        cluster.await(cluster.node(2).addCoordinator(name(1)));
+        cluster.await(cluster.node(2).addCoordinator(name(1), "admin"));
         cluster.clock.advance(30 * SECOND_US);
 
         assertThat(cluster.status(1).coordinators()).allMatch(node -> node.replicas() == 3 && node.leads() == 1);
@@ -190,7 +190,7 @@ class ClusterTest {
         Repairs repairs = new Repairs(cluster.node(1));
         cluster.await(repairs.compare(List.of("b1"), true))
                 .forEach((building, found) ->
-                        cluster.await(repairs.resume(building, found.getPause().getEpoch())));
+                        cluster.await(repairs.resume(building, found.getPause().getEpoch(), "admin")));
         assertCommits(cluster, 1, "b1", "after");
         assertThat(notes(cluster, 1, "b1")).isEqualTo(2);
     }
@@ -218,12 +218,12 @@ class ClusterTest {
         cluster.losesTo =
                 (node, mailbox) -> node.equals(name(4)) && mailbox.equals("raft/b1") && sentToNewcomer.add(mailbox);
         cluster.start(4);
-        cluster.await(cluster.node(leader).addCoordinator(name(4)));
-        cluster.await(cluster.node(leader).removeCoordinator(follower));
+        cluster.await(cluster.node(leader).addCoordinator(name(4), "admin"));
+        cluster.await(cluster.node(leader).removeCoordinator(follower, "admin"));
         cluster.runUntil(() -> !sentToNewcomer.isEmpty(), 5);
 
-        cluster.await(cluster.node(leader).addCoordinator(follower));
-        cluster.await(cluster.node(leader).removeCoordinator(name(4)));
+        cluster.await(cluster.node(leader).addCoordinator(follower, "admin"));
+        cluster.await(cluster.node(leader).removeCoordinator(name(4), "admin"));
         cluster.runUntil(() -> !cluster.node(leader).membersOf("b1").contains(name(4)), 5);
         sentToNewcomer.clear();
         cluster.clock.advance(2 * SECOND_US);
@@ -247,12 +247,12 @@ class ClusterTest {
             default -> mailbox.equals("peers") && uninformed.contains(node);
         };
         cluster.start(4);
-        cluster.await(cluster.node(first).addCoordinator(newcomer));
-        cluster.await(cluster.node(first).removeCoordinator(follower));
+        cluster.await(cluster.node(first).addCoordinator(newcomer, "admin"));
+        cluster.await(cluster.node(first).removeCoordinator(follower, "admin"));
 
         uninformed.addAll(List.of(heir, newcomer));
-        CompletableFuture<Void> unusedAdding = cluster.node(first).addCoordinator(follower);
-        CompletableFuture<Void> unusedRemoving = cluster.node(first).removeCoordinator(newcomer);
+        CompletableFuture<Void> unusedAdding = cluster.node(first).addCoordinator(follower, "admin");
+        CompletableFuture<Void> unusedRemoving = cluster.node(first).removeCoordinator(newcomer, "admin");
         cluster.runUntil(() -> !cluster.node(first).membersOf("b1").contains(newcomer), 5);
         assertThat(cluster.node(number(heir)).membersOf("b1")).contains(newcomer);
 

@@ -98,7 +98,7 @@ final class Leader {
         submissions = new Submissions(tenure, home, ledger::keys);
         reads = new Reads(tenure);
         explainer = new Explainer(tenure, participant, home, ledger.recent());
-        inspector = new Inspector(tenure, participant, firings);
+        inspector = new Inspector(tenure, participant, firings, cells);
         health = new Health(tenure, cells, firings, home);
     }
 
@@ -174,12 +174,13 @@ final class Leader {
                 switch (request.getKindCase()) {
                     case SUBMIT -> submissions.submit(request.getSubmit(), reply);
                     case LOOK_UP -> submissions.lookUp(request.getLookUp(), reply);
-                    case READ -> reads.read(request.getRead(), reply);
+                    case READ -> reads.read(request.getRead(), request.getMostBytes(), reply);
                     case EXPLAIN -> explainer.explain(request.getExplain(), reply);
                     case DISABLE -> firings.disable(request.getDisable(), reply);
                     case INSPECT -> inspector.inspect(request.getInspect(), reply);
                     case MEND -> mender.request(request.getMend(), reply);
-                    case DUMP -> reads.dump(reply);
+                    case DUMP -> reads.dump(request.getMostBytes(), reply);
+                    case ACTIONS -> reads.actions(request.getActions(), reply);
                     case ACKNOWLEDGE -> health.acknowledge(request.getAcknowledge(), reply);
                     default ->
                         reply.accept(ShardReply.newBuilder()

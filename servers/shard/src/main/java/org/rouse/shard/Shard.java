@@ -115,7 +115,7 @@ public final class Shard implements Replica.Machine {
         if (!isLeading()) {
             reply.accept(office.notLeading());
         } else if (request.hasWatch()) {
-            ledger.recent().watch(request.getWatch(), reply);
+            ledger.recent().watch(request.getWatch(), request.getMostBytes(), reply);
         } else if (Overhaul.isOne(request.getMend())) {
             office.ask(back, leader -> overhaul(leader, new Overhaul(request.getMend(), back)));
         } else {
@@ -223,7 +223,7 @@ public final class Shard implements Replica.Machine {
     private void propose(Overhaul order, long term, long steadyUs) {
         if (term == leadingTerm) {
             overhaul = order;
-            requireNonNull(replica).propose(term, order.entry(term, steadyUs, loop.wallUs()));
+            requireNonNull(replica).propose(term, order.entry(building, term, steadyUs, loop.wallUs()));
         } else {
             order.reply().accept(office.notLeading());
         }

@@ -51,7 +51,7 @@ class InspectionTest {
         assertThat(fan.getActedUs() - fan.getToldUs()).isBetween(600_000L, 850_000L);
         assertThat(inspect(View.LOCKS, "").getTotal()).isZero();
         assertThat(inspect(View.WAITS, "").getWaits(0).getBinsMap())
-                .containsOnlyKeys(Figures.bin(fan.getToldUs() - timeline.getBegunUs()));
+                .containsOnlyKeys(Figures.bin(fan.getDeliveredUs() - timeline.getSetOffUs()));
     }
 
     @Test

@@ -99,7 +99,8 @@ class MendingTest {
 
         shop.await(shop.repairs().pause(List.of("b1", "b2"), "ann", "old disks"));
         assertThat(shop.findings()).containsExactly("b1/lamp DIFFERS on 0");
-        assertThatThrownBy(() -> shop.await(shop.repairs().resume("b1", 1))).hasMessageContaining("paused again");
+        assertThatThrownBy(() -> shop.await(shop.repairs().resume("b1", 1, "admin")))
+                .hasMessageContaining("paused again");
         shop.resume();
 
         assertThat(shop.alarms("b1")).isEmpty();
@@ -201,7 +202,8 @@ class MendingTest {
                         .get("b2"))
                 .getPause()
                 .getEpoch();
-        assertThatThrownBy(() -> shop.await(shop.repairs().resume("b2", epoch))).hasMessageContaining("only a part");
+        assertThatThrownBy(() -> shop.await(shop.repairs().resume("b2", epoch, "admin")))
+                .hasMessageContaining("only a part");
         assertThatThrownBy(shop::backUp).hasMessageContaining("only a part");
 
         shop.restore(small);

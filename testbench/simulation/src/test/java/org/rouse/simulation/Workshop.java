@@ -236,7 +236,7 @@ final class Workshop {
     void resume() {
         await(repairs().compare(BUILDINGS, false))
                 .forEach((building, found) ->
-                        await(repairs().resume(building, found.getPause().getEpoch())));
+                        await(repairs().resume(building, found.getPause().getEpoch(), "admin")));
         pass(40);
     }
 

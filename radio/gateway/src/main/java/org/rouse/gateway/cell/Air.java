@@ -18,6 +18,7 @@ public final class Air {
     private static final long ACCESS_US = 1_300;
     private static final long BYTE_US = 32;
 
+    private static final double USE_MEMORY_US = 10_000_000;
     private static final long REPORT_LOST_AFTER_US = 400_000;
 
     private final Loop loop;
@@ -27,6 +28,10 @@ public final class Air {
     private final Channel calls = new Channel();
     private int epoch;
     private long tickets;
+    /** Airtime, which counts for less as it ages. */
+    private double recentAirtimeUs;
+
+    private long agedUs;
 
     /** Hears that a frame's first hop, or a call, is over. */
     public interface Sent {
@@ -38,6 +43,7 @@ public final class Air {
         this.loop = loop;
         this.radio = radio;
         this.link = link;
+        agedUs = loop.nowUs();
     }
 
     /** How long a frame takes the data channel for each hop. */
@@ -51,14 +57,30 @@ public final class Air {
     }
 
     public void send(DownlinkPacker items, Collection<Peer> peers, Sent sent) {
+        Frame frame = link.seal(epoch, items);
+        count(frame, peers.stream().mapToInt(peer -> peer.path().hops()).max().orElse(1));
         radio.send(
-                frames.await(sent),
-                link.seal(epoch, items),
-                peers.stream().map(Peer::hardwareId).toList());
+                frames.await(sent), frame, peers.stream().map(Peer::hardwareId).toList());
     }
 
     public void wake(List<WakeAddress> addresses, Sent sent) {
         radio.wake(calls.await(sent), addresses);
+    }
+
+    void count(Frame frame, int hops) {
+        age();
+        recentAirtimeUs += (double) (hops * hopUs(frame.payloadBytes()));
+    }
+
+    /** Frames that never reached the gateway took the channel too, and are not in it. */
+    int channelPercent() {
+        age();
+        return (int) Math.min(100, Math.round(100 * recentAirtimeUs / USE_MEMORY_US));
+    }
+
+    private void age() {
+        recentAirtimeUs *= StrictMath.exp((double) (agedUs - loop.nowUs()) / USE_MEMORY_US);
+        agedUs = loop.nowUs();
     }
 
     void setEpoch(int newEpoch) {

@@ -104,6 +104,11 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     }
 
     @Override
+    public int channelPercent() {
+        return air.channelPercent();
+    }
+
+    @Override
     public void hears(Session session, boolean heard) {
         if (heard) {
             unheard.remove(session.building());
@@ -177,6 +182,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
 
     @Override
     public void received(Frame frame, int hops) {
+        air.count(frame, hops);
         Peer peer = byHardwareId.get(frame.source());
         if (peer == null && overheard.size() < MOST_OVERHEARD) {
             overheard.put(frame.source(), hops);

@@ -47,6 +47,11 @@ public final class Part {
     private long sinceUs;
     private long dueUs;
     private long sentUs;
+    /** When it entered its stage, whatever its place in the queue. */
+    private long enteredUs;
+    /** When the first frame left since the device was last known to lack this stage. */
+    private long likelyHeardUs;
+
     private int tries;
     private int packed;
     private double missedChance;
@@ -143,6 +148,7 @@ public final class Part {
     }
 
     public void sent(long nowUs, double chanceOfHearing) {
+        likelyHeardUs = missedChance == 1 ? nowUs : likelyHeardUs;
         tries++;
         sentUs = nowUs;
         missedChance *= 1 - chanceOfHearing;
@@ -163,6 +169,11 @@ public final class Part {
                 List.of(new Downlink.Commit(device, number, lazyAck && !effort.getAwaited(), known ? null : value));
             case RELEASING -> List.of(new Downlink.Release(device, number, confirmed));
         };
+    }
+
+    /** From the shard's word until the frame that the device most likely heard had made its first hop. */
+    long deliveredAfterUs() {
+        return Math.max(0, likelyHeardUs - enteredUs);
     }
 
     int ask() {
@@ -229,6 +240,7 @@ public final class Part {
     void enter(Stage next, long nowUs) {
         stage = next;
         sinceUs = nowUs;
+        enteredUs = nowUs;
         dueUs = nowUs;
         tries = 0;
         packed = 0;

@@ -117,7 +117,8 @@ final class Reports {
         Part part = peer.parts.get(number);
         if (part != null && part.stage() == Stage.COMMITTING) {
             peer.parts.remove(number);
-            peer.tell(peer.item().setApplied(number));
+            long otherHopsUs = (peer.path().hops() - 1) * Air.hopUs(0);
+            peer.tell(peer.item().setApplied(number).setDeliveredAfterUs(part.deliveredAfterUs() + otherHopsUs));
         } else if (part != null) {
             peer.released(part);
         }

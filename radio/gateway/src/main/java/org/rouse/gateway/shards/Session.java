@@ -34,6 +34,8 @@ public final class Session {
 
         int shardsUnheard();
 
+        int channelPercent();
+
         /** Whether this session's shard has been heard lately, even if only to say that another gateway serves. */
         void hears(Session session, boolean heard);
 
@@ -228,7 +230,8 @@ public final class Session {
                 .setCell(cell.name())
                 .setBoot(cell.boot())
                 .setEpoch(cell.epoch())
-                .setShardsUnheard(cell.shardsUnheard());
+                .setShardsUnheard(cell.shardsUnheard())
+                .setChannelPercent(cell.channelPercent());
         if (id != 0) {
             message.setSession(id).setBatch(++batchesSent).addAllItems(outgoing);
         }

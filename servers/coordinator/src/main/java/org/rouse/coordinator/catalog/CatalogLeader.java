@@ -21,6 +21,7 @@ import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.Seat;
 import org.rouse.coordinator.proto.SiteChange;
 import org.rouse.coordinator.proto.StoredSite;
+import org.rouse.messages.proto.Action;
 import org.rouse.platform.Loop;
 
 /**
@@ -79,6 +80,8 @@ final class CatalogLeader {
             case APPLY -> editor.apply(request.getId(), request.getApply(), result);
             case VERSIONS -> result.accept(versions());
             case SOURCE -> result.accept(source(request.getSource()));
+            case ACTIONS ->
+                result.accept(reply(CatalogReply.newBuilder().setActions(state.actions(request.getActions()))));
             case CREATE_TOKEN -> change(request, d -> Directories.withToken(d, request.getCreateToken()), result);
             case REVOKE_TOKEN -> change(request, d -> Directories.withoutToken(d, request.getRevokeToken()), result);
             case ADD_COORDINATOR ->
@@ -91,11 +94,15 @@ final class CatalogLeader {
 
     /** Tells {@code logged} when the change has been applied here, or why it was not made. */
     void change(long request, UnaryOperator<Directory> edit, @Nullable SiteChange site, Consumer<Result> logged) {
+        change(new Change(request, edit, site, site == null ? null : CatalogActions.of(site.getSite()), logged));
+    }
+
+    private void change(Change change) {
         if (queue.size() >= MOST_QUEUED) {
-            logged.accept(Caller.unavailable("the catalog has too many changes waiting; ask again"));
+            change.logged.accept(Caller.unavailable("the catalog has too many changes waiting; ask again"));
             return;
         }
-        queue.add(new Change(request, edit, site, logged));
+        queue.add(change);
         proposeNext();
     }
 
@@ -127,13 +134,13 @@ final class CatalogLeader {
     }
 
     private void change(CatalogRequest request, UnaryOperator<Directory> edit, Consumer<Result> answer) {
-        change(request.getId(), edit, null, result -> {
+        change(new Change(request.getId(), edit, null, CatalogActions.of(request, loop.wallUs()), result -> {
             if (isSuccess(result)) {
                 whenSpread(() -> answer.accept(result));
             } else {
                 answer.accept(result);
             }
-        });
+        }));
     }
 
     private void proposeNext() {
@@ -154,6 +161,9 @@ final class CatalogLeader {
             }
             if (change.site != null) {
                 fact.setSite(change.site);
+            }
+            if (change.action != null) {
+                fact.setAction(change.action);
             }
             proposed = change;
             log.accept(fact.build());
@@ -245,6 +255,7 @@ final class CatalogLeader {
             long request,
             UnaryOperator<Directory> edit,
             @Nullable SiteChange site,
+            @Nullable Action action,
             Consumer<Result> logged) {}
 
     private record Waiter(BooleanSupplier condition, Runnable task) {}

@@ -11,6 +11,9 @@ import org.rouse.coordinator.proto.CellEntry;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.coordinator.proto.StoredSite;
+import org.rouse.messages.ActionLog;
+import org.rouse.messages.proto.Actions;
+import org.rouse.messages.proto.Recall;
 
 /** What the catalog's members agree on. A fact carries its whole result, so applying it decides nothing. */
 final class CatalogState {
@@ -22,6 +25,7 @@ final class CatalogState {
     private final Deque<StoredSite> sites = new ArrayDeque<>();
     private final SortedMap<String, StoredPlan> plans = new TreeMap<>();
     private final Deque<Long> requests = new ArrayDeque<>();
+    private final ActionLog actions = new ActionLog();
     private Directory directory;
     private List<CellEntry> book = List.of();
 
@@ -36,6 +40,7 @@ final class CatalogState {
         sites.addAll(snapshot.getSitesList());
         snapshot.getPlansList().forEach(plan -> plans.put(plan.getBuilding(), plan));
         requests.addAll(snapshot.getRequestsList());
+        actions.restore(snapshot.getActions());
     }
 
     void apply(CatalogFact fact) {
@@ -46,6 +51,9 @@ final class CatalogState {
             if (requests.size() > KEPT_REQUESTS) {
                 requests.remove();
             }
+        }
+        if (fact.hasAction()) {
+            actions.add(fact.getAction());
         }
         if (fact.hasSite()) {
             book = fact.getSite().getCellsList();
@@ -65,6 +73,7 @@ final class CatalogState {
                 .addAllPlans(plans.values())
                 .addAllCells(book)
                 .addAllRequests(requests)
+                .setActions(actions.image())
                 .build();
     }
 
@@ -82,6 +91,10 @@ final class CatalogState {
 
     List<CellEntry> book() {
         return book;
+    }
+
+    Actions actions(Recall recall) {
+        return actions.select(recall);
     }
 
     boolean hasServed(long request) {

@@ -13,8 +13,9 @@ import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.rouse.coordinator.proto.HistoryBlock;
+import org.rouse.coordinator.proto.HistoryQuery;
+import org.rouse.coordinator.proto.Stretch;
 import org.rouse.messages.proto.Decisions;
-import org.rouse.messages.proto.Recall;
 import org.rouse.platform.Loop;
 import org.rouse.replication.disk.Disk;
 import org.rouse.shard.state.Hashes;
@@ -22,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One building's decisions, in files that only grow, the oldest of which are deleted. A file is named after the number
+ * One member's copy of a building's decisions, in files that only grow, the oldest of which are deleted. A file is named after the number
  * of its first decision. The log is what keeps a decision safe; a replay of it fills in what a crash cut from here.
  */
 public final class History {
@@ -30,7 +31,7 @@ public final class History {
     static final int FORMAT = 1;
     private static final int BLOCK_DECISIONS = 512;
     private static final long WRITE_WITHIN_US = 5_000_000;
-    private static final int FILE_BYTES = 1 << 20;
+    static final int FILE_BYTES = 1 << 20;
     private static final int FILES_A_PAGE = 4;
     private static final int MOST_PACKING = 16;
 
@@ -48,6 +49,8 @@ public final class History {
 
     private Decisions.Builder unwritten = Decisions.newBuilder();
     private Loop.Timer timer = () -> {};
+    private Runnable onGap = () -> {};
+    private long lastAppended;
     private long file;
     private int fileBytes = FILE_BYTES;
 
@@ -67,13 +70,14 @@ public final class History {
     }
 
     /** The number of the newest decision that it has been given. */
-    public long cursor() {
+    long cursor() {
         return unwritten.getCursor();
     }
 
-    public void add(Decisions decisions) {
+    void add(Decisions decisions) {
         if (decisions.getMissed() > 0) {
             endBlock();
+            onGap.run();
         }
         if (unwritten.getDecisionsCount() == 0 && decisions.getDecisionsCount() > 0) {
             timer = loop.after(WRITE_WITHIN_US, this::endBlock);
@@ -85,7 +89,7 @@ public final class History {
     }
 
     /** Call it before a snapshot, which shares the disk's lane, so that no replay starts past what is here. */
-    public void write() {
+    void write() {
         endBlock();
         while (!packing.isEmpty()) {
             append(packing.remove());
@@ -117,9 +121,11 @@ public final class History {
 
     private void append(Packed packed) {
         Decisions block = packed.block;
-        if (fileBytes >= FILE_BYTES) {
+        // A file has no gap in it, so that whatever fills one sorts between two files.
+        if (fileBytes >= FILE_BYTES || packed.first() != lastAppended + 1) {
             startFile(packed.first());
         }
+        lastAppended = block.getCursor();
         fileBytes += packed.bytes().length;
         disk.append(
                 Disk.Lane.BULK,
@@ -133,33 +139,86 @@ public final class History {
                                 block.getDecisionsCount(),
                                 failure.toString());
                         fileBytes = FILE_BYTES;
+                        onGap.run();
                     }
                 }));
     }
 
     /** Answers on the loop. */
-    public void recall(Recall recall, Consumer<Decisions> answer) {
-        Search search = new Search(recall, cursor());
+    void search(HistoryQuery query, Consumer<Stretch> answer) {
+        Search search = new Search(query);
+        long before = query.getRecall().getBefore();
+        if (before > cursor() + 1) {
+            search.gapDownTo(cursor(), 0);
+        }
         search.through(unwritten.build());
         writing.descendingIterator().forEachRemaining(search::through);
-        List<Long> older = List.copyOf(files.headSet(search.before(), false).descendingSet());
+        List<Long> older = List.copyOf(files.headSet(before, false).descendingSet());
         background.execute(() -> {
-            older.stream()
-                    .limit(FILES_A_PAGE)
-                    .takeWhile(first -> !search.isOver())
-                    .forEach(first -> blocks(first).forEach(search::through));
-            Decisions page = search.page(older.size() > FILES_A_PAGE ? older.get(FILES_A_PAGE - 1) : 0);
-            loop.execute(() -> answer.accept(page));
+            int read = 0;
+            // A page must get somewhere, or its asker would take files that hold nothing for a gap.
+            while (read < older.size()
+                    && !search.isOver()
+                    && (read < FILES_A_PAGE || search.stretch().getReached() == before)) {
+                blocks(older.get(read++)).forEach(search::through);
+            }
+            if (read == older.size()) {
+                search.gapDownTo(0, 0);
+            }
+            Stretch stretch = search.stretch();
+            loop.execute(() -> answer.accept(stretch));
         });
+    }
+
+    /** Runs the task whenever decisions may have gone missing here. */
+    void onGap(Runnable task) {
+        onGap = task;
+    }
+
+    /** Whether decisions older than all that it has would be kept. */
+    boolean hasRoom() {
+        return files.size() < mostFiles;
+    }
+
+    /** Packs a block on another thread. */
+    void pack(Decisions block, Consumer<Packed> then) {
+        Packed packed = new Packed(block);
+        background.execute(() -> {
+            packed.bytes();
+            loop.execute(() -> then.accept(packed));
+        });
+    }
+
+    /** Puts packed blocks that follow each other, the first of which starts at this number, into a gap as one file. */
+    void fill(long first, List<ByteBuffer> blocks) {
+        write();
+        if (files.contains(first)) {
+            delete(first);
+        }
+        disk.append(
+                Disk.Lane.BULK,
+                name(first),
+                blocks,
+                failure -> loop.execute(() -> {
+                    keep(first);
+                    if (failure != null) {
+                        LOG.warn("{} could not be written: {}", name(first), failure.toString());
+                        onGap.run();
+                    }
+                }));
+    }
+
+    private void keep(long first) {
+        files.add(first);
+        while (files.size() > mostFiles) {
+            delete(files.first());
+        }
     }
 
     /** The end of an old file may be torn, so none is ever added to. A replay writes again what later files had. */
     private void startFile(long first) {
         List.copyOf(files.tailSet(first, true)).forEach(this::delete);
-        files.add(first);
-        while (files.size() > mostFiles) {
-            delete(files.first());
-        }
+        keep(first);
         file = first;
         fileBytes = 0;
     }
@@ -173,7 +232,7 @@ public final class History {
         });
     }
 
-    /** Newest first. What cannot be read shows in the answer as missed. */
+    /** Newest first. What cannot be read is a gap. */
     private Collection<HistoryBlock> blocks(long first) {
         ArrayDeque<HistoryBlock> blocks = new ArrayDeque<>();
         try (InputStream in = new ByteArrayInputStream(disk.read(name(first)))) {

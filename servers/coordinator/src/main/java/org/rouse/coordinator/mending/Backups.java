@@ -96,7 +96,7 @@ public final class Backups {
                                 buildings,
                                 building -> insist(
                                         building,
-                                        Mend.newBuilder().setLoad(requireNonNull(images.get(building))),
+                                        Mend.newBuilder().setBy(who).setLoad(requireNonNull(images.get(building))),
                                         paused,
                                         MOST_TRIES))));
     }

@@ -33,9 +33,9 @@ public final class Repairs {
     }
 
     /** Naming the epoch keeps a late order from ending a later pause. */
-    public CompletableFuture<Map<String, Mended>> resume(String building, int epoch) {
+    public CompletableFuture<Map<String, Mended>> resume(String building, int epoch, String who) {
         return new Shards(coordinator, List.of(building))
-                .order(any -> Mend.newBuilder().setResume(true).setEpoch(epoch));
+                .order(any -> Mend.newBuilder().setResume(true).setBy(who).setEpoch(epoch));
     }
 
     /** Which unit is the device now, from 1. */

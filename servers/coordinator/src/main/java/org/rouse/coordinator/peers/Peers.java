@@ -29,6 +29,7 @@ public final class Peers {
     private final RoundTrips roundTrips = new RoundTrips();
     private long mayFetchUs = Long.MIN_VALUE;
     private boolean beatQueued;
+    private volatile String apiUrl = "";
 
     /** The node that the heartbeats speak for. */
     public interface Node {
@@ -55,6 +56,10 @@ public final class Peers {
     public void start() {
         post.listen(loop, this::received);
         tick();
+    }
+
+    public void advertise(String url) {
+        apiUrl = url;
     }
 
     /** Sends a heartbeat ahead of time, because something in it has changed. Any thread may call it. */
@@ -91,6 +96,7 @@ public final class Peers {
                 .setHeartbeat(Heartbeat.newBuilder()
                         .setDirectoryVersion(directory.getVersion())
                         .setStopping(node.isStopping())
+                        .setApiUrl(apiUrl)
                         .setSentUs(loop.nowUs())
                         .setRoundTripUs(roundTripUs)
                         .setSlow(RoundTrips.isSlow(roundTripUs, othersUs))

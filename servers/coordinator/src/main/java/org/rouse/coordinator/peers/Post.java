@@ -19,7 +19,7 @@ import org.rouse.platform.Transport;
  * pieces: a byte of one, the message's serial, its size, the piece's offset and the piece. Losing a piece loses the
  * message. It is used on one loop, so its pieces arrive in order.
  */
-final class Post<T extends MessageLite> {
+public final class Post<T extends MessageLite> {
     static final int PIECE_BYTES = 512 << 10;
     private static final int MOST_BYTES = 512 << 20;
     private static final int HEADER_BYTES = 1 + 3 * Integer.BYTES;
@@ -32,13 +32,13 @@ final class Post<T extends MessageLite> {
     private final Map<String, Partial> partials = new HashMap<>();
     private int serial;
 
-    Post(GuardedTransport transport, String mailbox, Parser<T> parser) {
+    public Post(GuardedTransport transport, String mailbox, Parser<T> parser) {
         this.transport = transport;
         this.mailbox = mailbox;
         this.parser = parser;
     }
 
-    void send(String node, T message) {
+    public void send(String node, T message) {
         int size = message.getSerializedSize();
         byte[] bytes = new byte[1 + size];
         try {
@@ -59,7 +59,7 @@ final class Post<T extends MessageLite> {
         }
     }
 
-    void listen(Loop loop, BiConsumer<String, T> receiver) {
+    public void listen(Loop loop, BiConsumer<String, T> receiver) {
         Transport.Receiver unwrap = (from, bytes) -> {
             try {
                 if (bytes.length > 0 && bytes[0] == WHOLE) {

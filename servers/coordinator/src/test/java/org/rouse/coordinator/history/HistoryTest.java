@@ -7,10 +7,13 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.rouse.coordinator.peers.GuardedTransport;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.platform.Loop;
+import org.rouse.platform.Transport;
 import org.rouse.platform.VirtualClock;
 import org.rouse.replication.disk.simulated.SimulatedDisk;
 import org.rouse.shard.state.Hashes;
@@ -109,8 +112,22 @@ class HistoryTest {
 
     private List<Long> recall(History history, Recall.Builder recall) {
         List<Long> numbers = new ArrayList<>();
+        Transport alone = new Transport() {
+            @Override
+            public String self() {
+                return "coordinator-1";
+            }
+
+            @Override
+            public void send(String node, String mailbox, byte[] message) {}
+
+            @Override
+            public void listen(String mailbox, Loop loop, Receiver receiver) {}
+        };
+        OtherHistories none = new OtherHistories("b1", clock, new GuardedTransport(alone, node -> true), List::of);
+        SharedHistory shared = new SharedHistory(history, none, clock);
         do {
-            history.recall(recall.build(), page -> {
+            shared.recall(recall.build(), 0, page -> {
                 page.getDecisionsList().forEach(decision -> numbers.add(decision.getProposedUs()));
                 missed += page.getMissed();
                 recall.setBefore(page.getCursor());

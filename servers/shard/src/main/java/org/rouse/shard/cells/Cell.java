@@ -30,6 +30,7 @@ final class Cell {
     private final Transport transport;
     private final RandomGenerator random;
     private final Serving serving;
+    final CellMonitor monitor;
     private final Map<Integer, DeviceSpec> devices = new LinkedHashMap<>();
     private final List<ShardItem> outbox = new ArrayList<>();
     private CellSpec spec;
@@ -63,6 +64,7 @@ final class Cell {
         this.transport = transport;
         this.spec = spec;
         this.serving = new Serving(tenure, transport);
+        monitor = new CellMonitor(tenure, spec.getGateway(), UNSERVED_AFTER_US);
     }
 
     void install(CellSpec newSpec, List<DeviceSpec> members) {
@@ -87,6 +89,7 @@ final class Cell {
     }
 
     void tick() {
+        monitor.tick();
         if (serving.missesHolder(spec)) {
             announce();
         }
@@ -109,6 +112,7 @@ final class Cell {
             tell(gateway, ToGateway.newBuilder().setStandby(true));
             return;
         }
+        monitor.heard(gateway, message);
         heardUs = tenure.steadyUs();
         Session current = session;
         if (current == null || !continues(current, gateway, message)) {

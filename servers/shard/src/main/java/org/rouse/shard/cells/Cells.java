@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.rouse.messages.proto.CellRow;
 import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.FromGateway;
@@ -49,10 +50,10 @@ public final class Cells {
         for (DeviceSpec device : tenure.plan().devices().values()) {
             members.computeIfAbsent(device.getCell(), any -> new ArrayList<>()).add(device);
         }
-        Map<String, Cell> before = new HashMap<>(cells);
+        Map<String, Cell> before = new LinkedHashMap<>(cells);
         cells.clear();
         for (CellSpec spec : tenure.plan().source().getCellsList()) {
-            Cell cell = before.get(spec.getGateway());
+            Cell cell = before.remove(spec.getGateway());
             if (cell == null) {
                 cell = new Cell(tenure, transport, random, spec);
                 cell.announce();
@@ -60,6 +61,7 @@ public final class Cells {
             cell.install(spec, members.getOrDefault(spec.getGateway(), List.of()));
             cells.put(spec.getGateway(), cell);
         }
+        before.values().forEach(removed -> removed.monitor.end());
     }
 
     public void tick() {
@@ -92,6 +94,17 @@ public final class Cells {
     public boolean isServed(String name) {
         Cell cell = cells.get(name);
         return cell != null && cell.isServed();
+    }
+
+    /** Each counts only this building's devices. */
+    public List<CellRow> rows() {
+        return cells.entrySet().stream()
+                .map(cell -> cell.getValue()
+                        .monitor
+                        .row()
+                        .setDevices(tenure.plan().namesIn(cell.getKey()).size())
+                        .build())
+                .toList();
     }
 
     public List<String> unserved() {

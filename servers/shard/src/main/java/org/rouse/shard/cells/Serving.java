@@ -94,6 +94,12 @@ final class Serving {
                                     .setCell(cell.getGateway())
                                     .setGateway(gateway)
                                     .setBoot(message.getBoot())
+                                    .setSinceWallUs(
+                                            served != null
+                                                            && served.getGateway()
+                                                                    .equals(gateway)
+                                                    ? served.getSinceWallUs()
+                                                    : tenure.loop().wallUs())
                                     .setEpoch(Math.max(leastEpoch, served == null ? 1 : served.getEpoch() + 1))));
         }
         return true;

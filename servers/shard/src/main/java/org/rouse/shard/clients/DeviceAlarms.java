@@ -14,9 +14,9 @@ import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.SafetyRule;
 import org.rouse.rules.Fitness;
-import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Pending;
+import org.rouse.shard.proto.CellOutage;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Served;
 import org.rouse.shard.state.DeviceState;
@@ -27,11 +27,9 @@ final class DeviceAlarms {
     private static final int FEWEST_SILENT_FOR_A_CELL = 5;
 
     private final Tenure tenure;
-    private final Cells cells;
 
-    DeviceAlarms(Tenure tenure, Cells cells) {
+    DeviceAlarms(Tenure tenure) {
         this.tenure = tenure;
-        this.cells = cells;
     }
 
     List<Alarm> list() {
@@ -54,11 +52,11 @@ final class DeviceAlarms {
             }
             Served served = tenure.state().served(cell.getGateway());
             if (served != null && !served.getGateway().equals(cell.getGateway())) {
-                alarms.add(alarm(
+                alarms.add(alarmSince(
                         "backup",
                         cell.getGateway(),
                         "the gateway is away, and " + served.getGateway() + " serves its cell",
-                        tenure.steadyUs()));
+                        served.getSinceWallUs()));
             }
             troubled.stream().map(this::ofDevice).filter(Objects::nonNull).forEach(alarms::add);
         }
@@ -80,18 +78,27 @@ final class DeviceAlarms {
     }
 
     Alarm alarm(String kind, String subject, String text, long sinceSteadyUs) {
+        return alarmSince(kind, subject, text, tenure.wallUs(sinceSteadyUs));
+    }
+
+    static Alarm alarmSince(String kind, String subject, String text, long sinceWallUs) {
 
         return Alarm.newBuilder()
                 .setKind(kind)
                 .setSubject(subject)
                 .setText(text)
-                .setSinceUs(tenure.wallUs(sinceSteadyUs))
+                .setSinceUs(sinceWallUs)
                 .build();
     }
 
     private @Nullable Alarm outage(String cell, List<String> devices, List<String> troubled) {
-        if (!cells.isServed(cell)) {
-            return alarm("unserved", cell, "no gateway serves this cell" + safetyRulesOf(devices), tenure.steadyUs());
+        CellOutage unserved = tenure.state().notes().outage(cell);
+        if (unserved != null) {
+            return alarmSince(
+                    "unserved",
+                    cell,
+                    "no gateway serves this cell" + safetyRulesOf(devices),
+                    unserved.getSinceWallUs());
         }
         List<String> silent = troubled.stream()
                 .filter(device -> fitness(device) == Fitness.SILENT)

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Acknowledge;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardStatus;
@@ -30,7 +31,7 @@ public final class Health {
     public Health(Tenure tenure, Cells cells, Firings firings, Home home) {
         this.tenure = tenure;
         this.cells = cells;
-        this.deviceAlarms = new DeviceAlarms(tenure, cells);
+        this.deviceAlarms = new DeviceAlarms(tenure);
         this.firings = firings;
         this.home = home;
     }
@@ -46,14 +47,16 @@ public final class Health {
                 .setCells(plan.getCellsCount())
                 .setCellsServed(plan.getCellsCount() - unserved.size())
                 .setRules(plan.getRulesCount())
+                .setTimeZone(plan.getTimeZone())
+                .putAllHealth(Census.byHealth(tenure))
                 .setUndecided(home.undecided())
                 .setCommitted(tenure.state().committed())
                 .setAborted(tenure.state().aborted());
         long nowUs = tenure.steadyUs();
         String halted = tenure.halted();
         if (halted != null) {
-            status.addAlarms(
-                    deviceAlarms.alarm(tenure.isPaused() ? "paused" : "halted", tenure.building(), halted, nowUs));
+            status.addAlarms(DeviceAlarms.alarmSince(
+                    tenure.isPaused() ? "paused" : "halted", tenure.building(), halted, tenure.haltedWallUs()));
         }
 
         firings.throttled()
@@ -88,10 +91,18 @@ public final class Health {
 
     public void acknowledge(Acknowledge request, Consumer<ShardReply> reply) {
         ShardReply.Builder answer = ShardReply.newBuilder();
+        Alarm alarm = tenure.state().alarms().find(request.getAlarm());
         if (request.getBy().length() > Limits.NAME_CHARS) {
             answer.setMistake("a name has at most " + Limits.NAME_CHARS + " characters");
-        } else if (tenure.state().alarms().has(request.getAlarm())) {
+        } else if (alarm != null) {
             tenure.log().record(Fact.newBuilder().setAcknowledged(request));
+            tenure.recordAction(
+                    request.getBy(),
+                    "acknowledge",
+                    alarm.getSubject(),
+                    "alarm " + tenure.building() + ":" + alarm.getId()
+                            + (alarm.getCount() > 1 ? ", raised " + alarm.getCount() + " times" : "") + ": "
+                            + alarm.getText());
             answer.setStatus(status());
         } else {
             answer.setNotFound("no alarm " + request.getAlarm() + " is open in " + tenure.building()

@@ -8,6 +8,7 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BagContents;
 import org.rouse.messages.proto.EntryData;
 import org.rouse.messages.proto.ReadBag;
+import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.rules.Names;
@@ -25,6 +26,8 @@ public final class Reads {
     private static final int READ_MIB = 16;
     /** A larger reply would overflow the queue to the node that asked, and never arrive. */
     private static final int DUMP_MIB = 100;
+    /** How much more room to ask for when the tuples do not fit. Finding their true size would cost as much as sending them. */
+    private static final int GROWTH = 16;
 
     private final Tenure tenure;
 
@@ -32,7 +35,8 @@ public final class Reads {
         this.tenure = tenure;
     }
 
-    public void read(ReadBag read, Consumer<ShardReply> reply) {
+    /** It gathers no more than {@code mostBytes}, if that is not zero. */
+    public void read(ReadBag read, int mostBytes, Consumer<ShardReply> reply) {
         String name = read.getBag();
         Bag bag = tenure.plan().owns(name) ? tenure.state().shelves().bag(name) : null;
         if (bag == null) {
@@ -47,19 +51,26 @@ public final class Reads {
                 ? bag.entries().iterator()
                 : tenure.state().shelves().find(name, Protos.pattern(read.getPatternList()));
         int limit = read.getLimit() <= 0 ? DEFAULT_LIMIT : Math.min(read.getLimit(), HIGHEST_LIMIT);
-        Parcel contents = new Parcel(READ_MIB);
+        Parcel contents = new Parcel(READ_MIB, mostBytes);
         contents.add(name, bag, found, limit);
         answer(contents.reply("lower the limit or narrow the pattern"), reply);
     }
 
-    public void dump(Consumer<ShardReply> reply) {
-        Parcel contents = new Parcel(DUMP_MIB);
+    public void dump(int mostBytes, Consumer<ShardReply> reply) {
+        Parcel contents = new Parcel(DUMP_MIB, mostBytes);
         for (StoreBagSpec spec : tenure.plan().source().getBagsList()) {
             Bag bag = requireNonNull(tenure.state().shelves().bag(spec.getName()));
             contents.add(spec.getName(), bag);
         }
         addBuiltIn(contents);
         answer(contents.reply("read the bags one at a time"), reply);
+    }
+
+    public void actions(Recall recall, Consumer<ShardReply> reply) {
+        ShardReply answer = ShardReply.newBuilder()
+                .setActions(tenure.state().notes().actions(recall))
+                .build();
+        tenure.log().afterCommit(() -> reply.accept(answer));
     }
 
     /** Health if a rule depends on it, and the open alarms as (rule or key, text, count) if there are any. */
@@ -94,11 +105,13 @@ public final class Reads {
     private static final class Parcel {
         private final BagContents.Builder contents = BagContents.newBuilder();
         private final int mostMib;
-        private long bytesLeft;
+        private final int roomBytes;
+        private int bytesLeft;
 
-        Parcel(int mostMib) {
+        Parcel(int mostMib, int askersBytes) {
             this.mostMib = mostMib;
-            bytesLeft = (long) mostMib << 20;
+            roomBytes = askersBytes == 0 ? mostMib << 20 : Math.min(askersBytes, mostMib << 20);
+            bytesLeft = roomBytes;
         }
 
         void add(String name, Bag bag) {
@@ -116,6 +129,10 @@ public final class Reads {
         }
 
         ShardReply.Builder reply(String remedy) {
+            if (bytesLeft < 0 && roomBytes < mostMib << 20) {
+                return ShardReply.newBuilder()
+                        .setNeedsBytes((int) Math.min((long) mostMib << 20, (long) roomBytes * GROWTH));
+            }
             return bytesLeft >= 0
                     ? ShardReply.newBuilder().setContents(contents)
                     : ShardReply.newBuilder().setMistake("the tuples take more than " + mostMib + " MiB; " + remedy);

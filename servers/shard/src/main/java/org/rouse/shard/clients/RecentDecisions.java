@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.rouse.messages.Figures;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.ShardReply;
@@ -85,23 +86,25 @@ public final class RecentDecisions {
         }
     }
 
-    public void watch(Watch watch, Consumer<ShardReply> reply) {
+    /** A page ends before it passes {@code mostBytes}, if that is not zero, but has at least one decision. */
+    public void watch(Watch watch, int mostBytes, Consumer<ShardReply> reply) {
+        int pageBytes = mostBytes == 0 ? PAGE_BYTES : Math.min(PAGE_BYTES, mostBytes);
         if (hasNewsFor(watch)) {
-            reply.accept(answer(watch));
+            reply.accept(answer(watch, pageBytes));
             return;
         }
         Runnable watcher = new Runnable() {
             @Override
             public void run() {
                 if (hasNewsFor(watch) && watchers.remove(this)) {
-                    reply.accept(answer(watch));
+                    reply.accept(answer(watch, pageBytes));
                 }
             }
         };
         watchers.add(watcher);
         loop.after(WAIT_US, () -> {
             if (watchers.remove(watcher)) {
-                reply.accept(answer(watch));
+                reply.accept(answer(watch, pageBytes));
             }
         });
     }
@@ -111,28 +114,31 @@ public final class RecentDecisions {
         return !watch.hasCursor() || watch.getEpoch() != epoch || watch.getCursor() < cursor;
     }
 
-    private ShardReply answer(Watch watch) {
+    private ShardReply answer(Watch watch, int pageBytes) {
         Decisions.Builder page;
         if (!watch.hasCursor()) {
-            page = pageAfter(cursor);
+            page = pageAfter(cursor, pageBytes);
         } else if (watch.getEpoch() == epoch) {
-            page = pageAfter(watch.getCursor());
+            page = pageAfter(watch.getCursor(), pageBytes);
         } else {
             // Nobody can count what the log has lost.
-            page = pageAfter(Math.min(watch.getCursor(), epochCursor));
+            page = pageAfter(Math.min(watch.getCursor(), epochCursor), pageBytes);
             page.setMissed(Math.max(1, page.getMissed()));
         }
         return ShardReply.newBuilder().setDecisions(page.setEpoch(epoch)).build();
     }
 
     /** The oldest that fit in one reply. The watcher comes back for the rest. */
-    private Decisions.Builder pageAfter(long from) {
+    private Decisions.Builder pageAfter(long from, int pageBytes) {
         Decisions all = decisionsAfter(from);
         Decisions.Builder page = Decisions.newBuilder().setMissed(all.getMissed());
-        for (int bytes = 0; bytes < PAGE_BYTES && page.getDecisionsCount() < all.getDecisionsCount(); ) {
-            Decision next = all.getDecisions(page.getDecisionsCount());
+        long bytes = Figures.PAGE_FRAME_BYTES;
+        for (Decision next : all.getDecisionsList()) {
+            bytes += Figures.bytesInPage(next);
+            if (bytes > pageBytes && page.getDecisionsCount() > 0) {
+                break;
+            }
             page.addDecisions(next);
-            bytes += next.getSerializedSize();
         }
         return page.setCursor(all.getCursor() - (all.getDecisionsCount() - page.getDecisionsCount()));
     }

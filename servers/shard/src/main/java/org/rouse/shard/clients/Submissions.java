@@ -52,17 +52,19 @@ public final class Submissions {
     private final Tenure tenure;
     private final Home home;
     private final Supplier<KeyBook> keys;
+    private final KeyRoom room;
     private final Map<String, Running> running = new LinkedHashMap<>();
 
     private long drainingSinceUs;
     private long drainingUntilUs = Long.MIN_VALUE;
 
-    private record Running(long linesHash, ArrayDeque<Consumer<ShardReply>> waiting) {}
+    private record Running(long linesHash, Urgency urgency, ArrayDeque<Consumer<ShardReply>> waiting) {}
 
     public Submissions(Tenure tenure, Home home, Supplier<KeyBook> keys) {
         this.tenure = tenure;
         this.home = home;
         this.keys = keys;
+        room = new KeyRoom(tenure, keys);
     }
 
     public void submit(Submit submit, Consumer<ShardReply> reply) {
@@ -90,19 +92,15 @@ public final class Submissions {
         } else if (isDraining()) {
             // If the leadership goes meanwhile, the request is passed to the next leader.
             tenure.agenda().after(DRAIN_POLL_US, () -> submit(submit, reply));
-        } else if (keys.get().isFull()
-                || !tenure.heap()
-                        .answers()
-                        .permits(tenure.building(), keys.get().bytes())
-                || !tenure.log().hasRoom()) {
+        } else if (!room.admits(submit.getUrgency())) {
             reply.accept(Replies.unavailable("the shard of " + tenure.building() + " is too busy to take a new key"));
         } else {
-            running.put(key, new Running(linesHash, new ArrayDeque<>(List.of(reply))));
+            running.put(key, new Running(linesHash, submit.getUrgency(), new ArrayDeque<>(List.of(reply))));
             start(
                     submit,
                     Decided.newBuilder()
                             .setLinesHash(linesHash)
-                            .setDecision(Decision.newBuilder().setKey(key))
+                            .setDecision(Decision.newBuilder().setKey(key).setBy(submit.getBy()))
                             .build());
         }
     }
@@ -187,10 +185,12 @@ public final class Submissions {
                 .setDetail(detail)
                 .build();
         tenure.log().record(Fact.newBuilder().setDecided(cause.toBuilder().setDecision(decision)));
+        tenure.trace().failed(reason);
         decided(decision);
     }
 
     private void decided(Decision decision) {
+        room.decided(requireNonNull(running.get(decision.getKey())).urgency, decision);
         tenure.log().afterCommit(() -> {
             ShardReply answer = answer(decision);
             requireNonNull(running.remove(decision.getKey())).waiting.forEach(reply -> reply.accept(answer));

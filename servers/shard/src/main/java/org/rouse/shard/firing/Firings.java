@@ -93,6 +93,12 @@ public final class Firings {
                                     .setSinceSteadyUs(nowUs)
                                     .setUntilSteadyUs(nowUs + order.getForMs() * 1000)
                                     .setBy(order.getBy())));
+            boolean enables = order.getForMs() == 0;
+            tenure.recordAction(
+                    order.getBy(),
+                    enables ? "enable" : "disable",
+                    order.getRule(),
+                    enables ? "" : "for " + order.getForMs() / 1000 + " s");
             answer.setExplanation(Explanation.newBuilder()
                     .addAllFacts(
                             named.stream().map(trigger -> trigger.rule.name()).toList()));

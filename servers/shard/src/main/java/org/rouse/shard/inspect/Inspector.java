@@ -18,6 +18,7 @@ import org.rouse.messages.proto.RuleRow;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.rules.Fitness;
 import org.rouse.rules.Rule;
+import org.rouse.shard.cells.Cells;
 import org.rouse.shard.firing.Firings;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Participant;
@@ -38,8 +39,10 @@ public final class Inspector {
     private final Tenure tenure;
     private final Participant participant;
     private final Firings firings;
+    private final Cells cells;
 
-    public Inspector(Tenure tenure, Participant participant, Firings firings) {
+    public Inspector(Tenure tenure, Participant participant, Firings firings, Cells cells) {
+        this.cells = cells;
         this.tenure = tenure;
         this.participant = participant;
         this.firings = firings;
@@ -67,6 +70,12 @@ public final class Inspector {
                         .flatMap(timeline -> timeline.shareOf(request.getSearch()).stream())
                         .forEach(found::addTimelines);
             case WAITS -> found.addAllWaits(tenure.trace().waits());
+            case CELLS ->
+                cells.rows().stream()
+                        .filter(cell -> search.fits(() -> cell.getName() + " " + cell.getGateway()))
+                        .forEach(found::addCells);
+            case METRICS ->
+                found.addAllCells(cells.rows()).setTotals(tenure.trace().totals());
             case UNRECOGNIZED -> {}
         }
         ShardReply answer = ShardReply.newBuilder()
@@ -193,7 +202,7 @@ public final class Inspector {
             if (timeline.txn().getHome().equals(tenure.building())
                     && (timeline.isDecided() || tenure.loop().wallUs() - timeline.begunUs() > UNDECIDED_SHOWN_AFTER_US)
                     && search.fits(() -> Protos.text(timeline.txn()) + " " + timeline.cause() + " " + timeline.outcome()
-                            + (timeline.isConfirmed() ? " confirmed" : ""))) {
+                            + (timeline.isConfirmed() ? " confirmed " : " ") + timeline.bags())) {
                 page.offer(timeline);
             }
         }

@@ -2,9 +2,11 @@ package org.rouse.shard.leading;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.ActionLog;
 import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.platform.Loop;
+import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.state.Heap;
 import org.rouse.shard.state.Indexer;
@@ -30,6 +32,7 @@ public final class Tenure {
     private final Gate gate = new Gate(this);
     private long serial;
     private @Nullable String halted;
+    private long haltedWallUs;
 
     public Tenure(
             String building,
@@ -47,6 +50,7 @@ public final class Tenure {
         Pause pause = state.epoch().pause();
         if (pause != null) {
             halted = pause.getBy() + " has paused it (" + pause.getWhy() + "); see 'rouse compare' and 'rouse resume'";
+            haltedWallUs = pause.getSinceWallUs();
         }
         this.loop = loop;
         this.steadyOffsetUs = steadyUs - loop.nowUs();
@@ -149,11 +153,21 @@ public final class Tenure {
 
     /** Starts no more transactions. */
     public void halt(String why) {
+        haltedWallUs = halted == null ? loop.wallUs() : haltedWallUs;
         halted = why;
     }
 
     public @Nullable String halted() {
         return halted;
+    }
+
+    public long haltedWallUs() {
+        return haltedWallUs;
+    }
+
+    /** Adds to the audit trail, in the same entry as the facts of this turn. */
+    public void recordAction(String by, String verb, String subject, String detail) {
+        log.record(Fact.newBuilder().setActed(ActionLog.action(loop.wallUs(), by, verb, subject, detail)));
     }
 
     private boolean mayStart() {

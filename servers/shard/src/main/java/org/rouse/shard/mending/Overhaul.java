@@ -2,6 +2,8 @@ package org.rouse.shard.mending;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.ActionLog;
+import org.rouse.messages.proto.Action;
 import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Mend;
@@ -73,7 +75,7 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply) {
                 : pagesLoaded != 0 && pagesLoaded != order.getLoad().getPages();
     }
 
-    public byte[] entry(long logTerm, long steadyUs, long wallUs) {
+    public byte[] entry(String building, long logTerm, long steadyUs, long wallUs) {
         Mend.Builder logged = order.toBuilder();
         if (order.hasPause()) {
             logged.getPauseBuilder().setEpoch(Epoch.at(wallUs)).setSinceWallUs(wallUs);
@@ -87,8 +89,20 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply) {
                                 .setOrder(logged)
                                 .setLogTerm(logTerm)
                                 .setSteadyUs(steadyUs)))
+                .addFacts(Fact.newBuilder().setActed(action(building, wallUs)))
                 .build()
                 .toByteArray();
+    }
+
+    private Action action(String building, long wallUs) {
+        return order.hasPause()
+                ? ActionLog.action(
+                        wallUs,
+                        order.getPause().getBy(),
+                        "pause",
+                        building,
+                        order.getPause().getWhy())
+                : ActionLog.action(wallUs, order.getBy(), order.hasLoad() ? "restore" : "resume", building, "");
     }
 
     public static ShardReply done(ShardState state) {

@@ -123,7 +123,7 @@ public final class Devices implements Cells.Listener {
                 case SAMPLE -> sample(device, state, filter.sound(device.getName(), item.getSample()));
                 case VOTE -> ballots.vote(device, item.getVote());
                 case OFFER -> offers.offered(device, item.getOffer());
-                case APPLIED -> applied(device, state.pending().get(item.getApplied()));
+                case APPLIED -> applied(device, state.pending().get(item.getApplied()), item.getDeliveredAfterUs());
                 default -> {}
             }
         }
@@ -190,7 +190,8 @@ public final class Devices implements Cells.Listener {
                                 .setDevice(name)
                                 .setSample(sample)
                                 .setTakenSteadyUs(takenUs)));
-        tenure.trace().sampled(name);
+        tenure.trace()
+                .sampled(name, DeviceTupleIds.sampled(state.incarnation(), sample.getNumber()), tenure.wallUs(takenUs));
         Bag bag = requireNonNull(tenure.state().shelves().bag(name));
         ballots.sampled(device, bag.get(DeviceTupleIds.sampled(state.incarnation(), sample.getNumber())));
         if (sample.getKind() != Sample.Kind.READING) {
@@ -221,14 +222,14 @@ public final class Devices implements Cells.Listener {
         }
     }
 
-    private void applied(DeviceSpec device, @Nullable PendingPart part) {
+    private void applied(DeviceSpec device, @Nullable PendingPart part, long deliveredAfterUs) {
         if (part != null) {
             tenure.log()
                     .recordLazily(Fact.newBuilder()
                             .setApplied(PartId.newBuilder()
                                     .setDevice(device.getName())
                                     .setNumber(part.getNumber())));
-            tenure.trace().acted(device.getName(), part.getNumber());
+            tenure.trace().acted(device.getName(), part.getNumber(), deliveredAfterUs);
             onApplied.accept(part.getTxn());
         }
     }

@@ -27,9 +27,13 @@ public final class Allowance {
         totalBytes.addAndGet(before == null ? 0 : -before);
     }
 
+    public long equalPartBytes() {
+        return limitBytes / Math.max(1, usedBytes.size());
+    }
+
     /** Whether the shard may use this much in place of what it does. */
     public boolean permits(String building, long bytes) {
-        return bytes <= limitBytes / Math.max(1, usedBytes.size())
+        return bytes <= equalPartBytes()
                 || totalBytes.get() - usedBytes.getOrDefault(building, 0L) + bytes <= limitBytes;
     }
 }

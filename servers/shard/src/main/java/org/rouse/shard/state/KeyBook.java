@@ -16,7 +16,7 @@ import org.rouse.shard.proto.Decided;
  * <p>A page is a run of (time: 8 bytes, key's hash: 8, length: 4, a {@link Decided}).
  */
 public final class KeyBook {
-    private static final long KEPT_US = Duration.ofMinutes(11).toNanos() / 1000;
+    public static final long KEPT_US = Duration.ofMinutes(11).toNanos() / 1000;
     private static final int PAGE_BYTES = 256 * 1024;
     private static final long MOST_BYTES = 256L << 20;
     private static final int HEADER_BYTES = 20;

@@ -4,18 +4,25 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.ActionLog;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Action;
+import org.rouse.messages.proto.Actions;
 import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.shard.proto.CellOutage;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LastChange;
 import org.rouse.shard.proto.StateImage;
 
-/** What a shard keeps for its operators: which rules they have disabled, and what last changed each bag. */
+/** What a shard keeps for its operators: what they did, the disabled rules, the cells without a gateway, and what last changed each bag. */
 public final class Notes {
     private final Map<String, Disabled> disabled = new LinkedHashMap<>();
     final Map<String, Change> changes = new LinkedHashMap<>();
+    private final Map<String, CellOutage> outages = new LinkedHashMap<>();
+    private final ActionLog actions = new ActionLog();
 
     /** {@code txn} is null for a device's own sample. {@code cause} is empty if the transaction's home is elsewhere. */
     public record Change(@Nullable TxnId txn, String cause, long steadyUs) {
@@ -53,6 +60,27 @@ public final class Notes {
         return changes.get(bag);
     }
 
+    public Actions actions(Recall recall) {
+        return actions.select(recall);
+    }
+
+    /** Null unless the log says that no gateway serves the cell. */
+    public @Nullable CellOutage outage(String cell) {
+        return outages.get(cell);
+    }
+
+    void acted(Action action) {
+        actions.add(action);
+    }
+
+    void note(CellOutage outage) {
+        if (outage.getSinceWallUs() == 0) {
+            outages.remove(outage.getCell());
+        } else {
+            outages.put(outage.getCell(), outage);
+        }
+    }
+
     /** An order for a template replaces those for its rules. */
     void disable(Disabled order) {
         disabled.put(order.getRule(), order);
@@ -86,10 +114,14 @@ public final class Notes {
     }
 
     void writeTo(StateImage.Builder image) {
-        image.addAllDisabled(disabled.values());
+        image.addAllDisabled(disabled.values())
+                .addAllCellOutages(outages.values())
+                .setActions(actions.image());
     }
 
     void readFrom(StateImage image) {
+        actions.restore(image.getActions());
+        image.getCellOutagesList().forEach(this::note);
         image.getDisabledList().forEach(order -> disabled.put(order.getRule(), order));
         for (LastChange last : image.getLastChangesList()) {
             changes.put(

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
@@ -28,8 +29,11 @@ public final class RaisedAlarms {
         return Collections.unmodifiableCollection(open.values());
     }
 
-    public boolean has(long id) {
-        return open.values().stream().anyMatch(alarm -> alarm.getId() == id);
+    public @Nullable Alarm find(long id) {
+        return open.values().stream()
+                .filter(alarm -> alarm.getId() == id)
+                .findAny()
+                .orElse(null);
     }
 
     void raise(Decision commit) {

@@ -96,6 +96,8 @@ public final class ShardState {
             case FOLLOWED -> follow(fact.getFollowed());
             case DIAGNOSED -> HealthFacts.diagnose(this, fact.getDiagnosed());
             case ACKNOWLEDGED -> alarms.acknowledge(fact.getAcknowledged().getAlarm());
+            case ACTED -> notes.acted(fact.getActed());
+            case CELL_OUTAGE -> notes.note(fact.getCellOutage());
             case MENDING -> MendingFacts.mend(this, fact.getMending());
             case FENCED ->
                 MendingFacts.fence(

@@ -13,7 +13,7 @@ import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TimelineRow;
 import org.rouse.messages.proto.TxnId;
 
-/** One transaction's dealings with this building's devices. A device has a part for each round that called it. */
+/** One transaction's dealings with this building's devices. A device has a part for each round that called it. Its home has a timeline even if all its devices are elsewhere. */
 public final class Timeline {
     final TxnId txn;
     final List<Part> parts = new ArrayList<>(4);
@@ -22,7 +22,7 @@ public final class Timeline {
     Decision decision;
 
     int unfinished;
-    boolean waitCounted;
+    long setOffUs;
     long doneUs;
 
     static final class Part {
@@ -51,6 +51,17 @@ public final class Timeline {
     /** Its rule, its key or the commit that it follows; or nothing if it is undecided or has its home elsewhere. */
     public String cause() {
         return decision == null ? "" : decision.getRule() + decision.getKey() + follows(decision);
+    }
+
+    /** The devices that it called here, and the bags that its commit used or its abort blames, wherever they are. */
+    public String bags() {
+        StringBuilder names = new StringBuilder();
+        parts.forEach(part -> names.append(part.device).append(' '));
+        if (decision != null) {
+            decision.getOpsList().forEach(op -> names.append(op.getBag()).append(' '));
+            names.append(decision.getBag());
+        }
+        return names.toString();
     }
 
     public String outcome() {
@@ -93,6 +104,7 @@ public final class Timeline {
                     .setKey(decision.getKey())
                     .setFollows(follows(decision))
                     .setOutcome(outcome())
+                    .setSetOffUs(setOffUs)
                     .setDecidedUs(decision.getProposedUs());
             if (decision.getReason() != Reason.NO_REASON) {
                 row.setReason(
@@ -100,6 +112,20 @@ public final class Timeline {
             }
         }
         return row.build();
+    }
+
+    /** When its last device here acted, or else when it was decided. */
+    long lastActUs() {
+        long lastUs = decision == null ? 0 : decision.getProposedUs();
+        for (Part part : parts) {
+            lastUs = Math.max(lastUs, part.times.getDeliveredUs());
+        }
+        return lastUs;
+    }
+
+    /** What it counts for against the number of parts that are kept. */
+    int weight() {
+        return Math.max(1, parts.size());
     }
 
     boolean isCommitted() {

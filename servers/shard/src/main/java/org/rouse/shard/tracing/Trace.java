@@ -10,8 +10,12 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.Totals;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.messages.proto.Verb;
 import org.rouse.messages.proto.WaitRow;
 import org.rouse.platform.Loop;
 
@@ -23,6 +27,9 @@ public final class Trace {
     static final int MOST_PARTS = 8_192;
     static final int MOST_PARTS_OF_ONE = 1_024;
     private static final int MOST_OPEN_PARTS_OF_A_DEVICE = 64;
+    /** A reading that was logged longer than this before a match first fired did not set it off: a timer or another bag did. */
+    private static final long MATCHED_WITHIN_US = 50_000;
+
     private static final Usage UNUSED = new Usage();
 
     private final String building;
@@ -53,17 +60,17 @@ public final class Trace {
         if (!txn.getHome().equals(building)) {
             usage.charge("transactions of " + txn.getHome());
         }
-        Timeline timeline = timelines.computeIfAbsent(txn, Timeline::new);
+        Timeline timeline = timeline(txn);
         if (timeline.parts.size() < MOST_PARTS_OF_ONE) {
             Timeline.Part part = new Timeline.Part(timeline, device, usage, number);
             part.times.setCalledUs(loop.wallUs());
+            parts += timeline.parts.isEmpty() ? 0 : 1;
             timeline.parts.add(part);
             timeline.unfinished++;
             usage.open.add(part);
             if (usage.open.size() > MOST_OPEN_PARTS_OF_A_DEVICE) {
                 usage.open.remove();
             }
-            parts++;
             forgetOldest();
         }
     }
@@ -78,35 +85,42 @@ public final class Trace {
     public void toldToCommit(String device, long number) {
         Timeline.Part part = open(device, number);
         if (part != null && part.times.getToldUs() == 0) {
-            told(part);
+            part.times.setToldUs(loop.wallUs());
         }
     }
 
     public void released(String device, long number) {
         Timeline.Part part = open(device, number);
         if (part != null) {
-            part.times.setReleased(true);
-            told(part);
+            part.times.setReleased(true).setToldUs(loop.wallUs());
             finish(part);
         }
     }
 
-    public void acted(String device, long number) {
+    /** The acknowledgement itself may have been held back for seconds, so the gateway says when the outcome got there. */
+    public void acted(String device, long number, long deliveredAfterUs) {
         Timeline.Part part = open(device, number);
         if (part != null) {
-            part.times.setActedUs(loop.wallUs());
+            long nowUs = loop.wallUs();
+            long toldUs = part.times.getToldUs();
+            part.times
+                    .setActedUs(nowUs)
+                    .setDeliveredUs(toldUs == 0 ? nowUs : Math.min(nowUs, toldUs + deliveredAfterUs));
             finish(part);
         }
     }
 
-    public void sampled(String device) {
-        Usage usage = usages.computeIfAbsent(device, any -> new Usage());
-        usage.samples++;
-        usage.sampleLoggedUs = loop.wallUs();
+    public void sampled(String device, long tupleId, long takenWallUs) {
+        usages.computeIfAbsent(device, any -> new Usage())
+                .sampled(new Usage.SampleTimes(tupleId, takenWallUs, loop.wallUs()));
     }
 
-    /** At the home, before any device is told. */
     public void decided(Decision decision) {
+        decided(decision, decision.getBegunUs(), decision.getOpsList().stream().anyMatch(op -> op.getNumber() > 0));
+    }
+
+    /** At the home, before any device is told. {@code sinceWallUs} is when its match first fired, or its client asked. */
+    public void decided(Decision decision, long sinceWallUs, boolean reachedDevices) {
         boolean committed = decision.getOutcome() == Outcome.COMMITTED;
         if (decision.hasRule()) {
             Attempts before = attempts(decision.getRule());
@@ -117,19 +131,30 @@ public final class Trace {
                             before.aborted + (committed ? 0 : 1),
                             decision.getProposedUs()));
         }
-        Timeline timeline = timelines.get(decision.getTxn());
+        Timeline timeline = reachedDevices ? timeline(decision.getTxn()) : timelines.get(decision.getTxn());
+        if (!committed) {
+            failed(decision.getReason());
+            if (timeline != null || decision.hasRule()) {
+                waits.aborted(loop.wallUs());
+            }
+        }
         if (timeline != null) {
             timeline.decision = decision;
-            // A later stage is not a firing of its own.
-            timeline.waitCounted = decision.hasFollows();
+            timeline.setOffUs = decision.hasRule() ? setOffUs(decision, sinceWallUs) : sinceWallUs;
             String cause = payer(decision);
             for (Timeline.Part part : timeline.parts) {
                 part.usage.charge(cause);
             }
-            if (!committed) {
-                waits.aborted(loop.wallUs());
-            }
+            endIfConfirmed(timeline);
+            forgetOldest();
+        } else if (committed && decision.hasRule()) {
+            waits.done(loop.wallUs(), Math.max(0, decision.getProposedUs() - sinceWallUs));
         }
+    }
+
+    /** Counts an abort or a refusal. {@link #decided} does that for those that it is told of. */
+    public void failed(Reason reason) {
+        waits.countAbort(reason);
     }
 
     /** Forgets the devices and rules that the site no longer has. */
@@ -146,6 +171,10 @@ public final class Trace {
 
     public List<WaitRow> waits() {
         return waits.rows();
+    }
+
+    public Totals totals() {
+        return waits.totals();
     }
 
     public Usage usage(String device) {
@@ -178,28 +207,51 @@ public final class Trace {
         return null;
     }
 
-    /** The wait ends here and not at the acknowledgement, which a device holds back for over a second to save a frame. */
-    private void told(Timeline.Part part) {
-        long nowUs = loop.wallUs();
-        part.times.setToldUs(nowUs);
-        Timeline timeline = part.timeline;
-        if (timeline.isCommitted() && !timeline.waitCounted) {
-            timeline.waitCounted = true;
-            waits.done(nowUs, nowUs - timeline.begunUs());
+    private Timeline timeline(TxnId txn) {
+        return timelines.computeIfAbsent(txn, first -> {
+            parts++;
+            return new Timeline(first);
+        });
+    }
+
+    /** When the newest sample was taken among the events that it took and the readings that began its match. */
+    private long setOffUs(Decision decision, long sinceWallUs) {
+        long newestUs = Long.MIN_VALUE;
+        for (Op op : decision.getOpsList()) {
+            Usage.SampleTimes sample = op.getEntry().getId() < 0
+                    ? usage(op.getBag()).sample(op.getEntry().getId())
+                    : null;
+            if (sample != null
+                    && sample.loggedUs() <= sinceWallUs
+                    && (op.getVerb() == Verb.GET || sinceWallUs - sample.loggedUs() <= MATCHED_WITHIN_US)) {
+                newestUs = Math.max(newestUs, sample.takenUs());
+            }
         }
+        return newestUs == Long.MIN_VALUE ? sinceWallUs : newestUs;
     }
 
     private void finish(Timeline.Part part) {
         part.usage.open.remove(part);
-        if (--part.timeline.unfinished == 0 && part.timeline.isCommitted()) {
-            part.timeline.doneUs = loop.wallUs();
+        part.timeline.unfinished--;
+        endIfConfirmed(part.timeline);
+    }
+
+    private void endIfConfirmed(Timeline timeline) {
+        Decision decision = timeline.decision;
+        if (timeline.unfinished > 0 || !timeline.isCommitted()) {
+            return;
+        }
+        timeline.doneUs = timeline.parts.isEmpty() ? 0 : loop.wallUs();
+        // A later stage is not a firing of its own.
+        if (decision != null && !decision.hasFollows()) {
+            waits.done(loop.wallUs(), Math.max(0, timeline.lastActUs() - timeline.setOffUs));
         }
     }
 
     private void forgetOldest() {
         while (parts > MOST_PARTS) {
             Iterator<Timeline> oldest = timelines.values().iterator();
-            parts -= oldest.next().parts.size();
+            parts -= oldest.next().weight();
             oldest.remove();
         }
     }

@@ -38,11 +38,11 @@ final class Upkeep {
         if (victims.all().size() > victims.replicas() && dice.chance(0.7)) {
             String leaver = Play.coordinator(dice.pick(victims.all()));
             Moments.Spell spell = moments.spell();
-            at(spell.start(), campus -> ask(campus, node -> ignore(node.removeCoordinator(leaver))));
+            at(spell.start(), campus -> ask(campus, node -> ignore(node.removeCoordinator(leaver, "admin"))));
             if (dice.chance(0.5)) {
                 at(
                         spell.start().plus(spell.length()),
-                        campus -> ask(campus, node -> ignore(node.addCoordinator(leaver))));
+                        campus -> ask(campus, node -> ignore(node.addCoordinator(leaver, "admin"))));
             }
         }
     }

@@ -1,0 +1,81 @@
+package org.rouse.messages;
+
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
+import org.rouse.messages.proto.Action;
+import org.rouse.messages.proto.Actions;
+import org.rouse.messages.proto.Recall;
+
+/** The latest things that people did in one group. It is replicated state, so every member has all of it. */
+public final class ActionLog {
+    public static final int KEPT = 10_000;
+    private static final int LONGEST_TEXT = 500;
+
+    private final ArrayDeque<Action> kept = new ArrayDeque<>();
+    private long forgottenUs;
+
+    public static Action action(long wallUs, String by, String verb, String subject, String detail) {
+        return Action.newBuilder()
+                .setAtUs(wallUs)
+                .setBy(by)
+                .setVerb(verb)
+                .setSubject(shortened(subject))
+                .setDetail(shortened(detail))
+                .build();
+    }
+
+    public void add(Action action) {
+        kept.add(action);
+        if (kept.size() > KEPT) {
+            forgottenUs = Math.max(forgottenUs, kept.remove().getAtUs());
+        }
+    }
+
+    public Actions image() {
+        return Actions.newBuilder()
+                .addAllActions(kept)
+                .setForgottenUs(forgottenUs)
+                .build();
+    }
+
+    public void restore(Actions image) {
+        kept.clear();
+        kept.addAll(image.getActionsList());
+        forgottenUs = image.getForgottenUs();
+    }
+
+    /** The newest that are wanted. It tells of forgotten ones only if they might have been among those. */
+    public Actions select(Recall recall) {
+        ArrayDeque<Action> found = new ArrayDeque<>();
+        for (Iterator<Action> newest = kept.descendingIterator();
+                newest.hasNext() && found.size() < recall.getLimit(); ) {
+            Action action = newest.next();
+            if (isWanted(action, recall)) {
+                found.addFirst(action);
+            }
+        }
+        boolean mayLack = found.size() < recall.getLimit() && forgottenUs >= recall.getSinceUs();
+        return Actions.newBuilder()
+                .addAllActions(found)
+                .setForgottenUs(mayLack ? forgottenUs : 0)
+                .build();
+    }
+
+    private static boolean isWanted(Action action, Recall recall) {
+        String name = recall.getName();
+        return action.getAtUs() >= recall.getSinceUs()
+                && (recall.getUntilUs() == 0 || action.getAtUs() <= recall.getUntilUs())
+                && (name.isEmpty()
+                        || List.of(action.getBy(), action.getVerb(), action.getSubject())
+                                .contains(name)
+                        || action.getSubject().startsWith(name + ":")
+                        || action.getSubject().startsWith(name + "/"));
+    }
+
+    private static String shortened(String text) {
+        return text.codePointCount(0, text.length()) <= LONGEST_TEXT
+                ? text
+                : text.substring(0, text.offsetByCodePoints(0, LONGEST_TEXT));
+    }
+}

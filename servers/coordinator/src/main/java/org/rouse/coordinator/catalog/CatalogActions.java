@@ -1,0 +1,33 @@
+package org.rouse.coordinator.catalog;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import java.util.Locale;
+import org.rouse.coordinator.proto.CatalogRequest;
+import org.rouse.coordinator.proto.StoredSite;
+import org.rouse.coordinator.proto.StoredToken;
+import org.rouse.messages.ActionLog;
+import org.rouse.messages.proto.Action;
+
+/** How changes to the catalog read in the audit trail. */
+final class CatalogActions {
+    private CatalogActions() {}
+
+    static Action of(StoredSite site) {
+        return ActionLog.action(
+                site.getAtUs(), site.getWho(), "apply", "site version " + site.getVersion(), site.getWhy());
+    }
+
+    /** The verb is the request's kind, and the subject is its value, so that no new kind can go unrecorded. */
+    static Action of(CatalogRequest request, long wallUs) {
+        FieldDescriptor kind = request.getDescriptorForType()
+                .findFieldByNumber(request.getKindCase().getNumber());
+        String verb = kind.getName().replace('_', '-');
+        if (request.hasCreateToken()) {
+            StoredToken token = request.getCreateToken();
+            String rights = token.getRole().toLowerCase(Locale.ROOT) + (token.getSafety() ? ", safety" : "");
+            return ActionLog.action(wallUs, request.getBy(), verb, token.getName(), rights);
+        }
+        String subject = request.getField(kind).toString().strip().replace('\n', ' ');
+        return ActionLog.action(wallUs, request.getBy(), verb, subject, "");
+    }
+}

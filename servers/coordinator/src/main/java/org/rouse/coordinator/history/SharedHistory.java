@@ -1,0 +1,67 @@
+package org.rouse.coordinator.history;
+
+import java.util.function.Consumer;
+import org.rouse.coordinator.proto.HistoryQuery;
+import org.rouse.coordinator.proto.Stretch;
+import org.rouse.messages.proto.Decisions;
+import org.rouse.messages.proto.Recall;
+import org.rouse.platform.Loop;
+
+/**
+ * A building's decisions, as far as any member has them. A decision has the same number on every member, so a page
+ * that this one lacks can come from another.
+ */
+public final class SharedHistory {
+    private final History own;
+    private final OtherHistories others;
+
+    public SharedHistory(History own, OtherHistories others, Loop loop) {
+        this.own = own;
+        this.others = others;
+        others.serve(own);
+        own.onGap(new Backfill(own, others, loop)::schedule);
+    }
+
+    /** The number of the newest decision that it has been given. */
+    public long cursor() {
+        return own.cursor();
+    }
+
+    public void add(Decisions decisions) {
+        own.add(decisions);
+    }
+
+    /** Call it before a snapshot. */
+    public void write() {
+        own.write();
+    }
+
+    /** Answers on the loop, with a page of at most {@code mostBytes} unless that is zero or less than one decision. */
+    public void recall(Recall recall, int mostBytes, Consumer<Decisions> answer) {
+        long before = recall.getBefore() == 0 ? cursor() + 1 : Math.min(recall.getBefore(), cursor() + 1);
+        HistoryQuery query = HistoryQuery.newBuilder()
+                .setRecall(recall.toBuilder().setBefore(before))
+                .setMostBytes(mostBytes)
+                .build();
+        own.search(query, stretch -> {
+            if (OtherHistories.gotSomewhere(query, stretch)) {
+                answer.accept(page(query, stretch));
+            } else {
+                others.search(query, stretch, found -> answer.accept(page(query, found.best())));
+            }
+        });
+    }
+
+    private static Decisions page(HistoryQuery query, Stretch stretch) {
+        Decisions.Builder page = Decisions.newBuilder().addAllDecisions(stretch.getDecisionsList());
+        if (OtherHistories.gotSomewhere(query, stretch)) {
+            return page.setCursor(stretch.getComplete() ? 0 : stretch.getReached())
+                    .build();
+        }
+        long held = stretch.getNextHeld();
+        boolean matters = !Search.isTooNew(query.getRecall(), stretch.getNextHeldUs());
+        return page.setMissed(matters ? stretch.getReached() - 1 - held : 0)
+                .setCursor(held == 0 ? 0 : held + 1)
+                .build();
+    }
+}

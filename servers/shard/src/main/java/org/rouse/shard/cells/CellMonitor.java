@@ -1,0 +1,73 @@
+package org.rouse.shard.cells;
+
+import org.rouse.messages.proto.CellRow;
+import org.rouse.messages.proto.FromGateway;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.CellOutage;
+import org.rouse.shard.proto.Fact;
+
+/**
+ * What people are told of one cell: since when no gateway has served it, and how busy its channel is. It goes by the
+ * serving gateway's heartbeats and not by the session, which also ends when the site or the leader changes.
+ */
+final class CellMonitor {
+    /** A gateway learns of a new building within two seconds, and must then find its leader. */
+    private static final long FIRST_HEARD_WITHIN_US = 5_000_000;
+
+    private final Tenure tenure;
+    private final String cell;
+    private final long missedAfterUs;
+    private String gateway = "";
+
+    /** When its gateway was last heard, or else when this leader began to listen. */
+    private long heardUs;
+
+    private long tickedUs;
+    private int channelPercent;
+
+    CellMonitor(Tenure tenure, String cell, long missedAfterUs) {
+        this.tenure = tenure;
+        this.cell = cell;
+        this.missedAfterUs = missedAfterUs;
+        heardUs = tenure.steadyUs();
+        tickedUs = heardUs;
+    }
+
+    void heard(String server, FromGateway message) {
+        heardUs = tenure.steadyUs();
+        gateway = server;
+        channelPercent = Math.min(100, message.getChannelPercent());
+        end();
+    }
+
+    /** Goes by the tick before, so that a leader that was itself held up first reads the heartbeats that wait for it. */
+    void tick() {
+        long silentUs = tickedUs - heardUs;
+        tickedUs = tenure.steadyUs();
+        if (silentUs >= (gateway.isEmpty() ? FIRST_HEARD_WITHIN_US : missedAfterUs) && !isOut()) {
+            record(Math.max(1, tenure.wallUs(heardUs)));
+        }
+    }
+
+    /** Ends the outage, if there is one. */
+    void end() {
+        if (isOut()) {
+            record(0);
+        }
+    }
+
+    CellRow.Builder row() {
+        CellRow.Builder row = CellRow.newBuilder().setName(cell);
+        return isOut() ? row : row.setGateway(gateway).setChannelUse(channelPercent / 100.0);
+    }
+
+    private boolean isOut() {
+        return tenure.state().notes().outage(cell) != null;
+    }
+
+    private void record(long sinceWallUs) {
+        tenure.log()
+                .recordLazily(Fact.newBuilder()
+                        .setCellOutage(CellOutage.newBuilder().setCell(cell).setSinceWallUs(sinceWallUs)));
+    }
+}

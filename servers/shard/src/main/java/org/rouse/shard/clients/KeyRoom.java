@@ -1,0 +1,59 @@
+package org.rouse.shard.clients;
+
+import java.util.ArrayDeque;
+import java.util.function.Supplier;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Urgency;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.state.Allowance;
+import org.rouse.shard.state.KeyBook;
+
+/**
+ * Whether there is room to keep one more key's answer. An answer's size is known only once it is decided, so ordinary
+ * keys can overfill their room. That is why {@code safety} has a room of its own, and not the last part of theirs.
+ */
+final class KeyRoom {
+    private static final long MOST_SAFETY_BYTES = 16L << 20;
+    private static final int PARTS_OF_A_SHARE = 8;
+
+    private final Tenure tenure;
+    private final Supplier<KeyBook> keys;
+    /** The {@code safety} answers of this leader that the key book still has, oldest first. */
+    private final ArrayDeque<Kept> safety = new ArrayDeque<>();
+
+    private long safetyBytes;
+
+    private record Kept(long steadyUs, int bytes) {}
+
+    KeyRoom(Tenure tenure, Supplier<KeyBook> keys) {
+        this.tenure = tenure;
+        this.keys = keys;
+    }
+
+    boolean admits(Urgency urgency) {
+        KeyBook book = keys.get();
+        Allowance answers = tenure.heap().answers();
+        if (!book.isFull()
+                && answers.permits(tenure.building(), book.bytes())
+                && tenure.log().hasRoom()) {
+            return true;
+        }
+        forgetOld();
+        return urgency == Urgency.SAFETY
+                && safetyBytes < Math.min(MOST_SAFETY_BYTES, answers.equalPartBytes() / PARTS_OF_A_SHARE);
+    }
+
+    void decided(Urgency urgency, Decision decision) {
+        if (urgency == Urgency.SAFETY) {
+            forgetOld();
+            safety.add(new Kept(tenure.steadyUs(), decision.getSerializedSize()));
+            safetyBytes += decision.getSerializedSize();
+        }
+    }
+
+    private void forgetOld() {
+        while (!safety.isEmpty() && safety.element().steadyUs < tenure.steadyUs() - KeyBook.KEPT_US) {
+            safetyBytes -= safety.remove().bytes;
+        }
+    }
+}
