@@ -332,7 +332,8 @@ final class Round {
                 .setWidth(script.width())
                 .setStaged(script.staged())
                 .setFollowUp(transaction.work.cause().getDecision().hasFollows())
-                .setAsk(ask);
+                .setToken(share.token())
+.setAsk(ask);
         List<Line> lines = step < 0 ? List.of() : script.steps().get(step).lines();
         if (step >= 0) {
             request.addAllBindings(goal == Advance.Goal.REHEARSE ? rehearsed : bindings)

@@ -1,5 +1,6 @@
 package org.rouse.shard.mending;
 
+import java.util.function.Predicate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -28,6 +29,7 @@ import org.rouse.shard.state.Plan;
 /**
  * Asks the devices of a paused shard whether their actuators and slots hold what the store says. Each question is a part
  * that only reads and is never committed, so nothing moves, and a device answers it in whatever incarnation it has.
+ * A question ends all of its device's earlier parts, so it waits until they have been applied.
  */
 final class Comparison {
     private static final int AT_ONCE_IN_A_CELL = 6;
@@ -35,6 +37,7 @@ final class Comparison {
 
     private final Tenure tenure;
     private final Cells cells;
+private final Predicate<DeviceSpec> hasOpenParts;
     private final Map<String, ArrayDeque<Inquiry>> queuedByCell = new LinkedHashMap<>();
     private final Map<String, Inquiry> running = new LinkedHashMap<>();
     private final List<Finding> findings = new ArrayList<>();
@@ -44,8 +47,10 @@ final class Comparison {
     private static final class Inquiry {
         final DeviceSpec device;
         final ArrayDeque<DeviceOp> questions;
-        long number;
-        long untilUs;
+        /** Zero until it has been asked. */
+long number;
+
+long untilUs;
         boolean agrees = true;
 
         Inquiry(DeviceSpec device, ArrayDeque<DeviceOp> questions) {
@@ -54,7 +59,8 @@ final class Comparison {
         }
     }
 
-    Comparison(Tenure tenure, Cells cells) {
+    Comparison(Tenure tenure, Cells cells, Predicate<DeviceSpec> hasOpenParts) {
+this.hasOpenParts = hasOpenParts;
         this.tenure = tenure;
         this.cells = cells;
         for (DeviceSpec device : tenure.plan().devices().values()) {
@@ -78,9 +84,7 @@ final class Comparison {
     /** The roster's floor is above the question under way, so it needs a new number. */
     void sessionOpened(DeviceSpec device) {
         Inquiry inquiry = running.get(device.getName());
-        if (inquiry != null) {
-            ask(inquiry);
-        }
+        if (inquiry != null && inquiry.number > 0) { ask(inquiry); }
     }
 
     void heard(DeviceSpec device, GatewayItem item) {
@@ -90,7 +94,7 @@ final class Comparison {
         }
         if (item.hasJoin()) {
             giveUp(inquiry, Finding.Kind.BLANK);
-        } else if (item.hasVote() && item.getVote().getNumber() == inquiry.number) {
+        } else if (item.hasVote() && isAsking(device, item.getVote().getNumber())) {
             answered(inquiry, item.getVote().getAnswer());
         }
     }
@@ -98,14 +102,13 @@ final class Comparison {
     /** Whether the device's part with this number still awaits its answer. */
     boolean isAsking(DeviceSpec device, long number) {
         Inquiry inquiry = running.get(device.getName());
-        return inquiry != null && inquiry.number == number;
+        return inquiry != null && inquiry.number == number && number > 0;
     }
 
     void tick() {
         for (Inquiry inquiry : List.copyOf(running.values())) {
             if (tenure.steadyUs() >= inquiry.untilUs) {
-                giveUp(inquiry, Finding.Kind.UNHEARD);
-            }
+                giveUp(inquiry, Finding.Kind.UNHEARD); } else if (inquiry.number == 0 && !hasOpenParts.test(inquiry.device)) { ask(inquiry); }
         }
     }
 
@@ -134,15 +137,19 @@ final class Comparison {
         Inquiry inquiry = queuedByCell.getOrDefault(cell, new ArrayDeque<>()).poll();
         if (inquiry != null) {
             running.put(inquiry.device.getName(), inquiry);
-            ask(inquiry);
+if (hasOpenParts.test(inquiry.device)) { awaitAnswer(inquiry); } else { ask(inquiry); }
         }
     }
 
-    private void ask(Inquiry inquiry) {
+    private void awaitAnswer(Inquiry inquiry) {
+ DeviceSpec device = inquiry.device;
+ inquiry.untilUs = tenure.steadyUs() + PATIENCE_US + (device.getOnDemand() ? 0 : 4_000L * device.getWakePeriodMs());
+}
+
+private void ask(Inquiry inquiry) {
         DeviceSpec device = inquiry.device;
         inquiry.number = tenure.state().device(device.getName()).nextNumber();
-        inquiry.untilUs =
-                tenure.steadyUs() + PATIENCE_US + (device.getOnDemand() ? 0 : 4_000L * device.getWakePeriodMs());
+        awaitAnswer(inquiry);
         tenure.log()
                 .record(Fact.newBuilder()
                         .setNumbered(Numbered.newBuilder()
@@ -198,8 +205,9 @@ final class Comparison {
     }
 
     private void finish(Inquiry inquiry) {
-        ShardItem.Builder release = ShardItem.newBuilder().setRelease(inquiry.number);
-        tenure.log().afterCommit(() -> cells.send(inquiry.device, release));
+        if (inquiry.number > 0) {
+ShardItem.Builder release = ShardItem.newBuilder().setRelease(inquiry.number); tenure.log().afterCommit(() -> cells.send(inquiry.device, release));
+}
         running.remove(inquiry.device.getName());
         waiting--;
         agreeing += inquiry.agrees ? 1 : 0;

@@ -28,8 +28,8 @@ import org.rouse.shard.state.DeviceState;
  * serving --pause--> paused --load, compare--> paused --resume--> serving, and every device must join again
  * </pre>
  *
- * <p>While paused, the shard starts nothing and logs nothing that a device says, since the device may be ahead of the
- * log. After that a device counts for nothing until it has dropped its memory and taken the store's word for its bag.
+ * <p>While paused, the shard starts nothing and logs no sample or join, since the device may be ahead of the log. It still
+ * delivers every commit that the log holds, and no floor passes one. After the pause a device counts for nothing until it has dropped its memory and taken the store's word for its bag.
  */
 public final class Mender implements Cells.Listener {
     private static final long SEEK_EVERY_US = 4_000_000;
@@ -120,13 +120,11 @@ public final class Mender implements Cells.Listener {
 
     @Override
     public void sessionOpened(DeviceSpec device) {
+        serving.sessionOpened(device);
         if (comparison != null) {
             comparison.sessionOpened(device);
-        } else if (pause == null) {
-            serving.sessionOpened(device);
-            if (tenure.state().device(device.getName()).mustJoin()) {
-                seek(device);
-            }
+        } else if (pause == null && tenure.state().device(device.getName()).mustJoin()) {
+            seek(device);
         }
     }
 
@@ -150,26 +148,32 @@ public final class Mender implements Cells.Listener {
         }
     }
 
-    /** A vote is repeated until its lock ends, so one for a question that is over is released again. */
+    /** A vote is repeated until its lock ends, so one for a part that is over is released again. */
     private void heardInPause(DeviceSpec device, GatewayItem item) {
-        if (comparison == null) {
-            return;
-        }
-        long number = item.getVote().getNumber();
-        if (comparison.isAsking(device, number) || !item.hasVote()) {
+        DeviceState state = tenure.state().device(device.getName());
+        long number = item.hasVote() ? item.getVote().getNumber() : item.getApplied();
+        boolean sameUnit = item.getIncarnation() == state.incarnation();
+        if (sameUnit && state.pending().containsKey(number)) {
+            serving.heard(device, item);
+        } else if (comparison != null && (!item.hasVote() || comparison.isAsking(device, number))) {
             comparison.heard(device, item);
-        } else {
-            long floor = tenure.state().device(device.getName()).nextNumber() - 1;
+        } else if (item.hasVote() && !hasOpenParts(device)) {
+            long floor = state.nextNumber() - 1;
             tenure.log()
                     .afterCommit(() -> cells.send(
                             device, ShardItem.newBuilder().setRelease(number).setFloor(floor)));
         }
     }
 
+    /** Whether a part is committed and not yet applied, or promised to another shard. */
+    private boolean hasOpenParts(DeviceSpec device) {
+        return serving.member(device).getFloor() < tenure.state().device(device.getName()).nextNumber();
+    }
+
     private void compare(boolean afresh, Mended.Builder answer) {
         if (pause != null) {
             if (afresh || comparison == null) {
-                comparison = new Comparison(tenure, cells);
+                comparison = new Comparison(tenure, cells, this::hasOpenParts);
             }
             comparison.writeTo(answer);
         }

@@ -32,6 +32,7 @@ final class Binder {
     private final Holds holds;
     private final Reach reach;
     private final Promises promises;
+private final Searches searches;
 
     /** What came of trying to bind. */
     sealed interface Result {}
@@ -40,7 +41,8 @@ final class Binder {
 
     record Stopped(Progress progress) implements Result {}
 
-    Binder(Tenure tenure, Holds holds, Reach reach, Promises promises) {
+    Binder(Tenure tenure, Holds holds, Reach reach, Promises promises, Searches searches) {
+this.searches = searches;
         this.tenure = tenure;
         this.holds = holds;
         this.reach = reach;
@@ -52,18 +54,13 @@ final class Binder {
         if (flaw != null) {
             return new Stopped(flaw);
         }
-        Map<String, Value> given = Bindings.read(branch.request.getBindingsList());
-        Rationed bags = new Rationed(holds, tenure.indexer());
-        Matcher.Result result = Matcher.solve(branch.unbound, given, bags, branch.request.getSkip());
-        if (bags.putOff != null) {
-            return new Stopped(branch.stop(
-                    Progress.Status.UNREADY,
-                    Reason.DEADLINE,
-                    bags.putOff,
-                    "the bag is being indexed for this pattern"));
+        Searches.Finding finding = searches.solve(branch);
+        if (finding instanceof Searches.PutOff putOff) {
+            return new Stopped(paced(branch, branch.stop(Progress.Status.UNREADY, Reason.DEADLINE, putOff.bag(), putOff.why())));
         }
+        Matcher.Result result = ((Searches.Searched) finding).result();
         if (result instanceof Matcher.Unmet unmet) {
-            return new Stopped(unmet(branch, unmet.line()));
+            return new Stopped(paced(branch, unmet(branch, unmet.line())));
         }
         if (result instanceof Matcher.Fault fault) {
             return new Stopped(nok(branch, bagNear(branch, fault.line()), fault.cause()));
@@ -77,7 +74,11 @@ final class Binder {
         return stop != null ? new Stopped(stop) : new Bound(narrowed(branch, solution.effects()), solution.bindings());
     }
 
-    private @Nullable Progress flaw(Branch branch) {
+    private Progress paced(Branch branch, Progress stop) {
+ return stop.toBuilder().setLongSearch(searches.isLong(branch)).build();
+}
+
+private @Nullable Progress flaw(Branch branch) {
         for (Line line : branch.unbound) {
             String bag = line.bag();
             if (bag == null) {

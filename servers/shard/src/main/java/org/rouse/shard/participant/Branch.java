@@ -41,6 +41,9 @@ final class Branch {
     Map<String, Value> bindings = Map.of();
     boolean reachedGoal;
     boolean prepared;
+
+/** It has had its turn at long searches, and keeps it for its later lines. */
+boolean searchesLong;
     /** Set once the branch is of no more use. A prepared one keeps its holds until its home concludes it. */
     @Nullable
     Progress end;

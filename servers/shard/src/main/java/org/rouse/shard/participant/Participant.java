@@ -1,5 +1,6 @@
 package org.rouse.shard.participant;
 
+import org.rouse.messages.Protos;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -40,6 +41,9 @@ import org.rouse.shard.state.Ops;
  * <p>Until it is prepared a branch lives in the leader alone and may be dropped at any time, because no home commits
  * without a prepared branch's token or, at the home itself, without checking that the branch is still here. A prepared
  * branch ends only on its home's word. Dropping a branch drops those that were bound on top of it.
+ *
+ * <p>A late copy of a first request makes a dropped branch again, with another token. Later requests name the token
+ * that the home has heard, so they end such a branch and never build on it.
  */
 public final class Participant {
     private final Tenure tenure;
@@ -48,7 +52,8 @@ public final class Participant {
     private final Orders orders;
     private final Reach reach;
     private final Promises promises;
-    private final Admission admission;
+    private final Searches searches;
+private final Admission admission;
     private final Offers offers;
     private final Devices devices;
     private final Sweeps sweeps;
@@ -61,8 +66,8 @@ public final class Participant {
         promises = new Promises(tenure);
         orders = new Orders(tenure, cells, holds);
         reach = new Reach(tenure, cells, orders);
-        admission =
-                new Admission(tenure, holds, new Binder(tenure, holds, reach, promises), this::pursueGoal, this::stop);
+        searches = new Searches(tenure, holds);
+ admission = new Admission(tenure, holds, new Binder(tenure, holds, reach, promises, searches), this::pursueGoal, this::stop);
         Ballots ballots = new Ballots(tenure, holds, orders, reach, this::voted, this::stop);
         offers = new Offers(tenure, holds, ballots);
         devices = new Devices(tenure, holds, orders, reach, ballots, offers, this::reportSettled);
@@ -117,8 +122,13 @@ public final class Participant {
         branch.heardUs = tenure.steadyUs();
         if (branch.end != null) {
             tell(branch.end);
-        } else if (request.getRequest() > branch.request.getRequest()) {
-            branch.request = request;
+        } else if (request.getRequest() > 1 && request.getToken() != branch.token) {
+ stop(branch, branch.lost("", "the leader of " + tenure.building() + " has let it go"));
+ } else if (request.getRequest() > branch.request.getRequest()) {
+ if (!branch.unbound.isEmpty()) {
+   throw new IllegalStateException(Protos.text(branch.txn) + " was asked to go on before its lines were bound");
+ }
+ branch.request = request;
             branch.reachedGoal = false;
             branch.unbound = lines;
             if (lines.isEmpty()) {
@@ -166,7 +176,8 @@ public final class Participant {
 
     /** A transaction of this shard has ended. */
     public void ended(TxnId txn) {
-        promises.leave(txn);
+promises.leave(txn);
+searches.forget(txn);
     }
 
     public boolean hasForeignBranches() {
@@ -188,6 +199,7 @@ public final class Participant {
 
     public void tick() {
         sweeps.tick();
+searches.tick();
         devices.tick();
     }
 
@@ -330,6 +342,7 @@ public final class Participant {
         }
         for (Hold hold : branch.holds.values()) {
             holds.remove(hold);
+searches.resolved(hold, commit);
             admission.freed(hold.bag);
             if (hold.sealed && (hold.writes || branch.prepared)) {
                 tenure.wakeups().signal(hold.bag);

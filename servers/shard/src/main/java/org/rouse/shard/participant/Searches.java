@@ -1,0 +1,245 @@
+package org.rouse.shard.participant;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import org.rouse.tuples.Bag;
+import org.rouse.rules.matching.Bags;
+import java.util.Deque;
+import org.rouse.rules.matching.Effect;
+import java.util.HashMap;
+import java.util.Iterator;
+import org.rouse.rules.Line;
+import java.util.List;
+import java.util.Map;
+import org.rouse.rules.matching.Matcher;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.messages.proto.TxnId;
+import org.rouse.messages.proto.Urgency;
+import org.rouse.tuples.Value;
+/**
+ * Searches the bags for a branch, and keeps long searches from taking the leader's time away from everybody else.
+ *
+ * <p>A short search runs at once. Long ones take turns, with a pause after each. Lines that seek in one bag only, and
+ * have found nothing there, are searched again only once a tuple has arrived that would meet them.
+ */
+final class Searches {
+    private static final int SHORT_TUPLES = 1_000;
+
+    /** About what trying a tuple takes, so first searches get half of the leader's time at most. */
+    private static final long PAUSE_NS_A_TUPLE = 250;
+
+    private static final int LONGER_PAUSE_AFTER_A_REPEAT = 4;
+
+    /** Whoever still waits has looked again by then. */
+    private static final long FORGOTTEN_AFTER_US = 1_000_000;
+
+    private static final int MOST_ARRIVALS = 4_096;
+
+    private final Tenure tenure;
+    private final Holds holds;
+    private final Map<TxnId, Seeker> seekers = new HashMap<>();
+    private final Deque<TxnId> line = new ArrayDeque<>();
+
+    /** The latest tuples to come into store bags, or come back, while anybody waited. */
+    private final Deque<Effect.Put> arrivals = new ArrayDeque<>();
+
+    private long arrived;
+    private boolean pausing;
+
+    /** What came of asking for a search. */
+    sealed interface Finding {}
+
+    record Searched(Matcher.Result result) implements Finding {}
+
+    record PutOff(String bag, String why) implements Finding {}
+
+    private record Question(List<Line> lines, Map<String, Value> given, int skip, long siteVersion) {}
+
+    /** A transaction whose search is known to be long. */
+    private static final class Seeker {
+        final Question question;
+        final String bag;
+        long seenUs;
+        boolean inLine;
+
+        /** What its last whole search found, and how many arrivals have been ruled out since. */
+        Matcher.@Nullable Unmet unmet;
+
+        long ruledOut;
+
+        Seeker(Question question, String bag) {
+            this.question = question;
+            this.bag = bag;
+        }
+    }
+
+    Searches(Tenure tenure, Holds holds) {
+        this.tenure = tenure;
+        this.holds = holds;
+    }
+
+    Finding solve(Branch branch) {
+        Question question = new Question(
+                branch.unbound,
+                Bindings.read(branch.request.getBindingsList()),
+                branch.request.getSkip(),
+                tenure.plan().source().getVersion());
+        Seeker seeker = seekers.isEmpty() ? null : seekers.get(branch.txn);
+        if (seeker == null || !seeker.question.equals(question)) {
+            Rationed bags = new Rationed(holds, tenure.indexer(), SHORT_TUPLES);
+            Finding finding = search(question, bags);
+            if (bags.cutShort == null) {
+                return finding;
+            }
+            boolean inLine = seeker != null && seeker.inLine;
+            seeker = new Seeker(question, bags.cutShort);
+            seeker.inLine = inLine;
+            seekers.put(branch.txn, seeker);
+        }
+        seeker.seenUs = tenure.steadyUs();
+        return searchLong(branch, seeker);
+    }
+
+    boolean isLong(Branch branch) {
+        return seekers.containsKey(branch.txn);
+    }
+
+    /** The hold has committed or been let go. */
+    void resolved(Hold hold, boolean commit) {
+        for (Effect effect : seekers.isEmpty() || hold.device != null ? List.<Effect>of() : hold.effects) {
+            if (commit ? effect instanceof Effect.Put : effect instanceof Effect.Take) {
+                arrivals.add(new Effect.Put(hold.bag, DeviceLines.entry(effect), false));
+                arrived++;
+                if (arrivals.size() > MOST_ARRIVALS) {
+                    arrivals.remove();
+                }
+            }
+        }
+    }
+
+    /** The transaction will not look again. */
+    void forget(TxnId txn) {
+        Seeker seeker = seekers.isEmpty() ? null : seekers.remove(txn);
+        if (seeker != null && seeker.inLine) {
+            line.remove(txn);
+            callNext();
+        }
+        if (seekers.isEmpty()) {
+            arrivals.clear();
+        }
+    }
+
+    /** Another shard's transaction ends unheard. */
+    void tick() {
+        seekers.entrySet().stream()
+                .filter(seeker -> tenure.steadyUs() - seeker.getValue().seenUs > FORGOTTEN_AFTER_US)
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(this::forget);
+    }
+
+    private Finding searchLong(Branch branch, Seeker seeker) {
+        Matcher.Unmet before = seeker.unmet;
+        List<Effect.Put> news = before == null ? null : newsFor(branch, seeker);
+        if (before != null && news != null && !couldMeet(seeker.question, news)) {
+            seeker.ruledOut = arrived;
+            leaveLine(branch.txn, seeker);
+            return new Searched(before);
+        }
+        if (!takesTurn(branch, seeker, news != null)) {
+            return new PutOff(seeker.bag, "it waited behind other long searches of large bags; make the patterns narrower");
+        }
+        Rationed bags = new Rationed(holds, tenure.indexer(), Integer.MAX_VALUE);
+        Finding finding = search(seeker.question, bags);
+        seeker.unmet = finding instanceof Searched done && done.result() instanceof Matcher.Unmet unmet ? unmet : null;
+        seeker.ruledOut = arrived;
+        pause(bags.tuples * PAUSE_NS_A_TUPLE / 1_000 * (before != null && seeker.unmet != null ? LONGER_PAUSE_AFTER_A_REPEAT : 1));
+        leaveLine(branch.txn, seeker);
+        return finding;
+    }
+
+    private Finding search(Question question, Rationed bags) {
+        Matcher.Result result = Matcher.solve(question.lines, question.given, bags, question.skip);
+        return bags.unindexed == null
+                ? new Searched(result)
+                : new PutOff(bags.unindexed, "the bag is being indexed for this pattern");
+    }
+
+    /** The only tuples that could change what the search found, or null if anything could. */
+    private @Nullable List<Effect.Put> newsFor(Branch branch, Seeker seeker) {
+        List<Line> seeks = seeker.question.lines.stream().filter(Line.Seek.class::isInstance).toList();
+        Bag bag = tenure.state().shelves().bag(seeker.bag);
+        if (bag == null
+                || seeks.size() > 1
+                || seeker.question.skip > 0
+                || !((Line.Seek) seeks.get(0)).verb().binds()
+                || !tenure.plan().stores().contains(seeker.bag)
+                || branch.holds.containsKey(seeker.bag)
+                || arrived - seeker.ruledOut > arrivals.size()) {
+            return null;
+        }
+        List<Effect.Put> news = new ArrayList<>();
+        Iterator<Effect.Put> newestFirst = arrivals.descendingIterator();
+        for (long left = arrived - seeker.ruledOut; left > 0; left--) {
+            Effect.Put arrival = newestFirst.next();
+            if (arrival.bag().equals(seeker.bag) && bag.get(arrival.entry().id()) != null) {
+                news.add(arrival);
+            }
+        }
+        return news;
+    }
+
+    private static boolean couldMeet(Question question, List<Effect.Put> news) {
+        Bags onlyNews = (bag, pattern) -> news.stream()
+                .map(Effect.Put::entry)
+                .filter(entry -> pattern.fits(entry.tuple()))
+                .iterator();
+        return !news.isEmpty() && !(Matcher.solve(question.lines, question.given, onlyNews) instanceof Matcher.Unmet);
+    }
+
+    /** One whose tuple has come goes to the head of the line. */
+    private boolean takesTurn(Branch branch, Seeker seeker, boolean hopeful) {
+        branch.searchesLong |= branch.urgency == Urgency.SAFETY
+                || (!pausing && (line.isEmpty() || branch.txn.equals(line.peek())));
+        if (!branch.searchesLong && !seeker.inLine) {
+            seeker.inLine = true;
+            if (hopeful) {
+                line.addFirst(branch.txn);
+                callNext();
+            } else {
+                line.addLast(branch.txn);
+            }
+        }
+        return branch.searchesLong;
+    }
+
+    private void leaveLine(TxnId txn, Seeker seeker) {
+        if (seeker.inLine) {
+            seeker.inLine = false;
+            line.remove(txn);
+            callNext();
+        }
+    }
+
+    private void pause(long forUs) {
+        if (!pausing) {
+            pausing = true;
+            tenure.agenda().after(forUs, () -> {
+                pausing = false;
+                callNext();
+            });
+        }
+    }
+
+    private void callNext() {
+        if (!pausing && !line.isEmpty()) {
+            tenure.agenda().soon(() -> {
+                if (!line.isEmpty()) {
+                    tenure.wakeups().signal(Protos.text(line.element()));
+                }
+            });
+        }
+    }
+}

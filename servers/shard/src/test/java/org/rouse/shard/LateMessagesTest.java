@@ -1,0 +1,83 @@
+package org.rouse.shard;
+
+import org.rouse.shard.proto.Advance;
+import java.util.ArrayList;
+import org.rouse.shard.proto.Conclusion;
+import java.util.List;
+import org.rouse.shard.proto.PeerBatch;
+import org.rouse.shard.proto.PeerMessage;
+import org.rouse.shard.proto.Progress;
+import org.rouse.messages.proto.ShardReply;
+import org.junit.jupiter.api.Test;
+import org.rouse.messages.proto.TxnId;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.messages.proto.Outcome.COMMITTED;
+import static org.rouse.shard.TestCampus.decision;
+
+/** A home "c" whose requests to the shard "a" come again, or late. */
+class LateMessagesTest {
+    private static final String PUT = "put a/store (1)";
+
+    private final TestCampus campus = new TestCampus(1_000_000_000L);
+    private final List<Progress> heard = new ArrayList<>();
+    private int batches;
+
+    LateMessagesTest() {
+        campus.transport("c").listen("shard/c", campus.clock, (from, bytes) -> Ledger.parse(PeerBatch.parser(), bytes)
+                .getMessagesList()
+                .stream()
+                .filter(PeerMessage::hasProgress)
+                .forEach(message -> heard.add(message.getProgress())));
+    }
+
+    @Test
+    void aBranchThatGaveWayAndIsQueuedAgainByARepeatLeavesItsBagUsable() {
+        say(request(2, 1, Advance.Goal.BIND).setLines(PUT));
+        long token = heard.get(0).getToken();
+        say(request(1, 1, Advance.Goal.BIND).setLines(PUT));
+        say(request(2, 1, Advance.Goal.BIND).setLines(PUT));
+        say(request(2, 2, Advance.Goal.PREPARE).setToken(token));
+        abort(1);
+        abort(2);
+
+        List<ShardReply> reply = campus.submit(PUT);
+        campus.pass(100);
+
+        assertThat(decision(reply).getOutcome()).isEqualTo(COMMITTED);
+    }
+
+    @Test
+    void aBranchThatARepeatMadeAgainIsNotPreparedInPlaceOfTheFirst() {
+        say(request(1, 1, Advance.Goal.BIND).setLines(PUT));
+        long token = heard.get(0).getToken();
+        abort(1);
+        say(request(1, 1, Advance.Goal.BIND).setLines(PUT));
+        heard.clear();
+
+        say(request(1, 2, Advance.Goal.PREPARE).setToken(token));
+
+        assertThat(heard).map(Progress::getStatus).containsExactly(Progress.Status.LOST);
+    }
+
+    private static TxnId id(int txn) {
+        return TxnId.newBuilder().setHome("c").setTerm(1).setCounter(txn).build();
+    }
+
+    private static Advance.Builder request(int txn, int request, Advance.Goal goal) {
+        return Advance.newBuilder().setTxn(id(txn)).setRankUs(txn).setRound(1).setRequest(request).setGoal(goal);
+    }
+
+    private void abort(int txn) {
+        send(PeerMessage.newBuilder().setConclusion(Conclusion.newBuilder().setTxn(id(txn)).setRound(1)));
+    }
+
+    private void say(Advance.Builder request) {
+        send(PeerMessage.newBuilder().setAdvance(request));
+    }
+
+    private void send(PeerMessage.Builder message) {
+        PeerBatch batch = PeerBatch.newBuilder().setBuilding("c").setNumber(++batches).addMessages(message).build();
+        campus.transport("c").send("a", "shard/a", batch.toByteArray());
+        campus.pass(20);
+    }
+}
