@@ -1,5 +1,6 @@
 package org.rouse.simulation;
 
+import java.util.List;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -32,6 +33,16 @@ public final class SimulatedNetwork {
     private final Settings.Wire wire;
     private long jitterUs = USUAL_JITTER_US;
     private double loss;
+private Meddler meddler = Meddler.NONE;
+
+/** Does to single messages what a connection never does, but a relay or a stalled thread may. */
+public interface Meddler {
+ List<Long> UNTOUCHED = List.of(0L);
+ Meddler NONE = (from, mailbox) -> UNTOUCHED;
+
+ /** How much later than usual each copy of the message arrives. */
+ List<Long> delaysUs(String from, String mailbox);
+}
 
     SimulatedNetwork(VirtualClock clock, RandomGenerator random, Settings.Wire wire) {
         this.wire = wire;
@@ -45,7 +56,9 @@ public final class SimulatedNetwork {
         loss = newLoss;
     }
 
-    /** From now on all that the node sends takes this much longer. */
+    public void meddle(Meddler from) { meddler = from; }
+
+/** From now on all that the node sends takes this much longer. */
     public void delay(String node, long byUs) {
         delaysUs.put(node, byUs);
     }
@@ -120,11 +133,11 @@ public final class SimulatedNetwork {
             if (to != this && loss > 0 && random.nextDouble() < loss) {
                 return;
             }
-            clock.after(to == this ? 0 : delayUs(node, message.length), () -> {
-                if (carries(name, node)) {
-                    to.process.deliver(() -> to.receive(name, mailbox, message));
-                }
-            });
+            long usualUs = to == this ? 0 : delayUs(node, message.length);
+for (long laterUs : meddler.delaysUs(name, mailbox)) {
+clock.after(usualUs + laterUs, () -> {
+ if (carries(name, node)) { to.process.deliver(() -> to.receive(name, mailbox, message)); } });
+}
         }
 
         @Override

@@ -1,5 +1,6 @@
 package org.rouse.simulation.soak;
 
+import org.rouse.simulation.SimulatedNetwork;
 import static org.rouse.record.FaultLine.Target.COORDINATOR;
 import static org.rouse.record.FaultLine.Target.GATEWAY;
 import static org.rouse.replication.disk.simulated.SimulatedDisk.USUAL_SYNC_US;
@@ -45,6 +46,7 @@ final class Mischief {
         this.victims = victims;
         List<Runnable> kinds = List.of(
                 this::loseMessages,
+this::crossTalk,
                 this::cutCoordinators,
                 this::cutGateway,
                 this::slowDisk,
@@ -84,7 +86,15 @@ final class Mischief {
         });
     }
 
-    private void cutCoordinators() {
+    private void crossTalk() {
+ Crosstalk crosstalk = new Crosstalk(dice.split(), campus.loop());
+ forAWhile(begins -> {
+   campus.note(COORDINATOR, "coordinators", "lossy", begins);
+   campus.network().meddle(begins ? crosstalk : SimulatedNetwork.Meddler.NONE);
+ });
+}
+
+private void cutCoordinators() {
         String one = stoppable();
         List<String> others = campus.membersOf(dice.pick(premises.buildings()));
         cut(COORDINATOR, one, dice.pick(others, dice.between(1, 4)));

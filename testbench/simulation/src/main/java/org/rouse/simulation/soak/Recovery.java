@@ -1,5 +1,6 @@
 package org.rouse.simulation.soak;
 
+import org.rouse.site.StoreBag;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +31,7 @@ final class Recovery {
 
     private Recovery() {}
 
-    /** Rounds of one transaction a device. It can always be met, and the device must lock for it. */
+    /** Rounds of one transaction for each device and each store bag. It can always be met, and a device must lock for it. */
     static List<Request> probes(Site site, Duration healed, Duration calm) {
         List<Request> probes = new ArrayList<>();
         for (int round = 0; round < ROUNDS_AT_S.size() && ROUNDS_AT_S.get(round) < calm.toSeconds(); round++) {
@@ -40,11 +41,13 @@ final class Recovery {
                 String line = point.role() == Point.Role.ACTUATOR ? "put %s (\"%s\", 3)" : "none %s (\"%s\", -1)";
                 probes.add(new Request(
                         atUs,
-                        keyPrefix(device) + round,
+                        keyPrefix(device.name()) + round,
                         PROBE_DEADLINE,
                         Priority.NORMAL,
-                        line.formatted(device.name(), point.name())));
-            }
+                        line.formatted(device.name(), point.name()))); }
+for (StoreBag bag : site.bags()) {
+ probes.add(new Request(atUs, keyPrefix(bag.name()) + round, PROBE_DEADLINE, Priority.NORMAL, "none " + bag.name() + " (\"probe\")"));
+}
         }
         return probes;
     }
@@ -54,7 +57,7 @@ final class Recovery {
         List<String> doubts = new ArrayList<>();
         for (Device device : site.devices()) {
             List<Answer> answers = record.answers().stream()
-                    .filter(answer -> answer.key().startsWith(keyPrefix(device)))
+                    .filter(answer -> answer.key().startsWith(keyPrefix(device.name())))
                     .toList();
             if (answers.stream()
                     .noneMatch(answer -> answer.outcome() == Outcome.COMMITTED || isSpent(answer, device, record))) {
@@ -64,8 +67,12 @@ final class Recovery {
                                 .toList());
             }
         }
-        record.answers().stream()
-                .filter(answer -> answer.outcome() == Outcome.UNANSWERED)
+        for (StoreBag bag : site.bags()) {
+ if (record.answers().stream().noneMatch(answer -> answer.key().startsWith(keyPrefix(bag.name())) && answer.outcome() == Outcome.COMMITTED)) {
+   doubts.add("no-progress: no probe of " + bag.name() + " committed");
+ }
+}
+record.answers().stream() .filter(answer -> answer.outcome() == Outcome.UNANSWERED)
                 .forEach(answer -> doubts.add("no-progress: the key " + answer.key() + " got no outcome"));
         site.rules().stream()
                 .filter(rule -> starves(rule, site, record))
@@ -119,7 +126,6 @@ final class Recovery {
                 .count();
     }
 
-    private static String keyPrefix(Device device) {
-        return "probe:" + device.name() + ":";
+    private static String keyPrefix(String bag) { return "probe:" + bag + ":";
     }
 }

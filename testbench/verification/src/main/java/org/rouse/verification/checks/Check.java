@@ -28,6 +28,7 @@ public enum Check {
     ACTION_BOUND(TimeBounds::actions),
     PENDING_UNTIL_APPLIED(TimeBounds::pendingUntilApplied),
     ENOUGH_COMMITTED(EnoughCommitted::check),
+    NO_BAG_BLOCKED(BlockedBags::check),
     BATTERY_BOUND(BatteryBound::check),
     THEN_ORDER(ThenOrder::check),
     PRIORITY_ARRAY(PriorityArray::check),

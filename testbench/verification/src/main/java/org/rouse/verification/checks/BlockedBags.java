@@ -1,0 +1,118 @@
+package org.rouse.verification.checks;
+
+import java.util.ArrayList;
+import org.rouse.record.Attempt;
+import org.rouse.verification.history.Commit;
+import java.util.HashMap;
+import java.util.HashSet;
+import org.rouse.verification.history.History;
+import org.rouse.rules.Line;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.rouse.rules.Names;
+import java.util.Objects;
+import org.rouse.scenario.Request;
+import org.rouse.rules.Rule;
+import org.rouse.rules.RuleText;
+import java.util.Set;
+import org.rouse.rules.SyntaxException;
+import org.rouse.verification.history.Times;
+import java.util.TreeSet;
+import static java.util.Objects.requireNonNullElse;
+import org.rouse.record.Op;
+
+/**
+ * No bag turns everyone away while nobody holds it. Whoever holds a bag names it in its lines, and ends within the bound
+ * on locks. So if all who name a bag run out of time waiting for it for longer than that, they waited for nobody.
+ */
+final class BlockedBags {
+    private static final int FEWEST_TO_JUDGE = 3;
+
+    /** A building whose commits usually take longer is overloaded, and may leave its least urgent work without a turn. */
+    private static final long BACKLOG_US = Times.SECOND_US / 2;
+
+    private final History history;
+    private final Findings findings;
+    private final Map<String, Set<String>> bagsByKey = new HashMap<>();
+    private final Map<String, List<Attempt>> turnedAway = new LinkedHashMap<>();
+    private final Map<String, Long> promisedUntilUs = new HashMap<>();
+
+    private BlockedBags(History history, Findings findings) {
+        this.history = history;
+        this.findings = findings;
+    }
+
+    static void check(History history, Findings findings) {
+        if (history.record().transactions().stream().anyMatch(BlockedBags::ranOutOfTime)) {
+            BlockedBags check = new BlockedBags(history, findings);
+            history.scenario().requests().forEach(check::note);
+            history.record().transactions().forEach(check::follow);
+            check.turnedAway.forEach(check::judge);
+        }
+    }
+
+    private void note(Request request) {
+        try {
+            bagsByKey.computeIfAbsent(request.key(), any -> new HashSet<>()).addAll(bags(RuleText.parseLines(request.ops())));
+        } catch (SyntaxException refusedAsInvalid) {
+            bagsByKey.putIfAbsent(request.key(), new HashSet<>());
+        }
+    }
+
+    private void follow(Attempt attempt) {
+        for (Op op : attempt.ops()) {
+            if (op.stage() > 0) {
+                promisedUntilUs.put(op.bag(), attempt.decidedUs() + TimeBounds.LOCK_US);
+            }
+        }
+        String blamed = ranOutOfTime(attempt) ? attempt.bag() : null;
+        if (blamed != null && attempt.decidedUs() > promisedUntilUs.getOrDefault(blamed, Long.MIN_VALUE)) {
+            turnedAway.computeIfAbsent(blamed, any -> new ArrayList<>()).add(attempt);
+        } else if (!turnedAway.isEmpty()) {
+            for (String bag : bagsOf(attempt)) {
+                judge(bag, requireNonNullElse(turnedAway.remove(bag), List.of()));
+            }
+        }
+    }
+
+    private Set<String> bagsOf(Attempt attempt) {
+        Rule rule = history.rule(attempt.rule());
+        Set<String> bags = new TreeSet<>(rule != null ? bags(rule.lines()) : bagsByKey.getOrDefault(attempt.key(), Set.of()));
+        attempt.ops().forEach(op -> bags.add(op.bag()));
+        return bags;
+    }
+
+    private void judge(String bag, List<Attempt> attempts) {
+        if (attempts.size() < FEWEST_TO_JUDGE) {
+            return;
+        }
+        long fromUs = attempts.get(0).decidedUs();
+        long toUs = attempts.get(attempts.size() - 1).decidedUs();
+        long blockedUs = history.outages().preventing(history.devices()).longestGapUs(fromUs, toUs);
+        if (blockedUs > TimeBounds.LOCK_US && !hadBacklog(Names.building(bag), fromUs, toUs)) {
+            findings.add(
+                    bag + " turned " + attempts.size() + " attempts away in a row, for " + Times.text(blockedUs)
+                            + " without an outage, and nobody held it",
+                    attempts);
+        }
+    }
+
+    private boolean hadBacklog(String building, long fromUs, long toUs) {
+        int slowLessQuick = 0;
+        for (Commit commit : Times.between(history.commits(), Commit::decidedUs, fromUs, toUs)) {
+            if (commit.home().equals(building)) {
+                slowLessQuick += commit.decidedUs() - commit.attempt().begunUs() > BACKLOG_US ? 1 : -1;
+            }
+        }
+        return slowLessQuick > 0;
+    }
+
+    private static boolean ranOutOfTime(Attempt attempt) {
+        return "deadline".equals(attempt.reason());
+    }
+
+    private static List<String> bags(List<Line> lines) {
+        return lines.stream().map(Line::bag).filter(Objects::nonNull).toList();
+    }
+}
