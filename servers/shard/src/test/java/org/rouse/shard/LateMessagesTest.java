@@ -1,18 +1,19 @@
 package org.rouse.shard;
 
-import org.rouse.shard.proto.Advance;
-import java.util.ArrayList;
-import org.rouse.shard.proto.Conclusion;
-import java.util.List;
-import org.rouse.shard.proto.PeerBatch;
-import org.rouse.shard.proto.PeerMessage;
-import org.rouse.shard.proto.Progress;
-import org.rouse.messages.proto.ShardReply;
-import org.junit.jupiter.api.Test;
-import org.rouse.messages.proto.TxnId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 import static org.rouse.shard.TestCampus.decision;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.TxnId;
+import org.rouse.shard.proto.Advance;
+import org.rouse.shard.proto.Conclusion;
+import org.rouse.shard.proto.PeerBatch;
+import org.rouse.shard.proto.PeerMessage;
+import org.rouse.shard.proto.Progress;
 
 /** A home "c" whose requests to the shard "a" come again, or late. */
 class LateMessagesTest {
@@ -23,11 +24,13 @@ class LateMessagesTest {
     private int batches;
 
     LateMessagesTest() {
-        campus.transport("c").listen("shard/c", campus.clock, (from, bytes) -> Ledger.parse(PeerBatch.parser(), bytes)
-                .getMessagesList()
-                .stream()
-                .filter(PeerMessage::hasProgress)
-                .forEach(message -> heard.add(message.getProgress())));
+        campus.transport("c")
+                .listen(
+                        "shard/c",
+                        campus.clock,
+                        (from, bytes) -> Ledger.parse(PeerBatch.parser(), bytes).getMessagesList().stream()
+                                .filter(PeerMessage::hasProgress)
+                                .forEach(message -> heard.add(message.getProgress())));
     }
 
     @Test
@@ -64,11 +67,17 @@ class LateMessagesTest {
     }
 
     private static Advance.Builder request(int txn, int request, Advance.Goal goal) {
-        return Advance.newBuilder().setTxn(id(txn)).setRankUs(txn).setRound(1).setRequest(request).setGoal(goal);
+        return Advance.newBuilder()
+                .setTxn(id(txn))
+                .setRankUs(txn)
+                .setRound(1)
+                .setRequest(request)
+                .setGoal(goal);
     }
 
     private void abort(int txn) {
-        send(PeerMessage.newBuilder().setConclusion(Conclusion.newBuilder().setTxn(id(txn)).setRound(1)));
+        send(PeerMessage.newBuilder()
+                .setConclusion(Conclusion.newBuilder().setTxn(id(txn)).setRound(1)));
     }
 
     private void say(Advance.Builder request) {
@@ -76,7 +85,11 @@ class LateMessagesTest {
     }
 
     private void send(PeerMessage.Builder message) {
-        PeerBatch batch = PeerBatch.newBuilder().setBuilding("c").setNumber(++batches).addMessages(message).build();
+        PeerBatch batch = PeerBatch.newBuilder()
+                .setBuilding("c")
+                .setNumber(++batches)
+                .addMessages(message)
+                .build();
         campus.transport("c").send("a", "shard/a", batch.toByteArray());
         campus.pass(20);
     }

@@ -1,15 +1,16 @@
 package org.rouse.shard;
 
-import java.util.stream.Collectors;
-import org.rouse.messages.proto.GatewayItem;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.rouse.messages.proto.Reason;
-import org.rouse.messages.proto.ShardReply;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 import static org.rouse.shard.TestCampus.decision;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.ShardReply;
 
 /** Transactions whose {@code if} turns down every tuple of a large bag. */
 class LongSearchTest {
@@ -28,7 +29,9 @@ class LongSearchTest {
 
     @Test
     void longSearchesTakeTurnsAndAShortOneDoesNotWaitForThem() {
-        List<List<ShardReply>> slow = IntStream.rangeClosed(1, 50).mapToObj(back -> seek(TUPLES - back)).toList();
+        List<List<ShardReply>> slow = IntStream.rangeClosed(1, 50)
+                .mapToObj(back -> seek(TUPLES - back))
+                .toList();
         List<ShardReply> quick = campus.submit("get a/store (?x); if ?x = 3");
         campus.pass(20);
 
@@ -41,7 +44,8 @@ class LongSearchTest {
 
     @Test
     void waitersLeaveTheTurnsToOthersUntilTheirOwnTupleComes() {
-        List<List<ShardReply>> waiters = IntStream.range(0, 100).mapToObj(more -> seek(TUPLES + more)).toList();
+        List<List<ShardReply>> waiters =
+                IntStream.range(0, 100).mapToObj(more -> seek(TUPLES + more)).toList();
         campus.pass(1_000);
         for (int change = 0; change < 10; change++) {
             campus.submit("put a/store (-1)");

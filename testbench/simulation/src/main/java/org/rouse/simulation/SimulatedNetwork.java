@@ -1,8 +1,8 @@
 package org.rouse.simulation;
 
-import java.util.List;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -33,16 +33,16 @@ public final class SimulatedNetwork {
     private final Settings.Wire wire;
     private long jitterUs = USUAL_JITTER_US;
     private double loss;
-private Meddler meddler = Meddler.NONE;
+    private Meddler meddler = Meddler.NONE;
 
-/** Does to single messages what a connection never does, but a relay or a stalled thread may. */
-public interface Meddler {
- List<Long> UNTOUCHED = List.of(0L);
- Meddler NONE = (from, mailbox) -> UNTOUCHED;
+    /** Does to single messages what a connection never does, but a relay or a stalled thread may. */
+    public interface Meddler {
+        List<Long> UNTOUCHED = List.of(0L);
+        Meddler NONE = (from, mailbox) -> UNTOUCHED;
 
- /** How much later than usual each copy of the message arrives. */
- List<Long> delaysUs(String from, String mailbox);
-}
+        /** How much later than usual each copy of the message arrives. */
+        List<Long> delaysUs(String from, String mailbox);
+    }
 
     SimulatedNetwork(VirtualClock clock, RandomGenerator random, Settings.Wire wire) {
         this.wire = wire;
@@ -56,9 +56,11 @@ public interface Meddler {
         loss = newLoss;
     }
 
-    public void meddle(Meddler from) { meddler = from; }
+    public void meddle(Meddler from) {
+        meddler = from;
+    }
 
-/** From now on all that the node sends takes this much longer. */
+    /** From now on all that the node sends takes this much longer. */
     public void delay(String node, long byUs) {
         delaysUs.put(node, byUs);
     }
@@ -134,10 +136,13 @@ public interface Meddler {
                 return;
             }
             long usualUs = to == this ? 0 : delayUs(node, message.length);
-for (long laterUs : meddler.delaysUs(name, mailbox)) {
-clock.after(usualUs + laterUs, () -> {
- if (carries(name, node)) { to.process.deliver(() -> to.receive(name, mailbox, message)); } });
-}
+            for (long laterUs : meddler.delaysUs(name, mailbox)) {
+                clock.after(usualUs + laterUs, () -> {
+                    if (carries(name, node)) {
+                        to.process.deliver(() -> to.receive(name, mailbox, message));
+                    }
+                });
+            }
         }
 
         @Override

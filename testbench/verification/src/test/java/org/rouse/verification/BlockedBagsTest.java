@@ -1,11 +1,12 @@
 package org.rouse.verification;
 
-import org.rouse.record.Attempt;
-import org.rouse.verification.checks.Check;
-import java.util.List;
-import org.rouse.record.Outcome;
-import org.junit.jupiter.api.Test;
 import static org.rouse.verification.Story.TOKENS;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.rouse.record.Attempt;
+import org.rouse.record.Outcome;
+import org.rouse.verification.checks.Check;
 
 class BlockedBagsTest {
     private final Story story = new Story("");
@@ -36,7 +37,10 @@ class BlockedBagsTest {
         story.breaks(Check.NO_BAG_BLOCKED, "nobody held it");
 
         for (int ms : List.of(26_000, 27_000)) {
-            story.txn(ms).begun(ms - 3_000).put(Story.FAR, story.fresh(Story.tuple("t", 1))).commit();
+            story.txn(ms)
+                    .begun(ms - 3_000)
+                    .put(Story.FAR, story.fresh(Story.tuple("t", 1)))
+                    .commit();
         }
         story.passes(Check.NO_BAG_BLOCKED);
     }
@@ -46,7 +50,16 @@ class BlockedBagsTest {
             String key = "k" + second;
             long atUs = second * 1_000_000L;
             story.request(second * 1_000 - 5_000, key, "put a/tokens (1)")
-                    .line(new Attempt("a.1." + second, null, key, atUs - 5_000_000, atUs, Outcome.ABORTED, reason, TOKENS, List.of()));
+                    .line(new Attempt(
+                            "a.1." + second,
+                            null,
+                            key,
+                            atUs - 5_000_000,
+                            atUs,
+                            Outcome.ABORTED,
+                            reason,
+                            TOKENS,
+                            List.of()));
         }
         return story;
     }

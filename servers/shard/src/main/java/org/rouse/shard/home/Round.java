@@ -333,7 +333,7 @@ final class Round {
                 .setStaged(script.staged())
                 .setFollowUp(transaction.work.cause().getDecision().hasFollows())
                 .setToken(share.token())
-.setAsk(ask);
+                .setAsk(ask);
         List<Line> lines = step < 0 ? List.of() : script.steps().get(step).lines();
         if (step >= 0) {
             request.addAllBindings(goal == Advance.Goal.REHEARSE ? rehearsed : bindings)

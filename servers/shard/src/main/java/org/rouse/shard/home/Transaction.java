@@ -42,7 +42,7 @@ public final class Transaction {
     private static final long POLL_OTHER_SHARD_US = 50_000;
     private static final long POLL_DEVICE_US = 1_000_000;
     private static final long POLL_LARGE_BAG_US = 100_000;
-private static final int MOST_BACKTRACKS = 1_024;
+    private static final int MOST_BACKTRACKS = 1_024;
 
     final TxnId id;
     final Work work;
@@ -199,8 +199,9 @@ private static final int MOST_BACKTRACKS = 1_024;
         endRound();
         long pollUs = script.homeBags().contains(why.getBag()) ? POLL_DEVICE_US : POLL_OTHER_SHARD_US;
         if (why.getStatus() == Progress.Status.UNREADY && why.getLongSearch()) {
- awaitTurnToSearch();
- } else if (why.getStatus() == Progress.Status.UNREADY) { meet(script, why);
+            awaitTurnToSearch();
+        } else if (why.getStatus() == Progress.Status.UNREADY) {
+            meet(script, why);
             await(List.of(why.getBag()), pollUs);
         } else if (why.getStatus() != Progress.Status.UNMET) {
             skips.clear();
@@ -213,7 +214,11 @@ private static final int MOST_BACKTRACKS = 1_024;
             start();
         } else if (course.fallback != null && !inWhen) {
             skips.clear();
-            nextCourse = course.fallback; start(); } else if (why.getLongSearch()) { awaitTurnToSearch(); } else {
+            nextCourse = course.fallback;
+            start();
+        } else if (why.getLongSearch()) {
+            awaitTurnToSearch();
+        } else {
             await(
                     requireNonNullElse(work.program().script, script).homeBags(),
                     script.otherBuildings().isEmpty() ? POLL_DEVICE_US : POLL_OTHER_SHARD_US);
@@ -265,11 +270,11 @@ private static final int MOST_BACKTRACKS = 1_024;
     }
 
     /** Its turn is signalled under its id. */
-private void awaitTurnToSearch() {
- await(List.of(Protos.text(id)), POLL_LARGE_BAG_US);
-}
+    private void awaitTurnToSearch() {
+        await(List.of(Protos.text(id)), POLL_LARGE_BAG_US);
+    }
 
-private void awaitShard(String building) {
+    private void awaitShard(String building) {
         worthRecording = true;
         obstacle = Round.silence(building);
         await(List.of(building), POLL_OTHER_SHARD_US);

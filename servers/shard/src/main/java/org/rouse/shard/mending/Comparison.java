@@ -1,11 +1,11 @@
 package org.rouse.shard.mending;
 
-import java.util.function.Predicate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.ConditionData;
 import org.rouse.messages.proto.DeviceOp;
@@ -37,7 +37,7 @@ final class Comparison {
 
     private final Tenure tenure;
     private final Cells cells;
-private final Predicate<DeviceSpec> hasOpenParts;
+    private final Predicate<DeviceSpec> hasOpenParts;
     private final Map<String, ArrayDeque<Inquiry>> queuedByCell = new LinkedHashMap<>();
     private final Map<String, Inquiry> running = new LinkedHashMap<>();
     private final List<Finding> findings = new ArrayList<>();
@@ -48,9 +48,9 @@ private final Predicate<DeviceSpec> hasOpenParts;
         final DeviceSpec device;
         final ArrayDeque<DeviceOp> questions;
         /** Zero until it has been asked. */
-long number;
+        long number;
 
-long untilUs;
+        long untilUs;
         boolean agrees = true;
 
         Inquiry(DeviceSpec device, ArrayDeque<DeviceOp> questions) {
@@ -60,7 +60,7 @@ long untilUs;
     }
 
     Comparison(Tenure tenure, Cells cells, Predicate<DeviceSpec> hasOpenParts) {
-this.hasOpenParts = hasOpenParts;
+        this.hasOpenParts = hasOpenParts;
         this.tenure = tenure;
         this.cells = cells;
         for (DeviceSpec device : tenure.plan().devices().values()) {
@@ -84,7 +84,9 @@ this.hasOpenParts = hasOpenParts;
     /** The roster's floor is above the question under way, so it needs a new number. */
     void sessionOpened(DeviceSpec device) {
         Inquiry inquiry = running.get(device.getName());
-        if (inquiry != null && inquiry.number > 0) { ask(inquiry); }
+        if (inquiry != null && inquiry.number > 0) {
+            ask(inquiry);
+        }
     }
 
     void heard(DeviceSpec device, GatewayItem item) {
@@ -108,7 +110,10 @@ this.hasOpenParts = hasOpenParts;
     void tick() {
         for (Inquiry inquiry : List.copyOf(running.values())) {
             if (tenure.steadyUs() >= inquiry.untilUs) {
-                giveUp(inquiry, Finding.Kind.UNHEARD); } else if (inquiry.number == 0 && !hasOpenParts.test(inquiry.device)) { ask(inquiry); }
+                giveUp(inquiry, Finding.Kind.UNHEARD);
+            } else if (inquiry.number == 0 && !hasOpenParts.test(inquiry.device)) {
+                ask(inquiry);
+            }
         }
     }
 
@@ -137,16 +142,21 @@ this.hasOpenParts = hasOpenParts;
         Inquiry inquiry = queuedByCell.getOrDefault(cell, new ArrayDeque<>()).poll();
         if (inquiry != null) {
             running.put(inquiry.device.getName(), inquiry);
-if (hasOpenParts.test(inquiry.device)) { awaitAnswer(inquiry); } else { ask(inquiry); }
+            if (hasOpenParts.test(inquiry.device)) {
+                awaitAnswer(inquiry);
+            } else {
+                ask(inquiry);
+            }
         }
     }
 
     private void awaitAnswer(Inquiry inquiry) {
- DeviceSpec device = inquiry.device;
- inquiry.untilUs = tenure.steadyUs() + PATIENCE_US + (device.getOnDemand() ? 0 : 4_000L * device.getWakePeriodMs());
-}
+        DeviceSpec device = inquiry.device;
+        inquiry.untilUs =
+                tenure.steadyUs() + PATIENCE_US + (device.getOnDemand() ? 0 : 4_000L * device.getWakePeriodMs());
+    }
 
-private void ask(Inquiry inquiry) {
+    private void ask(Inquiry inquiry) {
         DeviceSpec device = inquiry.device;
         inquiry.number = tenure.state().device(device.getName()).nextNumber();
         awaitAnswer(inquiry);
@@ -206,8 +216,9 @@ private void ask(Inquiry inquiry) {
 
     private void finish(Inquiry inquiry) {
         if (inquiry.number > 0) {
-ShardItem.Builder release = ShardItem.newBuilder().setRelease(inquiry.number); tenure.log().afterCommit(() -> cells.send(inquiry.device, release));
-}
+            ShardItem.Builder release = ShardItem.newBuilder().setRelease(inquiry.number);
+            tenure.log().afterCommit(() -> cells.send(inquiry.device, release));
+        }
         running.remove(inquiry.device.getName());
         waiting--;
         agreeing += inquiry.agrees ? 1 : 0;

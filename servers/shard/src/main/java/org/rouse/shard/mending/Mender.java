@@ -167,7 +167,8 @@ public final class Mender implements Cells.Listener {
 
     /** Whether a part is committed and not yet applied, or promised to another shard. */
     private boolean hasOpenParts(DeviceSpec device) {
-        return serving.member(device).getFloor() < tenure.state().device(device.getName()).nextNumber();
+        return serving.member(device).getFloor()
+                < tenure.state().device(device.getName()).nextNumber();
     }
 
     private void compare(boolean afresh, Mended.Builder answer) {

@@ -32,7 +32,7 @@ final class Binder {
     private final Holds holds;
     private final Reach reach;
     private final Promises promises;
-private final Searches searches;
+    private final Searches searches;
 
     /** What came of trying to bind. */
     sealed interface Result {}
@@ -42,7 +42,7 @@ private final Searches searches;
     record Stopped(Progress progress) implements Result {}
 
     Binder(Tenure tenure, Holds holds, Reach reach, Promises promises, Searches searches) {
-this.searches = searches;
+        this.searches = searches;
         this.tenure = tenure;
         this.holds = holds;
         this.reach = reach;
@@ -56,7 +56,8 @@ this.searches = searches;
         }
         Searches.Finding finding = searches.solve(branch);
         if (finding instanceof Searches.PutOff putOff) {
-            return new Stopped(paced(branch, branch.stop(Progress.Status.UNREADY, Reason.DEADLINE, putOff.bag(), putOff.why())));
+            return new Stopped(
+                    paced(branch, branch.stop(Progress.Status.UNREADY, Reason.DEADLINE, putOff.bag(), putOff.why())));
         }
         Matcher.Result result = ((Searches.Searched) finding).result();
         if (result instanceof Matcher.Unmet unmet) {
@@ -75,10 +76,10 @@ this.searches = searches;
     }
 
     private Progress paced(Branch branch, Progress stop) {
- return stop.toBuilder().setLongSearch(searches.isLong(branch)).build();
-}
+        return stop.toBuilder().setLongSearch(searches.isLong(branch)).build();
+    }
 
-private @Nullable Progress flaw(Branch branch) {
+    private @Nullable Progress flaw(Branch branch) {
         for (Line line : branch.unbound) {
             String bag = line.bag();
             if (bag == null) {

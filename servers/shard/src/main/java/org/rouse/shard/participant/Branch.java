@@ -42,8 +42,8 @@ final class Branch {
     boolean reachedGoal;
     boolean prepared;
 
-/** It has had its turn at long searches, and keeps it for its later lines. */
-boolean searchesLong;
+    /** It has had its turn at long searches, and keeps it for its later lines. */
+    boolean searchesLong;
     /** Set once the branch is of no more use. A prepared one keeps its holds until its home concludes it. */
     @Nullable
     Progress end;

@@ -1,6 +1,5 @@
 package org.rouse.shard.participant;
 
-import org.rouse.messages.Protos;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.LockRow;
 import org.rouse.messages.proto.Op;
@@ -53,7 +53,7 @@ public final class Participant {
     private final Reach reach;
     private final Promises promises;
     private final Searches searches;
-private final Admission admission;
+    private final Admission admission;
     private final Offers offers;
     private final Devices devices;
     private final Sweeps sweeps;
@@ -67,7 +67,8 @@ private final Admission admission;
         orders = new Orders(tenure, cells, holds);
         reach = new Reach(tenure, cells, orders);
         searches = new Searches(tenure, holds);
- admission = new Admission(tenure, holds, new Binder(tenure, holds, reach, promises, searches), this::pursueGoal, this::stop);
+        admission = new Admission(
+                tenure, holds, new Binder(tenure, holds, reach, promises, searches), this::pursueGoal, this::stop);
         Ballots ballots = new Ballots(tenure, holds, orders, reach, this::voted, this::stop);
         offers = new Offers(tenure, holds, ballots);
         devices = new Devices(tenure, holds, orders, reach, ballots, offers, this::reportSettled);
@@ -123,12 +124,13 @@ private final Admission admission;
         if (branch.end != null) {
             tell(branch.end);
         } else if (request.getRequest() > 1 && request.getToken() != branch.token) {
- stop(branch, branch.lost("", "the leader of " + tenure.building() + " has let it go"));
- } else if (request.getRequest() > branch.request.getRequest()) {
- if (!branch.unbound.isEmpty()) {
-   throw new IllegalStateException(Protos.text(branch.txn) + " was asked to go on before its lines were bound");
- }
- branch.request = request;
+            stop(branch, branch.lost("", "the leader of " + tenure.building() + " has let it go"));
+        } else if (request.getRequest() > branch.request.getRequest()) {
+            if (!branch.unbound.isEmpty()) {
+                throw new IllegalStateException(
+                        Protos.text(branch.txn) + " was asked to go on before its lines were bound");
+            }
+            branch.request = request;
             branch.reachedGoal = false;
             branch.unbound = lines;
             if (lines.isEmpty()) {
@@ -176,8 +178,8 @@ private final Admission admission;
 
     /** A transaction of this shard has ended. */
     public void ended(TxnId txn) {
-promises.leave(txn);
-searches.forget(txn);
+        promises.leave(txn);
+        searches.forget(txn);
     }
 
     public boolean hasForeignBranches() {
@@ -199,7 +201,7 @@ searches.forget(txn);
 
     public void tick() {
         sweeps.tick();
-searches.tick();
+        searches.tick();
         devices.tick();
     }
 
@@ -342,7 +344,7 @@ searches.tick();
         }
         for (Hold hold : branch.holds.values()) {
             holds.remove(hold);
-searches.resolved(hold, commit);
+            searches.resolved(hold, commit);
             admission.freed(hold.bag);
             if (hold.sealed && (hold.writes || branch.prepared)) {
                 tenure.wakeups().signal(hold.bag);

@@ -1,15 +1,15 @@
 package org.rouse.shard.participant;
 
-import org.rouse.rules.matching.Bags;
 import java.util.Collections;
-import org.rouse.rules.matching.Effect;
-import org.rouse.shard.state.Indexer;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rouse.rules.matching.Bags;
+import org.rouse.rules.matching.Effect;
+import org.rouse.shard.state.Indexer;
+import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Tuple;
-import org.rouse.tuples.Entry;
 
 /** The bags for one try at binding, which yield only so many tuples. Once a search has been cut short, the try's result means nothing. */
 final class Rationed implements Bags {

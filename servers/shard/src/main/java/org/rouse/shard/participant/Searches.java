@@ -2,22 +2,23 @@ package org.rouse.shard.participant;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import org.rouse.tuples.Bag;
-import org.rouse.rules.matching.Bags;
 import java.util.Deque;
-import org.rouse.rules.matching.Effect;
 import java.util.HashMap;
 import java.util.Iterator;
-import org.rouse.rules.Line;
 import java.util.List;
 import java.util.Map;
-import org.rouse.rules.matching.Matcher;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
-import org.rouse.shard.leading.Tenure;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
+import org.rouse.rules.Line;
+import org.rouse.rules.matching.Bags;
+import org.rouse.rules.matching.Effect;
+import org.rouse.rules.matching.Matcher;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.tuples.Bag;
 import org.rouse.tuples.Value;
+
 /**
  * Searches the bags for a branch, and keeps long searches from taking the leader's time away from everybody else.
  *
@@ -149,13 +150,17 @@ final class Searches {
             return new Searched(before);
         }
         if (!takesTurn(branch, seeker, news != null)) {
-            return new PutOff(seeker.bag, "it waited behind other long searches of large bags; make the patterns narrower");
+            return new PutOff(
+                    seeker.bag, "it waited behind other long searches of large bags; make the patterns narrower");
         }
         Rationed bags = new Rationed(holds, tenure.indexer(), Integer.MAX_VALUE);
         Finding finding = search(seeker.question, bags);
         seeker.unmet = finding instanceof Searched done && done.result() instanceof Matcher.Unmet unmet ? unmet : null;
         seeker.ruledOut = arrived;
-        pause(bags.tuples * PAUSE_NS_A_TUPLE / 1_000 * (before != null && seeker.unmet != null ? LONGER_PAUSE_AFTER_A_REPEAT : 1));
+        pause(bags.tuples
+                * PAUSE_NS_A_TUPLE
+                / 1_000
+                * (before != null && seeker.unmet != null ? LONGER_PAUSE_AFTER_A_REPEAT : 1));
         leaveLine(branch.txn, seeker);
         return finding;
     }
@@ -169,7 +174,9 @@ final class Searches {
 
     /** The only tuples that could change what the search found, or null if anything could. */
     private @Nullable List<Effect.Put> newsFor(Branch branch, Seeker seeker) {
-        List<Line> seeks = seeker.question.lines.stream().filter(Line.Seek.class::isInstance).toList();
+        List<Line> seeks = seeker.question.lines.stream()
+                .filter(Line.Seek.class::isInstance)
+                .toList();
         Bag bag = tenure.state().shelves().bag(seeker.bag);
         if (bag == null
                 || seeks.size() > 1
@@ -201,8 +208,8 @@ final class Searches {
 
     /** One whose tuple has come goes to the head of the line. */
     private boolean takesTurn(Branch branch, Seeker seeker, boolean hopeful) {
-        branch.searchesLong |= branch.urgency == Urgency.SAFETY
-                || (!pausing && (line.isEmpty() || branch.txn.equals(line.peek())));
+        branch.searchesLong |=
+                branch.urgency == Urgency.SAFETY || (!pausing && (line.isEmpty() || branch.txn.equals(line.peek())));
         if (!branch.searchesLong && !seeker.inLine) {
             seeker.inLine = true;
             if (hopeful) {

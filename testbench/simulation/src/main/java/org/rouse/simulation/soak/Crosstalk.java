@@ -1,12 +1,13 @@
 package org.rouse.simulation.soak;
 
-import org.rouse.scenario.generation.Dice;
 import java.util.HashMap;
 import java.util.List;
-import org.rouse.platform.Loop;
 import java.util.Map;
+import org.rouse.platform.Loop;
+import org.rouse.scenario.generation.Dice;
 import org.rouse.shard.leading.Peers;
 import org.rouse.simulation.SimulatedNetwork;
+
 /**
  * Repeats, holds up and reorders the messages between shards. A shard asks again after a tenth of a second, so an
  * answer that is held up for longer crosses the repeat, and the next request follows on its heels.

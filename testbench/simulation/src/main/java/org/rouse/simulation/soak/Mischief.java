@@ -1,6 +1,5 @@
 package org.rouse.simulation.soak;
 
-import org.rouse.simulation.SimulatedNetwork;
 import static org.rouse.record.FaultLine.Target.COORDINATOR;
 import static org.rouse.record.FaultLine.Target.GATEWAY;
 import static org.rouse.replication.disk.simulated.SimulatedDisk.USUAL_SYNC_US;
@@ -15,6 +14,7 @@ import org.rouse.record.FaultLine;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.generation.Dice;
 import org.rouse.simulation.SimulatedCampus;
+import org.rouse.simulation.SimulatedNetwork;
 import org.rouse.simulation.play.Play;
 
 /** The faults that a scenario file cannot name: those of the wired network, of disks and clocks, and site edits. */
@@ -46,7 +46,7 @@ final class Mischief {
         this.victims = victims;
         List<Runnable> kinds = List.of(
                 this::loseMessages,
-this::crossTalk,
+                this::crossTalk,
                 this::cutCoordinators,
                 this::cutGateway,
                 this::slowDisk,
@@ -87,14 +87,14 @@ this::crossTalk,
     }
 
     private void crossTalk() {
- Crosstalk crosstalk = new Crosstalk(dice.split(), campus.loop());
- forAWhile(begins -> {
-   campus.note(COORDINATOR, "coordinators", "lossy", begins);
-   campus.network().meddle(begins ? crosstalk : SimulatedNetwork.Meddler.NONE);
- });
-}
+        Crosstalk crosstalk = new Crosstalk(dice.split(), campus.loop());
+        forAWhile(begins -> {
+            campus.note(COORDINATOR, "coordinators", "lossy", begins);
+            campus.network().meddle(begins ? crosstalk : SimulatedNetwork.Meddler.NONE);
+        });
+    }
 
-private void cutCoordinators() {
+    private void cutCoordinators() {
         String one = stoppable();
         List<String> others = campus.membersOf(dice.pick(premises.buildings()));
         cut(COORDINATOR, one, dice.pick(others, dice.between(1, 4)));

@@ -1,6 +1,5 @@
 package org.rouse.simulation.soak;
 
-import org.rouse.site.StoreBag;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.rouse.scenario.Request;
 import org.rouse.site.Device;
 import org.rouse.site.Point;
 import org.rouse.site.Site;
+import org.rouse.site.StoreBag;
 
 /** What is demanded once the faults are over, beyond the promises that hold at all times. */
 final class Recovery {
@@ -44,10 +44,16 @@ final class Recovery {
                         keyPrefix(device.name()) + round,
                         PROBE_DEADLINE,
                         Priority.NORMAL,
-                        line.formatted(device.name(), point.name()))); }
-for (StoreBag bag : site.bags()) {
- probes.add(new Request(atUs, keyPrefix(bag.name()) + round, PROBE_DEADLINE, Priority.NORMAL, "none " + bag.name() + " (\"probe\")"));
-}
+                        line.formatted(device.name(), point.name())));
+            }
+            for (StoreBag bag : site.bags()) {
+                probes.add(new Request(
+                        atUs,
+                        keyPrefix(bag.name()) + round,
+                        PROBE_DEADLINE,
+                        Priority.NORMAL,
+                        "none " + bag.name() + " (\"probe\")"));
+            }
         }
         return probes;
     }
@@ -68,11 +74,14 @@ for (StoreBag bag : site.bags()) {
             }
         }
         for (StoreBag bag : site.bags()) {
- if (record.answers().stream().noneMatch(answer -> answer.key().startsWith(keyPrefix(bag.name())) && answer.outcome() == Outcome.COMMITTED)) {
-   doubts.add("no-progress: no probe of " + bag.name() + " committed");
- }
-}
-record.answers().stream() .filter(answer -> answer.outcome() == Outcome.UNANSWERED)
+            if (record.answers().stream()
+                    .noneMatch(answer ->
+                            answer.key().startsWith(keyPrefix(bag.name())) && answer.outcome() == Outcome.COMMITTED)) {
+                doubts.add("no-progress: no probe of " + bag.name() + " committed");
+            }
+        }
+        record.answers().stream()
+                .filter(answer -> answer.outcome() == Outcome.UNANSWERED)
                 .forEach(answer -> doubts.add("no-progress: the key " + answer.key() + " got no outcome"));
         site.rules().stream()
                 .filter(rule -> starves(rule, site, record))
@@ -126,6 +135,7 @@ record.answers().stream() .filter(answer -> answer.outcome() == Outcome.UNANSWER
                 .count();
     }
 
-    private static String keyPrefix(String bag) { return "probe:" + bag + ":";
+    private static String keyPrefix(String bag) {
+        return "probe:" + bag + ":";
     }
 }

@@ -1,26 +1,27 @@
 package org.rouse.verification.checks;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
-import org.rouse.record.Attempt;
-import org.rouse.verification.history.Commit;
 import java.util.HashMap;
 import java.util.HashSet;
-import org.rouse.verification.history.History;
-import org.rouse.rules.Line;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.rouse.rules.Names;
 import java.util.Objects;
-import org.rouse.scenario.Request;
+import java.util.Set;
+import java.util.TreeSet;
+import org.rouse.record.Attempt;
+import org.rouse.record.Op;
+import org.rouse.rules.Line;
+import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
-import java.util.Set;
 import org.rouse.rules.SyntaxException;
+import org.rouse.scenario.Request;
+import org.rouse.verification.history.Commit;
+import org.rouse.verification.history.History;
 import org.rouse.verification.history.Times;
-import java.util.TreeSet;
-import static java.util.Objects.requireNonNullElse;
-import org.rouse.record.Op;
 
 /**
  * No bag turns everyone away while nobody holds it. Whoever holds a bag names it in its lines, and ends within the bound
@@ -54,7 +55,9 @@ final class BlockedBags {
 
     private void note(Request request) {
         try {
-            bagsByKey.computeIfAbsent(request.key(), any -> new HashSet<>()).addAll(bags(RuleText.parseLines(request.ops())));
+            bagsByKey
+                    .computeIfAbsent(request.key(), any -> new HashSet<>())
+                    .addAll(bags(RuleText.parseLines(request.ops())));
         } catch (SyntaxException refusedAsInvalid) {
             bagsByKey.putIfAbsent(request.key(), new HashSet<>());
         }
@@ -78,7 +81,8 @@ final class BlockedBags {
 
     private Set<String> bagsOf(Attempt attempt) {
         Rule rule = history.rule(attempt.rule());
-        Set<String> bags = new TreeSet<>(rule != null ? bags(rule.lines()) : bagsByKey.getOrDefault(attempt.key(), Set.of()));
+        Set<String> bags =
+                new TreeSet<>(rule != null ? bags(rule.lines()) : bagsByKey.getOrDefault(attempt.key(), Set.of()));
         attempt.ops().forEach(op -> bags.add(op.bag()));
         return bags;
     }
