@@ -35,7 +35,8 @@ def explicit_result(history):
     for report in history.reports:
         body = report["body"]
         is_superseded = body.get("follows") and (body["outcome"], body["reason"]) == ("aborted", "superseded")
-        is_known = is_superseded or body["reason"] in REASONS.get(body["outcome"], ())
+        is_missed = body.get("rule") and (body["outcome"], body["reason"]) == ("aborted", "missed")
+        is_known = is_superseded or is_missed or body["reason"] in REASONS.get(body["outcome"], ())
         if not is_known or body["outcome"] != "committed" and body["ops"]:
             yield f"not a documented outcome: {body}"
 

@@ -603,7 +603,7 @@ components:
         follows: {type: string, description: "In place of both: the commit whose lines after `then` this carries out."}
         building: {type: string}
         txn: {type: string, nullable: true}
-        reason: {type: string, nullable: true, description: "nok, unreachable, deadline, budget, failover, invalid, overload or superseded."}
+        reason: {type: string, nullable: true, description: "nok, unreachable, deadline, budget, failover, invalid, overload, missed or superseded."}
         bag: {type: string, nullable: true, description: The bag that is to blame.}
         detail: {type: string, nullable: true}
         begun: {type: string, format: date-time, nullable: true}

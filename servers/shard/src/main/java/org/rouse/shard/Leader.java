@@ -89,10 +89,10 @@ final class Leader {
         participant = new Participant(tenure, peers, cells);
         home = new Home(tenure, peers, participant);
 
-        firings = new Firings(tenure, home);
+        firings = new Firings(tenure, home, random);
         followUps = new FollowUps(tenure, home, firings::followedUp);
-        feeds = new Feeds(tenure, peers);
-        clock = new ClockBag(tenure, participant);
+        feeds = new Feeds(tenure, peers, firings);
+        clock = new ClockBag(tenure, participant, firings);
         healthBag = new HealthBag(tenure, cells, participant);
         mender = new Mender(tenure, cells, healthBag, participant::hasForeignBranches);
         submissions = new Submissions(tenure, home, ledger::keys);
@@ -112,6 +112,9 @@ final class Leader {
                                     .setOutageUs(outageUs)));
             tenure.log().afterCommit(() -> serving = true);
             participant.inherit();
+            // The matches that the last leader left are seen before the clock, or anything else, can end them.
+            firings.followPlan();
+            tenure.agenda().matchNow();
             followPlan();
             tick();
         });
@@ -248,6 +251,7 @@ final class Leader {
         followUps.tick();
         feeds.tick();
         mender.tick();
+        tenure.log().keepTime();
         tenure.indexer().poll();
         tenure.lateness().ticked(TICK_US);
         tenure.agenda().after(TICK_US, this::tick);

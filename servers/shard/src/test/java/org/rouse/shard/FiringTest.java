@@ -223,7 +223,7 @@ class FiringTest {
         campus.pass(6_000);
 
         assertThat(campus.outcomes("safety")).containsExactly(COMMITTED);
-        assertThat(campus.outcomes("comfort")).isEmpty();
+        assertThat(campus.outcomes("comfort")).containsExactly(ABORTED);
     }
 
     @Test
@@ -260,7 +260,8 @@ class FiringTest {
 
     @Test
     void firingsThatAbortWithTheOneBeforeThemDoNotLengthenThePause() {
-        TestCampus campus = new TestCampus("rule r\nwhen\nget a/reader (\"v\", ?id)\ndo\nput a/lamp (\"v\", ?id)\nend");
+        TestCampus campus = new TestCampus(
+                "rule r\npriority safety\nwhen\nget a/reader (\"v\", ?id)\ndo\nput a/lamp (\"v\", ?id)\nend");
         campus.gateway("a").mute.add("a/lamp");
         campus.gateway("a").sample("a/reader", LongStream.rangeClosed(1, 12).toArray());
         campus.pass(5_100);

@@ -17,6 +17,7 @@ import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Offer;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ReadBag;
+import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
@@ -66,7 +67,7 @@ class OddInputTest {
         gateway.send("a/reader", GatewayItem.newBuilder().setSample(event));
         campus.pass(500);
 
-        assertThat(campus.outcomes("admit")).isEmpty();
+        assertThat(campus.decisions).extracting(Decision::getReason).containsExactly(Reason.MISSED);
     }
 
     @Test

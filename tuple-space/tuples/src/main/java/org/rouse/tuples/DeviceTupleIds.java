@@ -22,6 +22,11 @@ public final class DeviceTupleIds {
         return put(0, point);
     }
 
+    /** Whether it is the id of a reading or an event, in whatever bag. */
+    public static boolean isSampled(long id) {
+        return id <= sampled(1, 0);
+    }
+
     public static long sampleNumber(long id) {
         return -id & ((1L << SAMPLE_BITS) - 1);
     }

@@ -17,7 +17,7 @@ export const card = (title, ...body) => tag('section', {}, title && tag('h2', {}
 
 const GOOD = ['ok', 'up', 'committed', 'met', 'enabled'];
 const BAD = ['down', 'aborted', 'refused', 'overdue', 'silent', 'fault', 'low', 'low-battery', 'not met', 'leaderless',
-  'unserved', 'unheard', 'halted', 'safety', 'raised'];
+  'unserved', 'unheard', 'halted', 'safety', 'raised', 'missed', 'blocked', 'unworkable'];
 const QUIET = ['not reached', 'elsewhere', 'unknown', 'bound', 'out-of-service'];
 
 export function badge(word) {

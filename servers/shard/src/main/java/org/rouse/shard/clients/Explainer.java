@@ -130,7 +130,10 @@ public final class Explainer {
                         ? fault.line()
                         : rule.when().size();
         Mark mark = tenure.state().mark(id);
-        if (unmet < rule.when().size()) {
+        if (result instanceof Matcher.Fault fault) {
+            explanation.addFacts("It cannot fire: " + text(rule.when().get(unmet)) + " cannot be worked out ("
+                    + fault.cause() + ").");
+        } else if (unmet < rule.when().size()) {
             explanation.addFacts("It does not match: " + text(rule.when().get(unmet)) + " is not met.");
         } else if (mark != null && mark.getFired()) {
             explanation.addFacts("It matches, and has fired for this match.");

@@ -2,9 +2,12 @@ package org.rouse.shard.clients;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Consumer;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BagContents;
 import org.rouse.messages.proto.EntryData;
 import org.rouse.messages.proto.ReadBag;
@@ -14,6 +17,7 @@ import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.rules.Names;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.state.Plan;
+import org.rouse.shard.state.RaisedAlarms;
 import org.rouse.tuples.Bag;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
@@ -73,7 +77,7 @@ public final class Reads {
         tenure.log().afterCommit(() -> reply.accept(answer));
     }
 
-    /** Health if a rule depends on it, and the open alarms as (rule or key, text, count) if there are any. */
+    /** Health if a rule depends on it, and the open alarms as (rule or key, text, count), with any kind but "raised" after that. */
     private void addBuiltIn(Parcel contents) {
         Plan plan = tenure.plan();
         if (plan.exported().contains(plan.health())
@@ -84,13 +88,14 @@ public final class Reads {
             contents.add(plan.health(), bag);
         }
         Bag alarms = new Bag();
-        tenure.state()
-                .alarms()
-                .all()
-                .forEach(alarm -> alarms.add(new Entry(
-                        alarm.getId(),
-                        Tuple.of(
-                                Value.of(alarm.getSubject()), Value.of(alarm.getText()), Value.of(alarm.getCount())))));
+        for (Alarm alarm : tenure.state().alarms().all()) {
+            List<Value> fields = new ArrayList<>(
+                    List.of(Value.of(alarm.getSubject()), Value.of(alarm.getText()), Value.of(alarm.getCount())));
+            if (!alarm.getKind().equals(RaisedAlarms.KIND)) {
+                fields.add(Value.of(alarm.getKind()));
+            }
+            alarms.add(new Entry(alarm.getId(), new Tuple(fields)));
+        }
         if (alarms.size() > 0) {
             contents.add(Names.alarms(tenure.building()), alarms);
         }

@@ -1,9 +1,16 @@
 package org.rouse.shard.firing;
 
 import java.time.Instant;
+import java.time.LocalDateTime;
 import java.time.ZoneId;
-import java.time.ZonedDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.time.zone.ZoneOffsetTransition;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.rules.ClockFace;
 import org.rouse.rules.Names;
@@ -11,20 +18,45 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Participant;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Ticked;
+import org.rouse.shard.state.ShardState;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 
-/** Keeps the bag {@code clock} at the site's local time. */
+/**
+ * Keeps the bag {@code clock} at the site's local time.
+ *
+ * <p>When it finds itself more than a minute behind, it first shows each passed minute that some rule would have noticed.
+ * After an outage it goes straight on, so those matches are recorded as {@code missed}: a door must not open at nine because
+ * it was due to at six. A minute that summer time has just left out is as good as now, so there it waits for the firings.
+ */
 public final class ClockBag {
     private static final long MINUTE_US = 60_000_000;
+    private static final int LONGEST_CATCH_UP_MINUTES = 31 * 24 * 60;
+    /** Bounds the records that one outage leaves for a rule. */
+    private static final int MOST_TURNS_A_SCHEDULE = 64;
+
+    private static final long LONGEST_STOP_US = 10_000_000;
+    /** Leaves the first minute of summer time its own share. */
+    private static final long LONGEST_LAG_US = 40_000_000;
 
     private final Tenure tenure;
     private final Participant participant;
+    private final Firings firings;
+    private final NavigableSet<LocalDateTime> passed = new TreeSet<>();
     private long minute = Long.MIN_VALUE;
+    /** Since when, on the steady clock, it has waited at a minute that was left out. */
+    private @Nullable Long stoppedUs;
 
-    public ClockBag(Tenure tenure, Participant participant) {
+    public ClockBag(Tenure tenure, Participant participant, Firings firings) {
         this.tenure = tenure;
         this.participant = participant;
+        this.firings = firings;
+    }
+
+    /** The minute that the bag shows, counted from 1970 in local time; or zero. */
+    static long shownMinute(ShardState state) {
+        LocalDateTime shown = ClockFace.read(tuples(state));
+        return shown == null ? 0 : shown.toEpochSecond(ZoneOffset.UTC) / 60;
     }
 
     public void followPlan() {
@@ -34,22 +66,77 @@ public final class ClockBag {
 
     public void tick() {
         long now = Math.floorDiv(tenure.loop().wallUs(), MINUTE_US);
-        if (now == minute || tenure.state().shelves().bag(Names.CLOCK) == null) {
+        if ((now == minute && stoppedUs == null) || tenure.state().shelves().bag(Names.CLOCK) == null) {
             return;
         }
-        minute = now;
-        String zone = tenure.plan().source().getTimeZone();
-        ZonedDateTime time = Instant.ofEpochSecond(now * 60).atZone(ZoneId.of(zone.isEmpty() ? "UTC" : zone));
-        List<Tuple> shown = tenure.state().shelves().entries(Names.CLOCK).stream()
-                .map(Entry::tuple)
-                .toList();
+        String name = tenure.plan().source().getTimeZone();
+        ZoneId zone = ZoneId.of(name.isEmpty() ? "UTC" : name);
+        LocalDateTime time = LocalDateTime.ofInstant(Instant.ofEpochSecond(now * 60), zone);
+        LocalDateTime shown = ClockFace.read(tuples(tenure.state()));
+        if (tenure.isPaused() && shown != null) {
+            // No rule is matched now, so the minutes are left for the resumption to go through.
+            return;
+        }
+        if (now != minute) {
+            minute = now;
+            listPassed(shown, time);
+        }
+        while (shown == null || !waitsAt(shown, zone)) {
+            shown = passed.pollFirst();
+            if (shown == null) {
+                stoppedUs = null;
+                show(time, tenure.steadyUs());
+                return;
+            }
+            stoppedUs = tenure.steadyUs();
+            show(
+                    shown,
+                    tenure.steadyUs() - Math.max(0, sinceUs(shown.atZone(zone).toInstant())));
+        }
+    }
+
+    private void listPassed(@Nullable LocalDateTime shown, LocalDateTime time) {
+        passed.clear();
+        long minutes = shown == null ? 0 : Math.min(ChronoUnit.MINUTES.between(shown, time), LONGEST_CATCH_UP_MINUTES);
+        if (minutes > 1 && !firings.schedules().isEmpty()) {
+            LocalDateTime from = time.minusMinutes(minutes);
+            List<List<Tuple>> faces = new ArrayList<>();
+            for (int index = 0; index < minutes; index++) {
+                faces.add(ClockFace.at(from.plusMinutes(index)));
+            }
+            firings.schedules().forEach(schedule -> passed.addAll(schedule.turns(from, faces, MOST_TURNS_A_SCHEDULE)));
+        }
+    }
+
+    private boolean waitsAt(LocalDateTime shown, ZoneId zone) {
+        ZoneOffsetTransition change = zone.getRules().getTransition(shown);
+        return stoppedUs != null
+                && change != null
+                && change.isGap()
+                && sinceUs(change.getInstant()) < LONGEST_LAG_US
+                && tenure.steadyUs() - stoppedUs < LONGEST_STOP_US
+                && firings.owesDailyFiringSince(stoppedUs);
+    }
+
+    private void show(LocalDateTime time, long happenedUs) {
+        List<Tuple> shown = tuples(tenure.state());
         Ticked.Builder ticked = Ticked.newBuilder();
-        for (Tuple tuple : ClockFace.at(time.toLocalDateTime())) {
+        for (Tuple tuple : ClockFace.at(time)) {
             if (!shown.contains(tuple)) {
                 participant.sweeps().builtInShows(Names.CLOCK, tuple);
                 ticked.addTuples(Protos.data(new Entry(tenure.uniqueId(), tuple)));
             }
         }
+        firings.clockTurnsAsOf(happenedUs);
         tenure.log().record(Fact.newBuilder().setTicked(ticked));
+        tenure.agenda().matchNow();
+    }
+
+    private long sinceUs(Instant instant) {
+        return tenure.loop().wallUs() - instant.toEpochMilli() * 1000;
+    }
+
+    private static List<Tuple> tuples(ShardState state) {
+        return state.shelves().entries(Names.CLOCK).stream().map(Entry::tuple).toList();
     }
 }

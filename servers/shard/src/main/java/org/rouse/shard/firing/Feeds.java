@@ -24,13 +24,15 @@ public final class Feeds {
 
     private final Tenure tenure;
     private final Peers peers;
+    private final Firings firings;
     /** How far each follower has been sent. */
     private final Map<String, Long> followers = new LinkedHashMap<>();
 
     private final Set<String> unanswered = new HashSet<>();
     private long renewedUs = Long.MIN_VALUE / 2;
 
-    public Feeds(Tenure tenure, Peers peers) {
+    public Feeds(Tenure tenure, Peers peers, Firings firings) {
+        this.firings = firings;
         this.tenure = tenure;
         this.peers = peers;
     }
@@ -83,6 +85,9 @@ public final class Feeds {
         unanswered.remove(building);
         long cursor = tenure.state().followedTo(building);
         if (feed.getWhole()) {
+            if (cursor > 0 && feed.getCursor() > cursor) {
+                firings.lostTrackOf(building);
+            }
             if (feed.getCursor() > cursor || (feed.getCursor() == cursor && lacksABag(building))) {
                 record(feed.toBuilder().setBuilding(building));
             }

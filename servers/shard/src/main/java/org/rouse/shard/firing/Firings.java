@@ -1,6 +1,7 @@
 package org.rouse.shard.firing;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.Explanation;
@@ -16,6 +18,7 @@ import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Names;
+import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Alternatives;
 import org.rouse.shard.home.Home;
@@ -28,15 +31,22 @@ import org.rouse.shard.state.Notes;
 public final class Firings {
     final Tenure tenure;
     final Home home;
+    final RandomGenerator random;
+    final FailureLog failures;
     private final Map<Long, Trigger> triggers = new LinkedHashMap<>();
     private final Map<String, List<Trigger>> watching = new HashMap<>();
     private final Set<Trigger> toReview = new LinkedHashSet<>();
     /** For each commit whose later stages are still owed, how many firings in a row led to it. */
     private final Map<TxnId, Integer> stagedCascades = new HashMap<>();
 
-    public Firings(Tenure tenure, Home home) {
+    private final Set<Schedule> schedules = new LinkedHashSet<>();
+    private long clockTurnedUs;
+
+    public Firings(Tenure tenure, Home home, RandomGenerator random) {
         this.tenure = tenure;
         this.home = home;
+        this.random = random;
+        failures = new FailureLog(tenure, home);
     }
 
     /** A rule whose text is unchanged keeps its match, its timer and its firings. */
@@ -49,10 +59,14 @@ public final class Firings {
         });
         triggers.keySet().retainAll(rules.keySet());
         watching.clear();
+        schedules.clear();
         rules.forEach((id, rule) -> {
             Trigger trigger = triggers.computeIfAbsent(id, any -> Trigger.of(this, id, rule));
             trigger.watched.forEach(bag ->
                     watching.computeIfAbsent(bag, any -> new ArrayList<>(2)).add(trigger));
+            if (trigger.watched.contains(Names.CLOCK)) {
+                schedules.add(trigger.schedule);
+            }
             // Which alternative a firing reads depends on the health of their devices.
             if (Alternatives.occurIn(rule.when())) {
                 watching.computeIfAbsent(tenure.plan().health(), any -> new ArrayList<>())
@@ -63,7 +77,10 @@ public final class Firings {
     }
 
     public void bagChanged(String bag) {
-        watching.getOrDefault(bag, List.of()).forEach(this::review);
+        for (Trigger trigger : watching.getOrDefault(bag, List.of())) {
+            trigger.changed = bag;
+            review(trigger);
+        }
     }
 
     /** The rules that are held back for setting themselves off, and since when on the steady clock. */
@@ -114,6 +131,44 @@ public final class Firings {
             review(trigger);
         }
         tenure.log().afterBarrier(() -> reply.accept(answer.build()));
+    }
+
+    /** Changes to that building's bags have been passed over, so nobody can tell which matches they made. */
+    void lostTrackOf(String building) {
+        Set<String> bags = tenure.plan().imported().getOrDefault(building, Set.of());
+        for (Trigger trigger : triggers.values()) {
+            if (trigger.rule.priority() == Priority.SAFETY && !Collections.disjoint(trigger.watched, bags)) {
+                failures.alarm(
+                        "missed",
+                        trigger.rule,
+                        "this safety rule may have missed a match: it fell too far behind the changes in " + building);
+            }
+        }
+    }
+
+    /** Of the rules that read the clock. */
+    Set<Schedule> schedules() {
+        return schedules;
+    }
+
+    /** The clock is about to show the minute that began at this time of the steady clock. */
+    void clockTurnsAsOf(long steadyUs) {
+        clockTurnedUs = steadyUs;
+    }
+
+    boolean owesDailyFiringSince(long steadyUs) {
+        return watching.getOrDefault(Names.CLOCK, List.of()).stream()
+                .anyMatch(trigger ->
+                        trigger.owed != null && trigger.owed.sinceUs() >= steadyUs && trigger.schedule.isDaily());
+    }
+
+    /** When the latest change of a bag really happened, on the steady clock. Samples and minutes can reach the log late. */
+    long happenedUs(String bag) {
+        if (bag.equals(Names.CLOCK)) {
+            return clockTurnedUs;
+        }
+        Notes.Change change = tenure.state().notes().lastChange(bag);
+        return change != null ? change.steadyUs() : tenure.steadyUs();
     }
 
     void review(Trigger trigger) {

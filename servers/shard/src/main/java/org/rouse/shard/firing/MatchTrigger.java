@@ -14,11 +14,14 @@ import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.TupleData;
 import org.rouse.platform.Loop;
 import org.rouse.rules.Line;
+import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
+import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.home.Transaction;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Mark;
+import org.rouse.shard.proto.Moment;
 import org.rouse.shard.proto.Rest;
 import org.rouse.shard.state.ShardState;
 import org.rouse.tuples.Tuple;
@@ -36,6 +39,9 @@ import org.rouse.tuples.Value;
  * a new leader neither fires a match again nor takes a new match for an old one.
  */
 final class MatchTrigger extends Trigger {
+    /** Summer time, or a correction, sets the clocks back by less than this. */
+    private static final int LONGEST_REPEAT_MINUTES = 180;
+
     private final long id;
     private final List<String> used;
     private Map<String, Value> pinned = Map.of();
@@ -43,6 +49,7 @@ final class MatchTrigger extends Trigger {
     private @Nullable Long sinceWallUs;
     private Loop.@Nullable Timer dwell;
     private boolean dating;
+    private boolean served;
 
     MatchTrigger(Firings firings, long id, Rule rule) {
         super(firings, rule);
@@ -63,17 +70,14 @@ final class MatchTrigger extends Trigger {
         if (isUndated(restingUs)) {
             dateRest();
         }
-        Map<String, Value> match = match(List.of());
+        Matcher.Solution solution = match(gone);
         Mark mark = tenure.state().mark(id);
-        if (match == null) {
-            if (mark != null) {
-                mark(Mark.newBuilder());
-            }
-            sinceWallUs = null;
-            cancel(MATCH_ENDED);
-            pace.matchEnded();
+        served |= mark != null && mark.getFired();
+        if (solution == null) {
+            endMatch(mark);
             return;
         }
+        Map<String, Value> match = solution.bindings();
         Map<String, Value> values = new LinkedHashMap<>();
         Map<String, Value> chosen = choice.hasAlternatives() ? choice.values(firedWith(mark), match) : match;
         used.forEach(variable -> values.put(variable, requireNonNull(chosen.get(variable))));
@@ -87,19 +91,59 @@ final class MatchTrigger extends Trigger {
         TupleData signature = Protos.data(new Tuple(List.copyOf(values.values())));
         boolean hasFired =
                 mark != null && mark.getFired() && mark.getSignature().equals(signature);
-        if (firing == null && !hasFired) {
-            fireWhenDue(mark, signature, restingUs);
+        if (hasFired) {
+            return;
+        }
+        if (mark == null && owed == null && isRepeatedMoment()) {
+            mark(matching(tenure.steadyUs()).setFired(true).setSignature(signature));
+            return;
+        }
+        long sinceUs = mark != null ? mark.getSinceSteadyUs() : tenure.steadyUs();
+        if (firing != null || tenure.steadyUs() - sinceUs >= dwellUs()) {
+            owe(solution.effects());
+        }
+        if (firing == null) {
+            fireWhenDue(mark, sinceUs, signature, restingUs);
         }
     }
 
-    /** Waits out {@code when for} and {@code at most every} first. */
-    private void fireWhenDue(@Nullable Mark mark, TupleData signature, @Nullable Long restingUs) {
-        long sinceUs = mark != null ? mark.getSinceSteadyUs() : tenure.steadyUs();
-        Mark.Builder matching = Mark.newBuilder().setRule(id).setMatching(true).setSinceSteadyUs(sinceUs);
-        if (mark != null ? mark.getFired() : !rule.dwell().isZero()) {
-            mark(matching);
+    private void endMatch(@Nullable Mark mark) {
+        if (mark != null) {
+            mark(Mark.newBuilder());
         }
-        long leftUs = sinceUs + rule.dwell().toNanos() / 1000 - tenure.steadyUs();
+        sinceWallUs = null;
+        cancel(MATCH_ENDED);
+        if (mark != null && !mark.getFired() && lastedItsTime(mark)) {
+            owe(List.of());
+        }
+        lapse();
+        served = false;
+        // Until the copy shows a commit, it lacks what that put too, which may be the next match.
+        if (gone.isEmpty()) {
+            pace.matchEnded();
+        }
+    }
+
+    /** Samples that were held up can show that a match lasted long enough, although the shard saw it only briefly. */
+    private boolean lastedItsTime(Mark mark) {
+        long beganUs = mark.getBeganSteadyUs() != 0 ? mark.getBeganSteadyUs() : mark.getSinceSteadyUs();
+        return dwellUs() > 0 && firings.happenedUs(changed) - beganUs >= dwellUs();
+    }
+
+    /** Whether the clock has been set back, and has now come again to a moment of the day that has had its firing. */
+    private boolean isRepeatedMoment() {
+        Moment last = changed.equals(Names.CLOCK) ? tenure.state().lastMoment(id) : null;
+        long repeatedMinutes = last == null ? -1 : last.getMinute() - ClockBag.shownMinute(tenure.state());
+        return repeatedMinutes >= 0 && repeatedMinutes < LONGEST_REPEAT_MINUTES;
+    }
+
+    /** Waits out {@code when for} and {@code at most every} first. */
+    private void fireWhenDue(@Nullable Mark mark, long sinceUs, TupleData signature, @Nullable Long restingUs) {
+        Mark.Builder matching = matching(sinceUs);
+        if (mark != null ? mark.getFired() : dwellUs() > 0) {
+            mark(mark != null ? matching : matching.setBeganSteadyUs(beganUs()));
+        }
+        long leftUs = sinceUs + dwellUs() - tenure.steadyUs();
         if (isUndated(restingUs)) {
             return;
         }
@@ -116,6 +160,9 @@ final class MatchTrigger extends Trigger {
             Mark.Builder fired =
                     matching.setMatching(taken.isEmpty()).setFired(true).setSignature(signature);
             Decided.Builder cause = Decided.newBuilder().setMark(fired);
+            if (taken.isEmpty() && schedule.isDaily()) {
+                cause.setMoment(Moment.newBuilder().setRule(id).setMinute(ClockBag.shownMinute(tenure.state())));
+            }
             firing = fire(pinned, since, rule.rest().isZero() ? cause : cause.setRests(id), null);
         }
     }
@@ -129,12 +176,36 @@ final class MatchTrigger extends Trigger {
     }
 
     @Override
+    @Nullable
+    Transaction foremost() {
+        return firing;
+    }
+
+    @Override
+    boolean wasServed() {
+        return served;
+    }
+
+    @Override
     public void ended(Transaction transaction, @Nullable Decision decision) {
         firing = null;
+        account(decision);
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
             sinceWallUs = null;
         }
         super.ended(transaction, decision);
+    }
+
+    private long beganUs() {
+        return watched.stream().mapToLong(firings::happenedUs).max().orElse(tenure.steadyUs());
+    }
+
+    private long dwellUs() {
+        return rule.dwell().toNanos() / 1000;
+    }
+
+    private Mark.Builder matching(long sinceUs) {
+        return Mark.newBuilder().setRule(id).setMatching(true).setSinceSteadyUs(sinceUs);
     }
 
     private static boolean isUndated(@Nullable Long restingUs) {

@@ -1,23 +1,37 @@
 package org.rouse.shard.firing;
 
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Reason;
 import org.rouse.platform.Loop;
+import org.rouse.rules.Priority;
 import org.rouse.shard.leading.Tenure;
 
-/** Holds a rule back after an abort, and when it keeps setting itself off. */
+/**
+ * Holds a rule back after an abort, and when it keeps setting itself off.
+ *
+ * <p>The pause after an abort doubles with each failure of one match, but stays short enough for the rule to be back within
+ * ten seconds of the cause's end. Only a device's refusal is waited out for longer, because the device reports its end.
+ */
 final class Pace {
     private static final long FIRST_PAUSE_US = 40_000;
     private static final long LONGEST_PAUSE_US = 2_000_000;
-    private static final long LONGEST_PAUSE_AFTER_RADIO_US = 60_000_000;
+    private static final long LONGEST_PAUSE_AFTER_RADIO_US = 6_000_000;
+    private static final long LONGEST_WAIT_FOR_NEWS_US = 60_000_000;
     private static final int LONGEST_CASCADE = 32;
     private static final long THROTTLED_EVERY_US = 1_000_000;
 
     private final Tenure tenure;
+    private final RandomGenerator random;
+    private final Priority priority;
     private final Runnable onResume;
-    private final Runnable resume = this::resume;
+    private final Runnable onNews = this::hearNews;
     private Loop.@Nullable Timer pause;
+    /** News of the bag to blame ends the pause, but not before this time. */
+    private long earliestUs;
+
+    private @Nullable String blamed;
     private int failures;
     private long startedUs = Long.MIN_VALUE / 2;
     /** How many firings in a row, each set off by the one before, have led to this rule's next. */
@@ -26,8 +40,10 @@ final class Pace {
     private long throttledSinceUs;
     private long throttledLastUs = Long.MIN_VALUE / 2;
 
-    Pace(Tenure tenure, Runnable onResume) {
+    Pace(Tenure tenure, RandomGenerator random, Priority priority, Runnable onResume) {
         this.tenure = tenure;
+        this.random = random;
+        this.priority = priority;
         this.onResume = onResume;
     }
 
@@ -35,7 +51,7 @@ final class Pace {
     boolean permits() {
         long restUs = isThrottled() ? startedUs + THROTTLED_EVERY_US - tenure.steadyUs() : 0;
         if (pause == null && restUs > 0) {
-            pause = tenure.agenda().after(restUs, resume);
+            pauseFor(restUs);
             throttledSinceUs = throttledSinceUs() != null ? throttledSinceUs : tenure.steadyUs();
             throttledLastUs = tenure.steadyUs();
         }
@@ -54,29 +70,35 @@ final class Pace {
         return length;
     }
 
-    /** An abort that woke nobody is cheap, so the rule tries again soon, and at once if the bag to blame has news. */
     void aborted(Decision decision, boolean reachedDevices) {
-        long longestUs = reachedDevices && decision.getReason() != Reason.UNREACHABLE
-                ? LONGEST_PAUSE_AFTER_RADIO_US
-                : LONGEST_PAUSE_US;
-        long pauseUs =
-                Math.min(longestUs, FIRST_PAUSE_US << Math.min(failures++, 20)) - (tenure.steadyUs() - startedUs);
-        if (pause == null && pauseUs > 0) {
-            pause = tenure.agenda().after(pauseUs, resume);
-            if (!reachedDevices) {
-                tenure.wakeups().add(decision.getBag(), resume);
-            }
+        long doubledUs = FIRST_PAUSE_US << Math.min(failures++, 20);
+        long tookUs = tenure.steadyUs() - startedUs;
+        if (pause != null) {
+            return;
+        }
+        if (!reachedDevices) {
+            // It woke nobody, so waiting inside the attempt was as good as a pause.
+            pauseUntilNews(decision.getBag(), 0, jittered(Math.min(doubledUs, LONGEST_PAUSE_US)) - tookUs);
+        } else if (decision.getReason() == Reason.NOK && tenure.plan().owns(decision.getBag())) {
+            long pauseUs = jittered(Math.min(doubledUs, LONGEST_WAIT_FOR_NEWS_US));
+            pauseUntilNews(decision.getBag(), jittered(LONGEST_PAUSE_AFTER_RADIO_US), pauseUs);
+        } else {
+            // Attempts that ran out of time together have crowded the channel, and must not all come back together.
+            long spreadUs = priority == Priority.SAFETY ? doubledUs : Math.max(doubledUs, tookUs / 2);
+            pauseFor(jittered(Math.min(spreadUs, LONGEST_PAUSE_AFTER_RADIO_US)));
         }
     }
 
     /** The next match starts with a clean slate. */
     void matchEnded() {
-        failures = 0;
         cascade = 0;
-        if (pause != null) {
-            pause.cancel();
-            pause = null;
-        }
+        forgetFailures();
+    }
+
+    /** The failures so far were those of another match, such as an event that has expired. */
+    void forgetFailures() {
+        failures = 0;
+        endPause();
     }
 
     /** A firing that had so many before it has put what this rule watches. */
@@ -94,11 +116,46 @@ final class Pace {
         return cascade >= LONGEST_CASCADE;
     }
 
-    private void resume() {
+    private long jittered(long mostUs) {
+        return mostUs / 2 + random.nextLong(mostUs / 2 + 1);
+    }
+
+    private void pauseUntilNews(String bag, long leastUs, long mostUs) {
+        if (mostUs > 0) {
+            pauseFor(mostUs);
+        }
+        if (mostUs > leastUs) {
+            earliestUs = tenure.steadyUs() + leastUs;
+            blamed = bag;
+            tenure.wakeups().add(bag, onNews);
+        }
+    }
+
+    private void hearNews() {
+        long leftUs = earliestUs - tenure.steadyUs();
+        endPause();
+        if (leftUs > 0) {
+            pauseFor(leftUs);
+        } else {
+            onResume.run();
+        }
+    }
+
+    private void pauseFor(long us) {
+        pause = tenure.agenda().after(us, () -> {
+            endPause();
+            onResume.run();
+        });
+    }
+
+    private void endPause() {
         if (pause != null) {
             pause.cancel();
             pause = null;
-            onResume.run();
+        }
+        if (blamed != null) {
+            tenure.wakeups().remove(blamed, onNews);
+            blamed = null;
         }
     }
 }

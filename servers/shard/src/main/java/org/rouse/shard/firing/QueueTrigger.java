@@ -4,15 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
-import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Effect;
+import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.home.Transaction;
 import org.rouse.shard.proto.Decided;
-import org.rouse.tuples.Bag;
 
 /**
  * A rule that takes tuples in one building, each being a match of its own. The next firing starts as soon as the one before is
@@ -26,9 +24,6 @@ final class QueueTrigger extends Trigger {
     /** When the match at the head of the queue first fired, if it is being tried again. */
     private @Nullable Long retriedSinceWallUs;
 
-    /** What its commits have taken in another building, and the copy of that bag still shows. */
-    private final List<Effect.Take> gone = new ArrayList<>(0);
-
     private boolean cancelling;
 
     QueueTrigger(Firings firings, Rule rule) {
@@ -37,7 +32,6 @@ final class QueueTrigger extends Trigger {
 
     @Override
     void follow() {
-        gone.removeIf(take -> !isShown(take));
         List<Effect> takes = new ArrayList<>(gone);
         int bound = 0;
         for (; bound < underWay.size(); bound++) {
@@ -47,8 +41,12 @@ final class QueueTrigger extends Trigger {
             }
             takes.addAll(own);
         }
-        if (match(takes) == null) {
+        Matcher.Solution next = match(takes);
+        if (next == null) {
             cancelFrom(bound, MATCH_ENDED);
+        }
+        followForemost(bound == 0 ? next : null);
+        if (next == null) {
             // Until the copy shows a commit, it lacks what that put too, which may be the next match.
             if (bound == 0 && gone.isEmpty()) {
                 retriedSinceWallUs = null;
@@ -61,6 +59,32 @@ final class QueueTrigger extends Trigger {
             retriedSinceWallUs = bound == 0 ? Long.valueOf(sinceUs) : retriedSinceWallUs;
             underWay.add(fire(Map.of(), sinceUs, Decided.newBuilder(), bound == 0 ? null : underWay.get(bound - 1)));
         }
+    }
+
+    /** Only the match at the head of the queue is owed a firing. The others are matches once it is their turn. */
+    private void followForemost(Matcher.@Nullable Solution known) {
+        List<Effect> bound = underWay.isEmpty() ? null : underWay.get(0).takes();
+        if (bound != null && allShown(eventsIn(bound))) {
+            owe(bound).tried();
+            return;
+        }
+        Matcher.Solution head = bound == null ? known : match(gone);
+        if (head == null) {
+            lapse();
+        } else {
+            owe(head.effects());
+        }
+    }
+
+    @Override
+    @Nullable
+    Transaction foremost() {
+        return underWay.isEmpty() ? null : underWay.get(0);
+    }
+
+    @Override
+    boolean wasServed() {
+        return false;
     }
 
     @Override
@@ -77,24 +101,19 @@ final class QueueTrigger extends Trigger {
     public void ended(Transaction transaction, @Nullable Decision decision) {
         int index = underWay.indexOf(transaction);
         underWay.remove(index);
+        if (index == 0) {
+            account(decision);
+        }
         if (cancelling) {
             // It is not to blame, so it must not lengthen the rule's pause.
             return;
         }
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
             retriedSinceWallUs = null;
-            decision.getOpsList().stream()
-                    .filter(op -> op.getVerb() == Verb.GET && taken.contains(op.getBag()))
-                    .forEach(op -> gone.add(new Effect.Take(op.getBag(), Protos.entry(op.getEntry()))));
         } else {
             cancelFrom(index, "the firing before it aborted");
         }
         super.ended(transaction, decision);
-    }
-
-    private boolean isShown(Effect.Take take) {
-        Bag bag = tenure.state().shelves().bag(take.bag());
-        return bag != null && bag.get(take.entry().id()) != null;
     }
 
     private void cancelFrom(int index, String why) {

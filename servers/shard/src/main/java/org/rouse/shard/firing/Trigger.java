@@ -1,12 +1,16 @@
 package org.rouse.shard.firing;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.Verb;
 import org.rouse.platform.Loop;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
@@ -22,11 +26,15 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.state.Shelves;
+import org.rouse.tuples.Bag;
+import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Value;
 
 /** One rule, its match, and the firings that it has under way. */
 abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueTrigger {
     static final String MATCH_ENDED = "its match ended before the decision";
+
+    private static final long FAULTS_LOGGED_EVERY_US = 1_000_000;
 
     final Firings firings;
     final Tenure tenure;
@@ -37,21 +45,34 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
 
     final List<String> taken;
     final Choice choice;
+    final Schedule schedule;
+    /** What its commits have taken in another building, and the copy of that bag still shows. */
+    final List<Effect.Take> gone = new ArrayList<>(0);
+
+    /** The watched bag that changed last. */
+    String changed;
+
+    @Nullable
+    OwedFiring owed;
+
     private Loop.@Nullable Timer enabling;
+    private long faultLoggedUs = Long.MIN_VALUE / 2;
     private boolean retired;
 
     Trigger(Firings firings, Rule rule) {
         this.firings = firings;
         this.tenure = firings.tenure;
         this.rule = rule;
-        pace = new Pace(tenure, () -> firings.review(this));
+        pace = new Pace(tenure, firings.random, rule.priority(), () -> firings.review(this));
         choice = new Choice(tenure, rule);
+        schedule = Schedule.of(rule);
         watched = rule.when().stream()
                 .map(Line::bag)
                 .filter(Objects::nonNull)
                 .distinct()
                 .toList();
         taken = takenBags(rule);
+        changed = watched.isEmpty() ? "" : watched.get(0);
     }
 
     static Trigger of(Firings firings, long id, Rule rule) {
@@ -70,6 +91,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     /** Brings the match up to date with the bags, and starts or cancels firings to suit. */
     final void review() {
         if (!retired && !tenure.isPaused()) {
+            gone.removeIf(take -> !isShown(take));
             follow();
         }
     }
@@ -77,6 +99,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     final void retire() {
         retired = true;
         cancel("the rule was changed or removed");
+        lapse("the rule was changed or removed");
     }
 
     final boolean isRetired() {
@@ -85,7 +108,10 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
 
     /** A disabled rule still follows its match, so that it fires for one that began meanwhile and not again for an old one. */
     final boolean mayFire() {
-        Disabled disabled = tenure.state().notes().disabled(rule.name(), tenure.steadyUs());
+        if (owed != null) {
+            owed.watch(this::holdup);
+        }
+        Disabled disabled = disabled();
         if (enabling != null) {
             enabling.cancel();
         }
@@ -99,20 +125,76 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
 
     abstract void cancel(String why);
 
+    /** The firing that is next to commit. */
+    abstract @Nullable Transaction foremost();
+
+    /** Whether the present match has committed already, with other values. */
+    abstract boolean wasServed();
+
     /** The oldest way to meet the {@code when} lines once some tuples are taken. A bag yet to be followed meets nothing. */
-    final @Nullable Map<String, Value> match(List<Effect> takes) {
+    final Matcher.@Nullable Solution match(List<? extends Effect> takes) {
         Shelves shelves = tenure.state().shelves();
-        if (watched.stream().anyMatch(bag -> shelves.bag(bag) == null)) {
-            return null;
+        for (String bag : watched) {
+            if (shelves.bag(bag) == null) {
+                return null;
+            }
         }
-        Bags bags = (bag, pattern) -> Overlay.find(shelves.find(bag, pattern), bag, pattern, takes);
-        return Matcher.solve(rule.when(), Map.of(), bags) instanceof Matcher.Solution solution
-                ? solution.bindings()
-                : null;
+        List<Effect> hidden = List.copyOf(takes);
+        Bags bags = hidden.isEmpty()
+                ? shelves
+                : (bag, pattern) -> Overlay.find(shelves.find(bag, pattern), bag, pattern, hidden);
+        Matcher.Result result = Matcher.solve(rule.when(), Map.of(), bags);
+        if (result instanceof Matcher.Fault fault) {
+            log(fault);
+        }
+        return result instanceof Matcher.Solution solution ? solution : null;
+    }
+
+    /** A match with these effects is due. It is a new one if an event of the last has gone. */
+    final OwedFiring owe(List<Effect> effects) {
+        if (owed != null && !allShown(owed.events())) {
+            lapse();
+            pace.forgetFailures();
+        }
+        OwedFiring due = owed != null ? owed : new OwedFiring(tenure, firings.failures, rule);
+        owed = due;
+        due.isFor(eventsIn(effects));
+        return due;
+    }
+
+    /** The match has ended. Its firing must have been cancelled by now. */
+    final void lapse() {
+        if (owed != null) {
+            lapse(allShown(owed.events()) ? "its match ended" : "its event expired or was taken");
+        }
+    }
+
+    final List<Effect.Take> eventsIn(List<Effect> effects) {
+        List<Effect.Take> events = new ArrayList<>(taken.size());
+        for (Effect effect : effects) {
+            if (effect instanceof Effect.Take take
+                    && DeviceTupleIds.isSampled(take.entry().id())
+                    && taken.contains(take.bag())) {
+                events.add(take);
+            }
+        }
+        return events;
+    }
+
+    final boolean allShown(List<Effect.Take> takes) {
+        for (Effect.Take take : takes) {
+            if (!isShown(take)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     final Transaction fire(
             Map<String, Value> pinned, long sinceWallUs, Decided.Builder cause, @Nullable Transaction previous) {
+        if (owed != null && previous == null) {
+            owed.tried();
+        }
         cause.setDecision(Decision.newBuilder().setRule(rule.name()));
         return firings.home.begin(
                 new Work(
@@ -126,15 +208,70 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
                 previous);
     }
 
+    /** The foremost firing has ended so. */
+    final void account(@Nullable Decision decision) {
+        if (owed != null && decision != null && decision.getOutcome() == Outcome.COMMITTED) {
+            owed.committed();
+            owed = null;
+        } else if (owed != null && decision != null) {
+            owed.aborted(decision);
+        }
+    }
+
     @Override
     public void ended(Transaction transaction, @Nullable Decision decision) {
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
+            for (Op op : decision.getOpsList()) {
+                if (op.getVerb() == Verb.GET
+                        && taken.contains(op.getBag())
+                        && !tenure.plan().owns(op.getBag())) {
+                    gone.add(new Effect.Take(op.getBag(), Protos.entry(op.getEntry())));
+                }
+            }
             firings.committed(decision, pace.committed());
         } else if (decision != null) {
             choice.aborted(decision);
             pace.aborted(decision, transaction.reachedDevices());
         }
         firings.review(this);
+    }
+
+    private void lapse(String why) {
+        OwedFiring lapsed = owed;
+        owed = null;
+        if (lapsed != null) {
+            Disabled disabled = disabled();
+            String cause = disabled == null ? why : disabled.getBy() + " had disabled it, and " + why;
+            lapsed.lapse(changed, cause, wasServed());
+        }
+    }
+
+    private @Nullable String holdup() {
+        Disabled disabled = disabled();
+        Transaction firing = foremost();
+        if (disabled != null) {
+            return disabled.getBy() + " has disabled it";
+        }
+        return firing != null ? firing.holdup() : "it is held back for firing too often";
+    }
+
+    private @Nullable Disabled disabled() {
+        return tenure.state().notes().disabled(rule.name(), tenure.steadyUs());
+    }
+
+    /** Nobody can tell whether the rule matches, so it fails as a firing would with these lines. */
+    private void log(Matcher.Fault fault) {
+        if (tenure.steadyUs() - faultLoggedUs >= FAULTS_LOGGED_EVERY_US) {
+            faultLoggedUs = tenure.steadyUs();
+            String bag = rule.when().get(fault.line()).bag();
+            firings.failures.abort(rule, Reason.NOK, bag != null ? bag : changed, fault.cause());
+            firings.failures.alarm("unworkable", rule, "its when cannot be worked out: " + fault.cause());
+        }
+    }
+
+    private boolean isShown(Effect.Take take) {
+        Bag bag = tenure.state().shelves().bag(take.bag());
+        return bag != null && bag.get(take.entry().id()) != null;
     }
 
     private static List<String> takenBags(Rule rule) {

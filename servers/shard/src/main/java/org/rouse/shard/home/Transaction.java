@@ -114,6 +114,13 @@ public final class Transaction {
         return reachedDevices;
     }
 
+    /** What it waits for while it holds nothing, in words. Null during a round, or a meeting with devices that is in time. */
+    public @Nullable String holdup() {
+        return round != null || obstacle.getPatienceMs() > 0
+                ? null
+                : (obstacle.getBag().isEmpty() ? firstBag() : obstacle.getBag()) + ": " + obstacle.getDetail();
+    }
+
     /** Its match is over. It leaves no record if it never got as far as its actions. */
     public void cancel(String why) {
         if (ended) {

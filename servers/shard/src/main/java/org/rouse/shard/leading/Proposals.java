@@ -21,6 +21,7 @@ public final class Proposals {
 
     private static final long BEAT_US = 4_000;
     private static final long LAZY_US = 10 * BEAT_US;
+    private static final long LONGEST_SILENCE_US = 1_000_000;
     private static final long NEVER = Long.MAX_VALUE;
     private static final int MOST_UNCOMMITTED_FACTS = 20_000;
 
@@ -30,6 +31,7 @@ public final class Proposals {
     private final ArrayDeque<Batch> proposed = new ArrayDeque<>();
     private Batch open = new Batch();
     private int uncommittedFacts;
+    private long proposedUs;
 
     private static final class Batch {
         final LogEntry.Builder entry = LogEntry.newBuilder();
@@ -59,6 +61,16 @@ public final class Proposals {
     public void hurry() {
         if (open.periodUs != NEVER) {
             proposeWithin(0);
+        }
+    }
+
+    /**
+     * Proposes an empty entry if there has been none for a while. A member that has restarted can only go on from the steady
+     * time of the last entry, so timers would lose the whole of a silence if it came to lead.
+     */
+    public void keepTime() {
+        if (proposed.isEmpty() && tenure.steadyUs() - proposedUs >= LONGEST_SILENCE_US) {
+            proposeWithin(LAZY_US);
         }
     }
 
@@ -129,6 +141,7 @@ public final class Proposals {
         if (batch == open) {
             open = new Batch();
             proposed.add(batch);
+            proposedUs = tenure.steadyUs();
             batch.entry
                     .setFormat(FORMAT)
                     .setSteadyUs(tenure.steadyUs())

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Member;
 import org.rouse.messages.proto.PartId;
+import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.cells.Cells;
@@ -26,6 +28,7 @@ import org.rouse.shard.proto.Sampled;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.tuples.Bag;
 import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.Entry;
 
 /** Takes what devices say into the log: joins, samples in their order, and acknowledgements. */
 public final class Devices implements Cells.Listener {
@@ -149,6 +152,11 @@ public final class Devices implements Cells.Listener {
                 return;
             }
             earlySamples.remove(device.getName());
+            for (Entry entry : tenure.state().shelves().entries(device.getName())) {
+                if (tenure.plan().role(device.getName(), entry.tuple()) == PointSpec.Role.EVENT) {
+                    removeEvent(device.getName(), entry.id());
+                }
+            }
             tenure.log()
                     .record(Fact.newBuilder()
                             .setJoined(Joined.newBuilder()
@@ -197,10 +205,11 @@ public final class Devices implements Cells.Listener {
         if (sample.getKind() != Sample.Kind.READING) {
             tenure.wakeups().signal(name);
         }
+        // An event that arrives too late is a match for an instant, and so is recorded as missed.
+        tenure.agenda().matchNow();
         if (!state.expiries().isEmpty()) {
             expire(name);
         }
-        tenure.agenda().matchNow();
     }
 
     private void expire(String name) {
@@ -208,18 +217,23 @@ public final class Devices implements Cells.Listener {
         List<Long> due = expiries.entrySet().stream()
                 .filter(event -> event.getValue() <= tenure.steadyUs())
                 .map(Map.Entry::getKey)
+                .sorted(Comparator.comparingLong(DeviceTupleIds::sampleNumber))
                 .toList();
-        for (long id : due) {
-            ballots.expired(name, id);
-            tenure.log()
-                    .record(Fact.newBuilder()
-                            .setExpired(Expired.newBuilder().setDevice(name).setId(id)));
-        }
+        due.forEach(id -> removeEvent(name, id));
         if (expiries.isEmpty()) {
             withEvents.remove(name);
         } else {
             withEvents.put(name, Collections.min(expiries.values()));
         }
+    }
+
+    /** One at a time, so that each is its rule's match in turn. */
+    private void removeEvent(String name, long id) {
+        ballots.expired(name, id);
+        tenure.log()
+                .record(Fact.newBuilder()
+                        .setExpired(Expired.newBuilder().setDevice(name).setId(id)));
+        tenure.agenda().matchNow();
     }
 
     private void applied(DeviceSpec device, @Nullable PendingPart part, long deliveredAfterUs) {

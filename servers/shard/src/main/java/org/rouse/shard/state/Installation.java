@@ -33,6 +33,7 @@ final class Installation {
         List.of(Names.CLOCK, Names.ALARMS, plan.health())
                 .forEach(bag -> state.shelves.bags.putIfAbsent(bag, new Bag()));
         state.rests.keySet().retainAll(plan.rules().keySet());
+        state.moments.keySet().retainAll(plan.rules().keySet());
         state.marks.keySet().retainAll(plan.rules().keySet());
         for (StoreBagSpec bag : plan.source().getBagsList()) {
             if (state.shelves.bag(bag.getName()) == null) {

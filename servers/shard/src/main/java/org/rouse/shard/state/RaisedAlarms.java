@@ -13,14 +13,16 @@ import org.rouse.rules.AlarmText;
 import org.rouse.rules.Names;
 import org.rouse.shard.proto.StateImage;
 
-/** The alarms that committed {@code alarm} lines have raised and nobody has acknowledged, oldest first. */
+/** The alarms that wait for a person and that nobody has acknowledged, oldest first. */
 public final class RaisedAlarms {
-    private static final String KIND = "raised";
+    /** The kind of those that committed {@code alarm} lines have raised. */
+    public static final String KIND = "raised";
+
     private static final int MOST = 2_000;
     private static final Cause OVERFLOW =
-            new Cause(Names.ALARMS, "more alarms were raised than can be kept; the history has them all");
+            new Cause(KIND, Names.ALARMS, "more alarms were raised than can be kept; the history has them all");
 
-    private record Cause(String subject, String text) {}
+    private record Cause(String kind, String subject, String text) {}
 
     private final Map<Cause, Alarm> open = new LinkedHashMap<>();
     private long lastId;
@@ -40,11 +42,16 @@ public final class RaisedAlarms {
         for (Op op : commit.getOpsList()) {
             if (op.getBag().equals(Names.ALARMS)) {
                 Cause cause = new Cause(
+                        KIND,
                         commit.hasRule() ? commit.getRule() : commit.getKey(),
                         AlarmText.of(Protos.tuple(op.getEntry().getTuple())));
-                count(open.size() < MOST || open.containsKey(cause) ? cause : OVERFLOW, commit.getProposedUs());
+                count(cause, commit.getProposedUs());
             }
         }
+    }
+
+    void raise(Alarm alarm) {
+        count(causeOf(alarm), alarm.getSinceUs());
     }
 
     void acknowledge(long id) {
@@ -56,16 +63,23 @@ public final class RaisedAlarms {
     }
 
     void readFrom(StateImage image) {
-        image.getRaisedList().forEach(alarm -> open.put(new Cause(alarm.getSubject(), alarm.getText()), alarm));
+        image.getRaisedList().forEach(alarm -> open.put(causeOf(alarm), alarm));
         lastId = image.getAlarmsRaised();
     }
 
-    private void count(Cause cause, long wallUs) {
+    private static Cause causeOf(Alarm alarm) {
+        return new Cause(alarm.getKind(), alarm.getSubject(), alarm.getText());
+    }
+
+    /** A flood of {@code alarm} lines leaves room for the failures of rules. */
+    private void count(Cause given, long wallUs) {
+        int room = given.kind.equals(KIND) ? MOST : 2 * MOST;
+        Cause cause = open.size() < room || open.containsKey(given) ? given : OVERFLOW;
         Alarm known = open.get(cause);
         Alarm.Builder alarm = known != null
                 ? known.toBuilder()
                 : Alarm.newBuilder()
-                        .setKind(KIND)
+                        .setKind(cause.kind)
                         .setId(++lastId)
                         .setSubject(cause.subject)
                         .setText(cause.text)

@@ -20,6 +20,7 @@ import org.rouse.shard.proto.Delivery;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Feed;
 import org.rouse.shard.proto.Mark;
+import org.rouse.shard.proto.Moment;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Served;
 
@@ -45,6 +46,8 @@ public final class ShardState {
     final Map<String, Long> followed = new LinkedHashMap<>();
     /** When each rule with {@code at most every} last committed, on the steady clock. */
     final Map<Long, Long> rests = new LinkedHashMap<>();
+
+    final Map<Long, Moment> moments = new LinkedHashMap<>();
 
     final RaisedAlarms alarms = new RaisedAlarms();
     final Notes notes = new Notes();
@@ -95,6 +98,7 @@ public final class ShardState {
             case DISABLED -> notes.disable(fact.getDisabled());
             case FOLLOWED -> follow(fact.getFollowed());
             case DIAGNOSED -> HealthFacts.diagnose(this, fact.getDiagnosed());
+            case RAISED -> alarms.raise(fact.getRaised());
             case ACKNOWLEDGED -> alarms.acknowledge(fact.getAcknowledged().getAlarm());
             case ACTED -> notes.acted(fact.getActed());
             case CELL_OUTAGE -> notes.note(fact.getCellOutage());
@@ -150,6 +154,10 @@ public final class ShardState {
 
     public @Nullable Long restingSinceUs(long rule) {
         return rests.get(rule);
+    }
+
+    public @Nullable Moment lastMoment(long rule) {
+        return moments.get(rule);
     }
 
     public StagedParts staged() {

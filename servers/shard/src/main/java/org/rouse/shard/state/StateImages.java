@@ -36,6 +36,7 @@ public final class StateImages {
         StateImage.Builder image = StateImage.newBuilder()
                 .addAllCells(state.cells.values())
                 .addAllMarks(state.marks.values())
+                .addAllMoments(state.moments.values())
                 .addAllUndecided(state.undecided.values())
                 .addAllPrepared(state.prepared.values())
                 .addAllStaged(state.staged.all())
@@ -71,6 +72,7 @@ public final class StateImages {
         }
         image.getCellsList().forEach(served -> state.cells.put(served.getCell(), served));
         image.getMarksList().forEach(state::mark);
+        image.getMomentsList().forEach(moment -> state.moments.put(moment.getRule(), moment));
         image.getRestsList().forEach(rest -> state.rests.put(rest.getRule(), rest.getSinceSteadyUs()));
         state.epoch = new Epoch(image.getEpoch(), image.getTermOffset(), image.hasPause() ? image.getPause() : null);
         state.alarms.readFrom(image);

@@ -73,6 +73,9 @@ final class TransactionFacts {
             if (decided.hasRests()) {
                 state.rests.put(decided.getRests(), ShardState.UNDATED);
             }
+            if (decided.hasMoment()) {
+                state.moments.put(decided.getMoment().getRule(), decided.getMoment());
+            }
             if (decided.hasMark()) {
                 state.mark(decided.getMark());
             }

@@ -46,6 +46,7 @@ final class Stage {
     private String onDemand = "yes";
     private int periodS = WAKE_PERIOD_MS / 1000;
     private int allowanceUa = 6;
+    private String start = "";
 
     private record Row(long atMs, String text) {}
 
@@ -74,6 +75,12 @@ final class Stage {
     /** For the devices added from here on. */
     Stage wakePeriodS(int newPeriodS) {
         periodS = newPeriodS;
+        return this;
+    }
+
+    Stage startingAt(String instant, String timeZone) {
+        start = "start: " + instant + "\n";
+        write("site/site.yaml", "time_zone: " + timeZone + "\n");
         return this;
     }
 
@@ -171,7 +178,7 @@ final class Stage {
         write(
                 "stimuli.csv",
                 stimuli.stream().map(Row::text).collect(joining("", "at_ms,device,point,value,expects\n", "")));
-        write("scenario.yaml", "seed: 1\nwarmup: 0s\nduration: " + durationS + "s\nfaults: " + faults + "\n");
+        write("scenario.yaml", start + "seed: 1\nwarmup: 0s\nduration: " + durationS + "s\nfaults: " + faults + "\n");
         Scenario loaded = ScenarioFolder.load(folder);
         return new Scenario(
                 loaded.siteFiles(), loaded.site(), loaded.settings(), loaded.links(), loaded.stimuli(), requests);

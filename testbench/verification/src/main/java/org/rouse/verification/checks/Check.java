@@ -22,6 +22,7 @@ public enum Check {
     ONCE_A_MATCH(OnceAMatch::check),
     MATCH_TIMING(MatchTiming::check),
     NO_MATCH_FORGOTTEN(NoMatchForgotten::check),
+    NO_SILENT_MISS(NoSilentMiss::check),
     ONE_RESULT(OneResult::check),
     REPLICAS_AGREE(OneResult::replicasAgree),
     LOCK_BOUND(TimeBounds::locks),

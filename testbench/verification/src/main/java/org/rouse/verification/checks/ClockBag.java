@@ -1,6 +1,8 @@
 package org.rouse.verification.checks;
 
+import java.time.Instant;
 import java.time.ZonedDateTime;
+import java.time.zone.ZoneOffsetTransition;
 import java.util.List;
 import org.rouse.scenario.Scenario;
 import org.rouse.tuples.Tuple;
@@ -9,6 +11,13 @@ import org.rouse.tuples.Value;
 /** What the bag {@code clock} should hold. */
 final class ClockBag {
     private ClockBag() {}
+
+    /** Whether summer time begins or ends within so long of time 0. */
+    static boolean isSetBackOrForward(Scenario scenario, long withinUs) {
+        Instant start = scenario.settings().start();
+        ZoneOffsetTransition change = scenario.site().timeZone().getRules().nextTransition(start);
+        return change != null && change.getInstant().isBefore(start.plusMillis(withinUs / 1000));
+    }
 
     static List<Tuple> at(Scenario scenario, long atUs) {
         ZonedDateTime time = scenario.settings()

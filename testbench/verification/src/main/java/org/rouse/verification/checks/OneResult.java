@@ -68,6 +68,7 @@ final class OneResult {
         }
         if (!attempt.committed()
                 && !(attempt.follows() != null && ThenOrder.SUPERSEDED.equals(attempt.reason()))
+                && !(attempt.rule() != null && "missed".equals(attempt.reason()))
                 && (attempt.reason() == null
                         || !REASONS.getOrDefault(attempt.outcome(), Set.of()).contains(attempt.reason()))) {
             findings.add(attempt.txn() + " failed without a reason that its outcome can have", attempt);

@@ -1,0 +1,223 @@
+package org.rouse.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.messages.proto.Reason.MISSED;
+import static org.rouse.messages.proto.Reason.NOK;
+import static org.rouse.messages.proto.Reason.NO_REASON;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Disable;
+import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.Sample;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.ValueData;
+
+/** No match or event of a rule ends without a record, and a safety rule that does not act calls a person. */
+class MissedTest {
+    private static final String SMOKE =
+            "rule r; priority safety; when; rd a/co2 (\"v\", > 10); do; put a/fan (\"v\", 0); end";
+    private static final String CALL =
+            "rule r; priority safety; when; get a/reader (\"v\", ?id); do; put a/store (?id); end";
+
+    @Test
+    void aMatchThatIsOverWhenItsSamplesArriveIsMissedWithAnAlarmThatOutlivesTheLeader() {
+        TestCampus campus = new TestCampus(SMOKE);
+        campus.gateway("a").send("a/co2", sample(1, 11, 70_000), sample(2, 0, 25_000));
+        campus.pass(100);
+        campus.log("a").electAnother();
+        campus.pass(2_000);
+
+        assertThat(reasons(campus)).containsExactly(MISSED);
+        assertThat(campus.alarms("a")).containsExactly("missed r");
+    }
+
+    @Test
+    void onlyASafetyRuleRaisesAnAlarm() {
+        TestCampus campus = new TestCampus(SMOKE.replace("safety", "normal"));
+        campus.gateway("a").send("a/co2", sample(1, 11, 0), sample(2, 0, 0));
+        campus.pass(2_000);
+
+        assertThat(reasons(campus)).containsExactly(MISSED);
+        assertThat(campus.alarms("a")).isEmpty();
+    }
+
+    @Test
+    void aMatchWithAnAttemptOnRecordGetsNoOtherButStillItsAlarm() {
+        TestCampus campus = new TestCampus(SMOKE);
+        campus.gateway("a").mute.add("a/fan");
+        campus.gateway("a").sample("a/co2", 11);
+        campus.pass(100);
+        campus.gateway("a").sample("a/co2", 0);
+        campus.pass(2_000);
+
+        assertThat(reasons(campus)).containsExactly(NOK);
+        assertThat(campus.alarms("a")).containsExactly("missed r");
+    }
+
+    @Test
+    void aTimedMatchIsMissedOnlyIfItLastedItsTimeInTheRoom() {
+        TestCampus campus = new TestCampus(SMOKE.replace("when", "when for 30s"));
+        campus.gateway("a").send("a/co2", sample(1, 11, 99_000), sample(2, 0, 70_000));
+        campus.pass(100);
+        assertThat(reasons(campus)).isEmpty();
+
+        campus.gateway("a").send("a/co2", sample(3, 11, 60_000), sample(4, 0, 29_000));
+        campus.pass(100);
+        assertThat(reasons(campus)).containsExactly(MISSED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"when", "at most every 1s; when"})
+    void eachEventThatArrivesTooLateIsMissedAndTheNextIsServed(String when) {
+        TestCampus campus = new TestCampus(CALL.replace("when", when));
+        campus.gateway("a").send("a/reader", sample(1, 1, 72_000), sample(2, 2, 71_000), sample(3, 3, 5_000));
+        campus.pass(2_000);
+
+        assertThat(reasons(campus)).containsExactly(MISSED, MISSED, NO_REASON);
+        assertThat(campus.alarms("a")).containsExactly("missed r");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void eventsThatAreLostTogetherAreEachMissed(boolean wiped) {
+        TestCampus campus = new TestCampus(CALL);
+        disable(campus);
+        campus.gateway("a").sample("a/reader", 1, 2, 3);
+        campus.pass(100);
+        if (wiped) {
+            campus.gateway("a").send("a/reader", GatewayItem.newBuilder().setJoin(8));
+        }
+        campus.pass(wiped ? 100 : 61_000);
+
+        assertThat(reasons(campus)).containsExactly(MISSED, MISSED, MISSED);
+    }
+
+    @Test
+    void anEventThatAnotherRuleTakesIsMissed() {
+        TestCampus campus = new TestCampus(CALL.replace("safety", "comfort"), CALL.replace("rule r", "rule first"));
+        campus.gateway("a").sample("a/reader", 1);
+        campus.pass(1_000);
+
+        assertThat(reasons(campus)).containsExactly(MISSED);
+    }
+
+    @Test
+    void aCommitThatTakesFromAnotherBuildingIsNotFollowedByAMiss() {
+        TestCampus campus = new TestCampus(CALL.replace("get a/reader", "rd a/tokens (_); get b/reader"));
+        campus.gateway("b").sample("b/reader", 1);
+        campus.pass(3_000);
+
+        assertThat(reasons(campus)).containsExactly(NO_REASON);
+        assertThat(campus.alarms("a")).isEmpty();
+    }
+
+    @Test
+    void aRuleThatIsRemovedWhileItOwesAFiringIsMissed() {
+        TestCampus campus = new TestCampus(SMOKE);
+        disable(campus);
+        campus.gateway("a").sample("a/co2", 11);
+        campus.pass(100);
+        campus.install();
+        campus.pass(100);
+
+        assertThat(reasons(campus)).containsExactly(MISSED);
+    }
+
+    @Test
+    void aShardThatHasLostTrackOfAnotherBuildingSaysSo() {
+        TestCampus campus = new TestCampus(SMOKE.replace("rd a/co2", "rd a/tokens (_); rd b/co2"));
+        campus.cutOff.add("a");
+        for (int index = 0; index < 2_100; index++) {
+            campus.gateway("b").sample("b/co2", index % 2 == 0 ? 11 : 0);
+        }
+        campus.pass(100);
+        campus.cutOff.clear();
+        campus.pass(1_000);
+
+        assertThat(campus.alarms("a")).contains("missed r");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"put a/fan (\"v\", 101)", "get a/store (1)", "if 1 > 2; put a/store (1)", "put b/fan (\"v\", 1)"
+            })
+    void aSafetyRuleThatCannotCommitCallsAPersonLongBeforeItsDeadline(String action) {
+        TestCampus campus =
+                new TestCampus(SMOKE.replace("put a/fan (\"v\", 0)", action).replace("when", "deadline 25s; when"));
+        campus.cutOff.add("b");
+        campus.gateway("a").sample("a/co2", 11);
+        campus.pass(1_300);
+
+        assertThat(campus.alarms("a")).containsExactly("blocked r");
+    }
+
+    @Test
+    void aDisabledSafetyRuleThatIsDueCallsAPerson() {
+        TestCampus campus = new TestCampus(SMOKE);
+        disable(campus);
+        campus.gateway("a").sample("a/co2", 11);
+        campus.pass(1_300);
+
+        assertThat(campus.alarms("a")).contains("blocked r");
+    }
+
+    @Test
+    void aSafetyRuleWhoseDevicesAreSlowCallsNobody() {
+        TestCampus campus = new TestCampus(SMOKE);
+        campus.gateway("a").mute.add("a/fan");
+        campus.gateway("a").sample("a/co2", 11);
+        campus.pass(4_000);
+        campus.gateway("a").mute.clear();
+        campus.pass(2_000);
+        campus.gateway("a").sample("a/co2", 0);
+        campus.pass(100);
+
+        assertThat(reasons(campus)).containsExactly(NO_REASON);
+        assertThat(campus.alarms("a")).isEmpty();
+    }
+
+    @Test
+    void aJoinThatIsTooLargeToSearchAbortsWithAnAlarm() {
+        TestCampus campus = new TestCampus(
+                "rule r; when; rd a/store (\"request\", ?x); rd a/store (\"room\", ?y); if ?x + ?y = 1020; do; put a/fan (\"v\", 1); end");
+        campus.submit(IntStream.rangeClosed(1, 510)
+                .mapToObj(index -> "put a/store (\"request\", %1$d); put a/store (\"room\", %1$d)".formatted(index))
+                .collect(Collectors.joining("\n")));
+        campus.pass(100);
+
+        assertThat(reasons(campus)).containsExactly(NOK);
+        assertThat(campus.alarms("a")).containsExactly("unworkable r");
+        var why = campus.ask("a", ShardRequest.newBuilder().setExplain("r"));
+        campus.pass(10);
+        assertThat(why.get(0).getExplanation().getFacts(0)).contains("250000 tuples were tried");
+    }
+
+    private static void disable(TestCampus campus) {
+        campus.ask(
+                "a",
+                ShardRequest.newBuilder()
+                        .setDisable(Disable.newBuilder().setRule("r").setForMs(600_000)));
+    }
+
+    private static List<Reason> reasons(TestCampus campus) {
+        return campus.decisions.stream()
+                .filter(decision -> decision.getRule().equals("r"))
+                .map(Decision::getReason)
+                .toList();
+    }
+
+    private static GatewayItem.Builder sample(long number, long value, long ageMs) {
+        return GatewayItem.newBuilder()
+                .setSample(Sample.newBuilder()
+                        .setNumber(number)
+                        .setAgeMs(ageMs)
+                        .setValue(ValueData.newBuilder().setInteger(value)));
+    }
+}

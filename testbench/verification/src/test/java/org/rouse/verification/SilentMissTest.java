@@ -1,0 +1,77 @@
+package org.rouse.verification;
+
+import static org.rouse.verification.Story.CO2;
+import static org.rouse.verification.Story.READER;
+import static org.rouse.verification.Story.tuple;
+import static org.rouse.verification.checks.Check.NO_SILENT_MISS;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.rouse.record.RecordLine;
+import org.rouse.tuples.Entry;
+import org.rouse.tuples.Tuple;
+import org.rouse.tuples.Value;
+
+class SilentMissTest {
+    private static final String CALL = "rule call; when; get a/door/reader (\"badge\", > 0); do; alarm \"call\"; end";
+
+    @Test
+    void eachBriefMatchNeedsAnAttemptOfItsOwn() {
+        Story story = new Story(Story.PURGE);
+        readings(story, 50_000, 600, 1500, 600, 1500, 600);
+        story.breaks(NO_SILENT_MISS, "no attempt").txn(50_000).rule("purge").abort("missed");
+        story.breaks(NO_SILENT_MISS, "no attempt").txn(50_000).rule("purge").abort("missed");
+        story.passes(NO_SILENT_MISS);
+    }
+
+    @Test
+    void anAttemptAfterTheMatchWasKnownToBeOverIsNotItsOwn() {
+        Story story = new Story(Story.PURGE);
+        readings(story, 50_000, 600, 1500, 600);
+        story.txn(60_000).rule("purge").abort("nok");
+        story.breaks(NO_SILENT_MISS, "no attempt");
+    }
+
+    @Test
+    void aMatchNeedsARecordOnlyIfItLastedItsTime() {
+        Story story = new Story(Story.PURGE.replace("when", "when for 30s"));
+        readings(story, 150_000, 600, 1500, 600);
+        story.passes(NO_SILENT_MISS);
+        logged(story, 150_000, CO2, story.ppm(60_000, 1500));
+        logged(story, 150_000, CO2, story.ppm(120_000, 600));
+        story.breaks(NO_SILENT_MISS, "no attempt");
+    }
+
+    @Test
+    void aSafetyRuleThatMissesItsMatchNeedsAnAlarm() {
+        Story story = new Story(Story.PURGE.replace("when", "priority safety\nwhen"));
+        readings(story, 50_000, 600, 1500, 600);
+        story.txn(50_000).rule("purge").abort("missed");
+        story.breaks(NO_SILENT_MISS, "no alarm");
+        Tuple alarm = Tuple.of(Value.of("purge"), Value.of("did not act"), Value.of(1), Value.of("missed"));
+        story.line(new RecordLine.Bag("a/:alarms", List.of(alarm))).passes(NO_SILENT_MISS);
+    }
+
+    @Test
+    void anEventThatFitsAndExpiresNeedsAnAttempt() {
+        Story story = new Story(CALL);
+        logged(story, 1_100, READER, story.publish(1_000, READER, tuple("badge", 0)));
+        story.passes(NO_SILENT_MISS);
+        logged(story, 80_000, READER, story.publish(2_000, READER, tuple("badge", 7)));
+        story.breaks(NO_SILENT_MISS, "the event for call")
+                .txn(80_000)
+                .rule("call")
+                .abort("missed");
+        story.passes(NO_SILENT_MISS);
+    }
+
+    private static void readings(Story story, double loggedMs, long... values) {
+        for (int index = 0; index < values.length; index++) {
+            logged(story, loggedMs, CO2, story.ppm(1_000 * (index + 1), values[index]));
+        }
+    }
+
+    private static void logged(Story story, double ms, String device, Entry sample) {
+        story.line(new RecordLine.ShownSample(Story.us(ms), device, sample.id()));
+    }
+}
