@@ -41,11 +41,9 @@ public record Recipe(
     record Phase(long untilMs, double load) {}
 
     public Recipe {
-        need(cells >= 1 && cells <= MOST_CELLS, "--cells must be from 1 to " + MOST_CELLS);
+        needInRange(cells, seconds, allowanceUa);
         need(buildings >= 0 && buildings <= cells, "--buildings cannot be negative or more than --cells");
         need(load >= 0 && load <= MOST_LOAD, "--load must be from 0 to 100");
-        need(seconds >= 1 && seconds <= MOST_SECONDS, "--seconds must be from 1 to " + MOST_SECONDS);
-        need(allowanceUa >= 0 && allowanceUa <= 6_000, "--allowance-ua must be from 0 to 6000");
         need(
                 fault == Fault.Action.KILL || fault == Fault.Action.PAUSE || fault == Fault.Action.ISOLATE,
                 "--fault must be kill, pause or isolate");
@@ -71,6 +69,12 @@ public record Recipe(
         long fromMs = (long) Math.min((double) endMs(), surge.fromS() * 1000);
         long toMs = (long) Math.min((double) endMs(), (surge.fromS() + surge.seconds()) * 1000);
         return List.of(new Phase(fromMs, load), new Phase(toMs, surge.load()), new Phase(endMs(), load));
+    }
+
+    static void needInRange(int cells, int seconds, double allowanceUa) {
+        need(cells >= 1 && cells <= MOST_CELLS, "--cells must be from 1 to " + MOST_CELLS);
+        need(seconds >= 1 && seconds <= MOST_SECONDS, "--seconds must be from 1 to " + MOST_SECONDS);
+        need(allowanceUa >= 0 && allowanceUa <= 6_000, "--allowance-ua must be from 0 to 6000");
     }
 
     static void need(boolean holds, String complaint) {

@@ -28,8 +28,8 @@ public enum Workload {
         return Arrays.stream(values())
                 .filter(workload -> workload.toString().equals(name))
                 .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException(
-                        "there is no scenario " + Names.quoted(name) + "; choose from " + List.of(values())));
+                .orElseThrow(() -> new IllegalArgumentException("there is no scenario " + Names.quoted(name)
+                        + "; choose from " + List.of(values()) + " and " + List.of(RoughWorkload.values())));
     }
 
     public int defaultCells() {
