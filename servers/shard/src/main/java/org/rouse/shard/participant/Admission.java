@@ -28,14 +28,12 @@ import org.rouse.shard.proto.Progress;
  * cycle of waits lasts, within a shard or across several, and the oldest branch always gets through.
  */
 final class Admission {
-    /** Below the 64 locks that a device has room for. */
-    private static final int LONGEST_CHAIN = 56;
-
     private static final long PATIENCE_WITH_RADIO_US = 300_000;
     private static final long PATIENCE_US = 5_000;
 
     private final Tenure tenure;
     private final Holds holds;
+    private final ChainLimits chains;
     private final Binder binder;
     private final Consumer<Branch> onBound;
     private final BiConsumer<Branch, Progress> onStopped;
@@ -44,11 +42,13 @@ final class Admission {
     Admission(
             Tenure tenure,
             Holds holds,
+            ChainLimits chains,
             Binder binder,
             Consumer<Branch> onBound,
             BiConsumer<Branch, Progress> onStopped) {
         this.tenure = tenure;
         this.holds = holds;
+        this.chains = chains;
         this.binder = binder;
         this.onBound = onBound;
         this.onStopped = onStopped;
@@ -172,7 +172,7 @@ final class Admission {
             Set<Branch> predecessors = new LinkedHashSet<>();
             for (Effect effect : bound.effects()) {
                 List<Hold> earlier = holds.on(effect.bag());
-                boolean full = earlier.size() >= LONGEST_CHAIN && !branch.holds.containsKey(effect.bag());
+                boolean full = earlier.size() >= chains.of(effect.bag()) && !branch.holds.containsKey(effect.bag());
                 for (Hold hold : earlier) {
                     if (hold.branch != branch
                             && (hold.precedes(effect)

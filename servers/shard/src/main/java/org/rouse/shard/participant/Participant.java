@@ -53,6 +53,7 @@ public final class Participant {
     private final Reach reach;
     private final Promises promises;
     private final Searches searches;
+    private final ChainLimits chains = new ChainLimits();
     private final Admission admission;
     private final Offers offers;
     private final Devices devices;
@@ -68,7 +69,12 @@ public final class Participant {
         reach = new Reach(tenure, cells, orders);
         searches = new Searches(tenure, holds);
         admission = new Admission(
-                tenure, holds, new Binder(tenure, holds, reach, promises, searches), this::pursueGoal, this::stop);
+                tenure,
+                holds,
+                chains,
+                new Binder(tenure, holds, reach, promises, searches),
+                this::pursueGoal,
+                this::stop);
         Ballots ballots = new Ballots(tenure, holds, orders, reach, this::voted, this::stop);
         offers = new Offers(tenure, holds, ballots);
         devices = new Devices(tenure, holds, orders, reach, ballots, offers, this::reportSettled);
@@ -306,6 +312,7 @@ public final class Participant {
     }
 
     private void commit(Branch branch) {
+        chains.committed(branch);
         resolve(branch, true);
         promises.leave(branch.txn);
         for (Branch successor : branch.successors) {
@@ -315,6 +322,7 @@ public final class Participant {
     }
 
     private void abort(Branch first) {
+        chains.broken(first);
         ArrayDeque<Branch> doomed = new ArrayDeque<>(List.of(first));
         while (!doomed.isEmpty()) {
             Branch branch = doomed.remove();
