@@ -91,7 +91,7 @@ final class LineParser {
             Tuple tuple = verb == Op.Verb.NONE ? null : tuple(op.path("tuple"));
             long number = op.path("number").asLong();
             Op.Claim claim = verb == Op.Verb.HOLD || verb == Op.Verb.RELEASE
-                    ? new Op.Claim(name(op, "priority"), time(op, "lasts"))
+                    ? new Op.Claim(name(op, "priority"), op.path("owner").asText(), time(op, "lasts"))
                     : null;
             ops.add(new Op(
                     verb,

@@ -130,7 +130,8 @@ public final class LineWriter implements Closeable {
             }
             if (op.claim() != null) {
                 json.writeStringField("priority", op.claim().priority());
-                time("lasts", op.claim().lastsUs());
+                json.writeStringField("owner", op.claim().owner());
+time("lasts", op.claim().lastsUs());
             }
             if (op.number() != 0) {
                 json.writeNumberField("number", op.number());

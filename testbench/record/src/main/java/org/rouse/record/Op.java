@@ -25,8 +25,14 @@ public record Op(
         this(verb, bag, tuple, id, pattern, number, null, 0);
     }
 
-    /** Whose {@code hold} or {@code release} it is, in lower case, and the time of a timed hold or zero. */
-    public record Claim(String priority, long lastsUs) {}
+    /**
+     * What a {@code hold} or {@code release} says beyond its tuple.
+     *
+     * @param priority in lower case
+     * @param owner empty in a record from before holds had owners
+     * @param lastsUs the time of a timed hold, or zero
+     */
+    public record Claim(String priority, String owner, long lastsUs) {}
 
     /** What the line does. */
     public enum Verb {

@@ -62,19 +62,24 @@ public sealed interface Line {
      *
      * @param lasts the time of a timed {@code hold}, or zero
      * @param stage how often {@code then} stands above it
+     * @param owner whose hold it makes or ends; empty for a {@code put}, and where no {@code as} has been written or implied
      */
-    record Put(Write write, String bag, List<Expression> fields, Duration lasts, int stage) implements Line {
+    record Put(Write write, String bag, List<Expression> fields, Duration lasts, int stage, String owner) implements Line {
         public Put {
             fields = List.copyOf(fields);
         }
 
         public Put(String bag, List<Expression> fields) {
-            this(Write.PUT, bag, fields, Duration.ZERO, 0);
+            this(Write.PUT, bag, fields, Duration.ZERO, 0, "");
         }
 
         public Put inStage(int otherStage) {
-            return new Put(write, bag, fields, lasts, otherStage);
-        }
+            return new Put(write, bag, fields, lasts, otherStage, owner); }
+
+public Put as(String otherOwner) { return new Put(write, bag, fields, lasts, stage, otherOwner); }
+
+/** Whether it is a {@code hold} or a {@code release}. */
+public boolean claims() { return write != Write.PUT; }
 
         @Override
         public Set<String> variables() {
@@ -83,7 +88,7 @@ public sealed interface Line {
 
         @Override
         public Put on(String otherBag) {
-            return new Put(write, otherBag, fields, lasts, stage);
+            return new Put(write, otherBag, fields, lasts, stage, owner);
         }
     }
 

@@ -43,7 +43,7 @@ public final class RuleText {
         if (recent != null && recent.text.equals(text)) {
             return recent.lines;
         }
-        List<Line> lines = parseLines(text, Set.of(), true);
+        List<Line> lines = Owners.ofClient(parseLines(text, Set.of(), true));
         if (lines.isEmpty()) {
             throw new SyntaxException(1, "a transaction needs at least one rd, get, put or none");
         }

@@ -36,8 +36,10 @@ final class Scope {
             checkName(bag, line instanceof Line.Put || line.is(Line.Verb.RD) || line.is(Line.Verb.OR), number);
             checkBuiltIn(line, bag, number);
         }
-        if (line.is(Line.Verb.OR)) {
-            checkAlternative((Line.Seek) line, inWhen, number);
+        if (line instanceof Line.Put put && !put.owner().isEmpty()) {
+checkName(put.owner(), false, number);
+}
+if (line.is(Line.Verb.OR)) { checkAlternative((Line.Seek) line, inWhen, number);
         }
         previous = line;
 

@@ -24,8 +24,9 @@ final class RuleBook {
     private final Globs globs;
     private final Templates templates;
     private final ContestedPoints contested;
+private final HoldOwners owners;
     private final List<StoreBag> bags = new ArrayList<>();
-    private final List<Rule> rules = new ArrayList<>();
+    private List<Rule> rules = new ArrayList<>();
     private final Map<String, String> bagPlaces = new HashMap<>();
     private final Map<String, String> rulePlaces = new HashMap<>();
     private @Nullable NameTree allBags;
@@ -37,11 +38,13 @@ final class RuleBook {
         this.globs = new Globs(inventory, mistakes, warnings);
         this.templates = new Templates(globs, mistakes);
         this.contested = new ContestedPoints(inventory, warnings);
+this.owners = new HoldOwners(mistakes, warnings);
         parsed.forEach((file, read) -> read.mistakes().forEach(bad -> mistakes.add(file, bad.line(), bad.problem())));
         // Without the devices every glob and name would be reported, and would bury the one real mistake.
         if (inventory.deviceNames().isComplete()) {
             parsed.forEach((file, read) -> read.bags().forEach(bag -> addBags(file, bag)));
             parsed.forEach((file, read) -> read.rules().forEach(rule -> addRules(file, rule)));
+rules = owners.settle(rules);
         }
     }
 
@@ -88,7 +91,7 @@ final class RuleBook {
                 templates.spend(1);
                 check.line(line, number, when);
                 contested.line(line, name, written.priority(), file, number);
-                (position < written.when().size() ? when : position < firstOfElse ? actions : otherwise).add(line);
+                (position < written.when().size() ? when : position < firstOfElse ? actions : otherwise).add(owners.line(line, turn, name, written.priority(), file, number));
             }
             if (when.size() + actions.size() + otherwise.size() > Limits.LINES) {
                 mistakes.add(

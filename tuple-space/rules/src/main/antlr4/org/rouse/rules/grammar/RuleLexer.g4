@@ -13,6 +13,7 @@ DROP     : 'drop' -> mode(TARGET);
 SET      : 'set' -> mode(TARGET);
 HOLD     : 'hold' -> mode(TARGET);
 RELEASE  : 'release' -> mode(TARGET);
+AS       : 'as' -> mode(TARGET);
 WHERE    : 'where' -> mode(LABELS);
 ALARM    : 'alarm';
 ELSE     : 'else';

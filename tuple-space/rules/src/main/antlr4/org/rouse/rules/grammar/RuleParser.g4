@@ -22,14 +22,15 @@ loop     : kind=NAME? variable=NAME IN glob=NAME where?;
 where    : WHERE labelled (AND labelled)*;
 labelled : heading=(LABEL | STRING) RELATION text=(LABEL | STRING);
 duration : DURATION;
+owner    : AS NAME;
 tuple    : OPEN literal (COMMA literal)* CLOSE;
 
 line
     : verb=(RD | GET | NONE | OR | DROP) bag=(NAME | ANY_OF | ALL_OF) pattern  # seekLine
     | PUT NAME OPEN sum (COMMA sum)* CLOSE           # putLine
     | SET NAME OPEN sum (COMMA sum)* CLOSE           # setLine
-    | HOLD NAME OPEN sum COMMA sum CLOSE (FOR duration)?  # holdLine
-    | RELEASE NAME OPEN sum CLOSE                    # releaseLine
+    | HOLD NAME OPEN sum COMMA sum CLOSE (FOR duration owner? | owner (FOR duration)?)?  # holdLine
+    | RELEASE NAME OPEN sum CLOSE owner?             # releaseLine
     | ALARM sum (COMMA sum)*                         # alarmLine
     | THEN                                           # thenLine
     | IF sum RELATION sum                            # ifLine

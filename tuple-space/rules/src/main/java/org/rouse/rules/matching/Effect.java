@@ -27,7 +27,7 @@ public sealed interface Effect {
     record Put(String bag, Entry entry, boolean replaces) implements Effect {}
 
     /** A {@code hold} or a {@code release}. It changes what drives an actuator's output, and no tuple that a line can see. */
-    record Claim(String bag, Entry entry, Duration lasts) implements Effect {
+    record Claim(String bag, Entry entry, Duration lasts, String owner) implements Effect {
         public boolean releases() {
             return entry.tuple().size() == 1;
         }

@@ -1,0 +1,38 @@
+package org.rouse.rules;
+
+import java.util.List;
+
+/**
+ * The owners of holds. A rule's hold belongs to the rule, or to the name after {@code as}. A client's belongs to
+ * {@code client} or to {@code client:NAME}, so that the site alone says which other owners there are.
+ */
+public final class Owners {
+    public static final String CLIENT = "client";
+
+    /** Stands as the rule of the transaction by which a shard ends a timed hold. No rule can have this name. */
+    public static final String TIME_IS_UP = "(end of hold)";
+
+    private Owners() {}
+
+    public static boolean isClient(String owner) {
+        return owner.equals(CLIENT) || owner.startsWith(CLIENT + ":");
+    }
+
+    /** A client's lines, with an owner on each {@code hold} and {@code release}. It may release anybody's by name. */
+    public static List<Line> ofClient(List<Line> lines) {
+        return lines.stream().map(Owners::ofClient).toList();
+    }
+
+    private static Line ofClient(Line line) {
+        if (!(line instanceof Line.Put put) || !put.claims()) {
+            return line;
+        }
+        if (put.owner().isEmpty()) {
+            return put.as(CLIENT);
+        }
+        if (put.write() == Line.Write.HOLD && !isClient(put.owner())) {
+            throw new SyntaxException(1, "a client's hold has a name of its own; write: as client:" + put.owner());
+        }
+        return put;
+    }
+}
