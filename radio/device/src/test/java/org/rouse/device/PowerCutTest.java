@@ -101,7 +101,7 @@ class PowerCutTest {
             rig.tell(prepare(number, 1, new Op.Put(NOTE, note), new Op.Get(NOTE, note)));
             rig.tell(commit(number));
         }
-        assertThat(new FlashImage(rig.board.provisioning().points(), rig.board::readFlash).checkpointPosition())
+        assertThat(new FlashImage(rig.board.provisioning(), rig.board::readFlash).checkpointPosition())
                 .isPositive();
         rig.board.sensors.clear();
         rig.board.cutPower();

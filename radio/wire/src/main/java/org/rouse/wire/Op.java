@@ -37,11 +37,7 @@ public sealed interface Op {
      *
      * @param owner a digest of the owner's name
      */
-    record Hold(int point, int level, int owner, Value value, int lastsMs) implements Op {
-        public Hold(int point, int level, Value value, int lastsMs) {
-            this(point, level, NO_OWNER, value, lastsMs);
-        }
-    }
+    record Hold(int point, int level, int owner, Value value, int lastsMs) implements Op {}
 
     /** Ends an actuator's hold of this level and owner, if it has one. */
     record Release(int point, int level, int owner) implements Op {}

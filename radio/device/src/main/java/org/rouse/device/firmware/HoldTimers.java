@@ -8,12 +8,16 @@ import org.rouse.device.Uptime;
 import org.rouse.device.memory.Change;
 import org.rouse.device.memory.ChangeLog;
 import org.rouse.device.memory.Memory;
+import org.rouse.tuples.HoldTerms;
 
 /**
- * Ends timed holds. Their times are in RAM alone: a board cannot tell how long it was without power, so a boot ends them
- * all, and none lasts longer than it was meant to.
+ * Ends timed holds. A board cannot tell how long it was without power, so a boot ends the brief ones. Of a long one it
+ * writes down now and then what is left, and goes on from there. That is never too little, and the shard ends it on time.
  */
 final class HoldTimers {
+    private static final int NOTES_A_HOLD = 20;
+    private static final long LONGEST_BETWEEN_NOTES_MS = 300_000;
+
     private final Board board;
     private final Memory memory;
     private final ChangeLog changes;
@@ -24,7 +28,9 @@ final class HoldTimers {
         this.board = board;
         this.memory = memory;
         this.changes = changes;
-        memory.holds().all().forEach(hold -> dueUsById.put(hold.id(), 0L));
+        memory.holds().all().stream()
+                .filter(hold -> HoldTerms.isBrief(hold.op().lastsMs()))
+                .forEach(hold -> dueUsById.put(hold.id(), 0L));
     }
 
     void tick() {
@@ -36,18 +42,31 @@ final class HoldTimers {
                 .filter(hold -> hold.op().lastsMs() > 0)
                 .toList();
         dueUsById.keySet().retainAll(timed.stream().map(Change.Holding::id).toList());
-        for (Change.Holding hold : timed) {
-            long dueUs = dueUsById.computeIfAbsent(
-                    hold.id(), id -> board.uptimeUs() + hold.op().lastsMs() * Uptime.MS);
-            if (dueUs <= board.uptimeUs()) {
-                changes.write(new Change.Lapsed(hold.op().point(), hold.op().level()));
-            } else {
-                nextUs = Math.min(nextUs, dueUs);
-            }
-        }
+        timed.forEach(this::tick);
     }
 
     long nextUs() {
         return nextUs;
+    }
+
+    private void tick(Change.Holding hold) {
+        long nowUs = board.uptimeUs();
+        long dueUs = dueUsById.computeIfAbsent(hold.id(), id -> nowUs + memory.holds().leftMs(hold) * Uptime.MS);
+        if (dueUs <= nowUs) {
+            changes.write(new Change.Lapsed(hold.op().point(), hold.op().level(), hold.op().owner()));
+            return;
+        }
+        if (noteAtUs(hold, dueUs) <= nowUs) {
+            changes.write(new Change.Aged(hold.id(), (int) ((dueUs - nowUs) / Uptime.MS) + 1));
+        }
+        nextUs = Math.min(nextUs, Math.min(dueUs, noteAtUs(hold, dueUs)));
+    }
+
+    private long noteAtUs(Change.Holding hold, long dueUs) {
+        if (HoldTerms.isBrief(hold.op().lastsMs())) {
+            return Uptime.NEVER;
+        }
+        long everyMs = Math.min(hold.op().lastsMs() / NOTES_A_HOLD, LONGEST_BETWEEN_NOTES_MS);
+        return dueUs - (memory.holds().leftMs(hold) - everyMs) * Uptime.MS;
     }
 }

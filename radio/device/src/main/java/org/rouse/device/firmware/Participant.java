@@ -1,5 +1,6 @@
 package org.rouse.device.firmware;
 
+import org.rouse.device.memory.Change;
 import static org.rouse.device.Uptime.NEVER;
 
 import org.rouse.device.Board;
@@ -40,7 +41,7 @@ public final class Participant implements Firmware {
     /** Reads the board's flash, and changes nothing before {@link #boot}. */
     public Participant(Board board) {
         this.board = board;
-        FlashImage image = new FlashImage(board.provisioning().points(), board::readFlash);
+        FlashImage image = new FlashImage(board.provisioning(), board::readFlash);
         memory = image.memory();
         journal = new Journal(board, image);
         account = new Account(board, memory, journal);
@@ -60,6 +61,7 @@ public final class Participant implements Firmware {
     public void boot() {
         turn(() -> {
             journal.redoLastRecord();
+if (memory.installed() == null) { journal.note(new Change.Installed(board.provisioning().flashDigest())); }
             link.boot();
         });
     }

@@ -1,5 +1,6 @@
 package org.rouse.device.flash;
 
+import org.rouse.device.memory.Change;
 import static org.rouse.device.flash.FlashLayout.CHECKPOINT_HEAD_BYTES;
 import static org.rouse.device.flash.FlashLayout.CHECKSUM_BYTES;
 import static org.rouse.device.flash.FlashLayout.RING_BYTES;
@@ -37,13 +38,18 @@ public final class FlashImage {
 
     long lastStamp;
 
-    public FlashImage(List<Point> points, Source flash) {
-        this.flash = flash;
-        this.memory = new Memory(points);
-        readCheckpoint();
-        endPosition = checkpointPosition;
-        readRecords();
-    }
+    public FlashImage(Provisioning provisioning, Source flash) {
+this.flash = flash;
+this.memory = new Memory(provisioning.points());
+List<List<Change>> batches = new ArrayList<>(List.of(ChangeCodec.read(readCheckpoint())));
+endPosition = checkpointPosition;
+readRecords(batches);
+for (int index = firstSinceInstalled(batches, provisioning.flashDigest()); index < batches.size(); index++) {
+List<Effect> effects = new ArrayList<>();
+batches.get(index).forEach(change -> memory.apply(change, effects));
+lastEffects = index == 0 ? List.of() : effects;
+}
+}
 
     /** How many bytes of records the checkpoint that was read stands for. */
     public long checkpointPosition() {
@@ -57,10 +63,10 @@ public final class FlashImage {
     /** The published tuples in a device's flash, point by point and oldest first. */
     public static List<Entry> bag(Provisioning provisioning, byte[] flash) {
         Source source = (offset, length) -> Arrays.copyOfRange(flash, offset, offset + length);
-        return new FlashImage(provisioning.points(), source).memory.bag().entries();
+        return new FlashImage(provisioning, source).memory.bag().entries();
     }
 
-    private void readCheckpoint() {
+    private byte[] readCheckpoint() {
         byte[] newest = new byte[0];
         for (int candidate = 0; candidate < 2; candidate++) {
             ByteReader head = new ByteReader(flash.read(candidate * SLOT_BYTES, CHECKPOINT_HEAD_BYTES));
@@ -78,10 +84,10 @@ public final class FlashImage {
                 checkpointPosition = position;
             }
         }
-        replay(newest);
+        return newest;
     }
 
-    private void readRecords() {
+    private void readRecords(List<List<Change>> batches) {
         while (true) {
             // A record is shorter than the ring, so its length takes at most two bytes.
             byte[] head = readRing(endPosition, 2);
@@ -96,17 +102,26 @@ public final class FlashImage {
             if (!Arrays.equals(record, FlashLayout.record(endPosition, changes))) {
                 return;
             }
-            lastEffects = replay(changes);
+            batches.add(ChangeCodec.read(changes));
             lastStamp = FlashLayout.stamp(endPosition, changes);
             endPosition += recordBytes;
         }
     }
 
-    private List<Effect> replay(byte[] changes) {
-        List<Effect> effects = new ArrayList<>();
-        ChangeCodec.read(changes).forEach(change -> memory.apply(change, effects));
-        return effects;
-    }
+    /**
+ * Where the changes of this installation begin. Those of another name other points by the same indexes, or an address in
+ * another cell, so the device starts blank and takes its shard's word. Changes from before the first stamp go with it.
+ */
+private static int firstSinceInstalled(List<List<Change>> batches, int digest) {
+int first = 0;
+for (int index = 0; index < batches.size(); index++) {
+List<Change> batch = batches.get(index);
+if (!batch.isEmpty() && batch.get(0) instanceof Change.Installed stamp) {
+first = stamp.digest() == digest ? Math.min(first, index) : batches.size();
+}
+}
+return first;
+}
 
     private byte[] readRing(long position, int length) {
         int offset = (int) (position % RING_BYTES);

@@ -83,7 +83,7 @@ final class Joiner {
             int most =
                     switch (points.get(tuple.point()).role()) {
                         case SENSOR, EVENT -> 0;
-                        case ACTUATOR -> 1;
+                        case ACTUATOR -> tuple.level() > 0 ? Integer.MAX_VALUE : 1;
                         case SLOT -> tuple.level() > 0 ? 0 : Room.TUPLES_A_POINT;
                     };
             if (++counts[tuple.point()][tuple.level()] > most) {

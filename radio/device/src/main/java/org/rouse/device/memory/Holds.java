@@ -1,44 +1,89 @@
 package org.rouse.device.memory;
 
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.TreeMap;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.wire.Op;
 
-/** The holds on a device's outputs, at most one for each point and level. They are no part of the bag. */
+/** The holds on a device's outputs, at most one for each point, level and owner. They are no part of the bag. */
 public final class Holds {
-    /** By point, and then from the lowest level up. */
-    private final TreeMap<Integer, Change.Holding> byPlace = new TreeMap<>();
+    /** An owner, a time and what is left of it. */
+    private static final int TERMS_BYTES = 12;
 
-    public void put(Change.Holding hold) {
-        byPlace.put(place(hold.op().point(), hold.op().level()), hold);
+    /** Ids grow with the numbers of parts, so within a level the newest is last. */
+    private static final Comparator<Change.Holding> LOWEST_FIRST =
+            Comparator.<Change.Holding>comparingInt(hold -> hold.op().level()).thenComparingLong(Change.Holding::id);
+
+    private final List<Change.Holding> holds = new ArrayList<>(0);
+    private final Map<Long, Change.Aged> agesById = new HashMap<>(0);
+
+    /** The room that a hold of this op takes. */
+    public static int bytesFor(Op.Hold op) {
+        return Stored.bytesFor(op.value()) + TERMS_BYTES;
     }
 
-    public Change.@Nullable Holding remove(int point, int level) {
-        return byPlace.remove(place(point, level));
+    void add(Change.Holding hold) {
+        holds.add(hold);
     }
 
-    /** The point's highest hold, which drives its output. */
+    /** Ends the owner's hold, and one that has no owner. */
+    void release(int point, int level, int owner) {
+        remove(point, level, owner);
+        remove(point, level, Op.NO_OWNER);
+    }
+
+    Change.@Nullable Holding remove(int point, int level, int owner) {
+        for (Change.Holding hold : holds) {
+            if (hold.op().point() == point && hold.op().level() == level && hold.op().owner() == owner) {
+                holds.remove(hold);
+                agesById.remove(hold.id());
+                return hold;
+            }
+        }
+        return null;
+    }
+
+    void age(Change.Aged aged) {
+        agesById.put(aged.id(), aged);
+    }
+
+    /** What was left of a timed hold when that was last written down. */
+    public int leftMs(Change.Holding hold) {
+        Change.Aged aged = agesById.get(hold.id());
+        return aged == null ? hold.op().lastsMs() : aged.leftMs();
+    }
+
+    /** The hold that drives the point's output: the newest of the highest level. */
     public @Nullable Stored highest(int point) {
-        var highest = byPlace.floorEntry(place(point, Op.HIGHEST_LEVEL));
-        return highest == null || highest.getValue().op().point() != point
+        return holds.isEmpty()
                 ? null
-                : highest.getValue().tuple();
+                : holds.stream()
+                        .filter(hold -> hold.op().point() == point)
+                        .max(LOWEST_FIRST)
+                        .map(Change.Holding::tuple)
+                        .orElse(null);
     }
 
     public Collection<Change.Holding> all() {
-        return byPlace.values();
+        return Collections.unmodifiableList(holds);
+    }
+
+    List<Change> checkpoint() {
+        List<Change> changes = new ArrayList<>(holds);
+        changes.addAll(agesById.values());
+        return changes;
     }
 
     public int bytes() {
         int bytes = 0;
-        for (Change.Holding hold : all()) {
-            bytes += Stored.bytesFor(hold.op().value());
+        for (Change.Holding hold : holds) {
+            bytes += bytesFor(hold.op());
         }
         return bytes;
-    }
-
-    private static int place(int point, int level) {
-        return point * (Op.HIGHEST_LEVEL + 1) + level;
     }
 }

@@ -50,7 +50,7 @@ public record Lock(long number, List<Op> ops, Basis basis, long sample, boolean 
         int bytes = OVERHEAD_BYTES + OpCodec.sizeOf(ops);
         for (Op op : ops) {
             bytes += op instanceof Op.Put put ? Stored.bytesFor(put.value()) : 0;
-            bytes += op instanceof Op.Hold hold ? Stored.bytesFor(hold.value()) : 0;
+            bytes += op instanceof Op.Hold hold ? Holds.bytesFor(hold) : 0;
         }
         return bytes;
     }

@@ -41,6 +41,7 @@ public final class Memory {
 
     private Fitness fitness = Fitness.OK;
     private long spentMs;
+private Change.@Nullable Installed installed;
 
     public Memory(List<Point> points) {
         this.points = points;
@@ -125,7 +126,8 @@ public final class Memory {
             }
         }
         changes.addAll(held);
-        changes.addAll(plant.holds.all());
+        changes.addAll(plant.holds.checkpoint());
+if (installed != null) { changes.add(0, installed); }
         return changes;
     }
 
@@ -140,7 +142,10 @@ public final class Memory {
         return points;
     }
 
-    public boolean isBlank() {
+    /** Null until the device has written down what it was installed with. */
+public Change.@Nullable Installed installed() { return installed; }
+
+public boolean isBlank() {
         return incarnation == 0;
     }
 
@@ -247,8 +252,12 @@ public final class Memory {
         if (change instanceof Change.OfLink ofLink) {
             link.apply(ofLink);
         } else if (change instanceof Change.Holding hold) {
-            plant.holds.put(hold);
-        } else if (change instanceof Change.Spent spent) {
+            plant.holds.add(hold);
+} else if (change instanceof Change.Aged aged) {
+plant.holds.age(aged);
+} else if (change instanceof Change.Installed stamp) {
+installed = stamp;
+} else if (change instanceof Change.Spent spent) {
             spentMs = spent.ms();
         } else if (change instanceof Change.Kept kept) {
             if (kept.held()) {

@@ -23,7 +23,7 @@ final class Plant {
             if (tuple.level() == 0) {
                 bag.add(tuple.point(), new Stored(tuple.id(), tuple.value(), 0));
             } else {
-                holds.put(new Change.Holding(tuple.id(), new Op.Hold(tuple.point(), tuple.level(), tuple.value(), 0)));
+                holds.add(new Change.Holding(tuple.id(), new Op.Hold(tuple.point(), tuple.level(), tuple.owner(), tuple.value(), tuple.lastsMs())));
             }
         }
     }
@@ -42,11 +42,12 @@ final class Plant {
             long id = DeviceTupleIds.put(number, index);
             Stored before = output(op.point());
             if (op instanceof Op.Hold hold) {
-                holds.put(new Change.Holding(id, hold));
+                holds.release(op.point(), hold.level(), hold.owner());
+holds.add(new Change.Holding(id, hold));
                 effects.add(new Effect.Hold(number, op.point(), new Stored(id, hold.value(), 0)));
                 follow(number, op.point(), before, effects);
             } else if (op instanceof Op.Release release) {
-                holds.remove(op.point(), release.level());
+                holds.release(op.point(), release.level(), release.owner());
                 effects.add(new Effect.Release(number, op.point(), id));
                 follow(number, op.point(), before, effects);
             } else {
@@ -57,7 +58,7 @@ final class Plant {
 
     void lapse(Change.Lapsed lapsed, List<Effect> effects) {
         Stored before = output(lapsed.point());
-        Change.Holding hold = requireNonNull(holds.remove(lapsed.point(), lapsed.level()));
+        Change.Holding hold = requireNonNull(holds.remove(lapsed.point(), lapsed.level(), lapsed.owner()));
         effects.add(new Effect.Lapse(lapsed.point(), hold.tuple()));
         follow(0, lapsed.point(), before, effects);
     }

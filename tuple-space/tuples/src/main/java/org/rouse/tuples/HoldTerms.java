@@ -1,0 +1,27 @@
+package org.rouse.tuples;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.zip.CRC32;
+
+/** What a device and its shard must both know of holds. */
+public final class HoldTerms {
+    private static final long LONGEST_BRIEF_MS = 60_000;
+
+    private HoldTerms() {}
+
+    /**
+     * Whether a hold of this time, where zero is none, ends when its device loses power or memory. A board cannot tell how
+     * long it was off, and a door that was released for seconds must not open again hours later.
+     */
+    public static boolean isBrief(long lastsMs) {
+        return lastsMs > 0 && lastsMs <= LONGEST_BRIEF_MS;
+    }
+
+    /** What stands for an owner on the radio. It is zero only for the empty name. */
+    public static int digest(String owner) {
+        CRC32 crc = new CRC32();
+        crc.update(owner.getBytes(UTF_8));
+        return owner.isEmpty() ? 0 : (int) crc.getValue() | 1;
+    }
+}
