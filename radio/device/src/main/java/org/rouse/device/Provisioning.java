@@ -1,8 +1,8 @@
 package org.rouse.device;
 
-import java.util.zip.CRC32;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.zip.CRC32;
 import org.rouse.tuples.Nameplate;
 import org.rouse.wire.DeviceKeys;
 
@@ -39,13 +39,13 @@ public record Provisioning(
         return Nameplate.of(ratings, Nameplate.settings(wakePeriodUs / 1_000, onDemand, allowanceUa, deadbands));
     }
 
-/** A digest of all that gives the indexes and the address in flash their meaning: the points, their order and the keys. */
-public int flashDigest() {
-Nameplate nameplate = nameplate();
-CRC32 crc = new CRC32();
-crc.update(ByteBuffer.allocate(Integer.BYTES).putInt(nameplate.points()).array());
-crc.update(nameplate.order().toByteArray());
-crc.update(keys.cell().getEncoded());
-return (int) crc.getValue();
-}
+    /** A digest of all that gives the indexes and the address in flash their meaning: the points, their order and the keys. */
+    public int flashDigest() {
+        Nameplate nameplate = nameplate();
+        CRC32 crc = new CRC32();
+        crc.update(ByteBuffer.allocate(Integer.BYTES).putInt(nameplate.points()).array());
+        crc.update(nameplate.order().toByteArray());
+        crc.update(keys.cell().getEncoded());
+        return (int) crc.getValue();
+    }
 }

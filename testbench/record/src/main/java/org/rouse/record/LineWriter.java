@@ -131,7 +131,7 @@ public final class LineWriter implements Closeable {
             if (op.claim() != null) {
                 json.writeStringField("priority", op.claim().priority());
                 json.writeStringField("owner", op.claim().owner());
-time("lasts", op.claim().lastsUs());
+                time("lasts", op.claim().lastsUs());
             }
             if (op.number() != 0) {
                 json.writeNumberField("number", op.number());

@@ -58,7 +58,7 @@ class HoldTest {
 
         assertThat(ward.moves(FAN)).containsExactly("25 at 1", "100 at 4", "60 at 15", "30 at 30");
         assertThat(ward.bag(FAN)).containsExactly("(\"speed\", 30)");
-        assertThat(ward.violationsIf(folder, "site/rules/ward.rules", "priority manual", "priority safety"))
+        assertThat(ward.violationsIf(folder, "site/rules/ward.rules", "priority manual", "priority normal"))
                 .contains("priority-array");
         assertThat(ward.violationsIf(folder, "site/rules/ward.rules", "for 20s", "for 10s"))
                 .contains("whole-transaction");

@@ -64,7 +64,8 @@ public sealed interface Line {
      * @param stage how often {@code then} stands above it
      * @param owner whose hold it makes or ends; empty for a {@code put}, and where no {@code as} has been written or implied
      */
-    record Put(Write write, String bag, List<Expression> fields, Duration lasts, int stage, String owner) implements Line {
+    record Put(Write write, String bag, List<Expression> fields, Duration lasts, int stage, String owner)
+            implements Line {
         public Put {
             fields = List.copyOf(fields);
         }
@@ -74,12 +75,17 @@ public sealed interface Line {
         }
 
         public Put inStage(int otherStage) {
-            return new Put(write, bag, fields, lasts, otherStage, owner); }
+            return new Put(write, bag, fields, lasts, otherStage, owner);
+        }
 
-public Put as(String otherOwner) { return new Put(write, bag, fields, lasts, stage, otherOwner); }
+        public Put as(String otherOwner) {
+            return new Put(write, bag, fields, lasts, stage, otherOwner);
+        }
 
-/** Whether it is a {@code hold} or a {@code release}. */
-public boolean claims() { return write != Write.PUT; }
+        /** Whether it is a {@code hold} or a {@code release}. */
+        public boolean claims() {
+            return write != Write.PUT;
+        }
 
         @Override
         public Set<String> variables() {

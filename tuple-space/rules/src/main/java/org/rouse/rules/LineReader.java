@@ -55,11 +55,22 @@ final class LineReader {
             return new Line.Put(put.NAME().getText().intern(), sums(fewEnough(put.sum())));
         }
         if (line instanceof RuleParser.HoldLineContext hold) {
-            return new Line.Put(Line.Write.HOLD, hold.NAME().getText(), sums(hold.sum()), lasts(hold.duration()), 0, owner(hold.owner()));
+            return new Line.Put(
+                    Line.Write.HOLD,
+                    hold.NAME().getText(),
+                    sums(hold.sum()),
+                    lasts(hold.duration()),
+                    0,
+                    owner(hold.owner()));
         }
         if (line instanceof RuleParser.ReleaseLineContext release) {
             return new Line.Put(
-                    Line.Write.RELEASE, release.NAME().getText(), List.of(sum(release.sum())), Duration.ZERO, 0, owner(release.owner()));
+                    Line.Write.RELEASE,
+                    release.NAME().getText(),
+                    List.of(sum(release.sum())),
+                    Duration.ZERO,
+                    0,
+                    owner(release.owner()));
         }
         if (line instanceof RuleParser.AlarmLineContext alarm) {
             return new Line.Put(Names.ALARMS, sums(fewEnough(alarm.sum())));
@@ -74,10 +85,10 @@ final class LineReader {
     }
 
     private static String owner(RuleParser.@Nullable OwnerContext written) {
-return written == null ? "" : written.NAME().getText();
-}
+        return written == null ? "" : written.NAME().getText();
+    }
 
-private Duration lasts(RuleParser.@Nullable DurationContext written) {
+    private Duration lasts(RuleParser.@Nullable DurationContext written) {
         Duration lasts = written == null ? Duration.ZERO : Durations.parse(written.getStart(), "a hold", Limits.HOLD);
         if (written != null && lasts.toMillis() == 0) {
             throw new SyntaxException(number, "a hold lasts at least 1ms; leave out for to keep it until its release");

@@ -37,9 +37,10 @@ final class Scope {
             checkBuiltIn(line, bag, number);
         }
         if (line instanceof Line.Put put && !put.owner().isEmpty()) {
-checkName(put.owner(), false, number);
-}
-if (line.is(Line.Verb.OR)) { checkAlternative((Line.Seek) line, inWhen, number);
+            checkName(put.owner(), false, number);
+        }
+        if (line.is(Line.Verb.OR)) {
+            checkAlternative((Line.Seek) line, inWhen, number);
         }
         previous = line;
 

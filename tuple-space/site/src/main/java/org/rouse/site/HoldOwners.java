@@ -77,7 +77,8 @@ final class HoldOwners {
 
     private void settle(Output output, List<Claim> claims) {
         Map<Priority, Level> levels = new LinkedHashMap<>();
-        claims.forEach(claim -> levels.computeIfAbsent(claim.priority, any -> new Level()).add(claim));
+        claims.forEach(claim ->
+                levels.computeIfAbsent(claim.priority, any -> new Level()).add(claim));
         levels.values().forEach(level -> level.resolve(output));
         for (Level level : levels.values()) {
             Claim unreleased = level.unreleased();
@@ -87,10 +88,14 @@ final class HoldOwners {
                     .findFirst()
                     .orElse(null);
             if (unreleased != null && idle != null) {
-                report(idle, "priority", () -> "this release is at the priority " + idle.priority.word()
-                        + ", so it cannot end the " + unreleased.priority.word() + " hold of " + unreleased.holder()
-                        + " on " + output + ", and nothing else does; give both rules one priority,"
-                        + " or write as client if it is for a client's hold");
+                report(
+                        idle,
+                        "priority",
+                        () -> "this release is at the priority " + idle.priority.word()
+                                + ", so it cannot end the " + unreleased.priority.word() + " hold of "
+                                + unreleased.holder()
+                                + " on " + output + ", and nothing else does; give both rules one priority,"
+                                + " or write as client if it is for a client's hold");
             }
         }
     }
@@ -128,19 +133,27 @@ final class HoldOwners {
             if (!releases.isEmpty()) {
                 holds.stream()
                         .filter(hold -> hold.line.lasts().isZero() && !released.contains(hold.holder()))
-                        .forEach(hold -> warnings.add(hold.file, hold.number, "unreleased", () -> "no rule releases the hold of "
-                                + hold.holder() + " on " + output + ", so only a person can end it"));
+                        .forEach(hold -> warnings.add(
+                                hold.file,
+                                hold.number,
+                                "unreleased",
+                                () -> "no rule releases the hold of " + hold.holder() + " on " + output
+                                        + ", so only a person can end it"));
             }
         }
 
         @Nullable
         Claim unreleased() {
-            return holds.stream().filter(hold -> !released.contains(hold.holder())).findFirst().orElse(null);
+            return holds.stream()
+                    .filter(hold -> !released.contains(hold.holder()))
+                    .findFirst()
+                    .orElse(null);
         }
 
         /** Those that name no owner, where no rule holds. */
         Stream<Claim> idleReleases() {
-            return releases.stream().filter(release -> holds.isEmpty() && release.line.owner().isEmpty());
+            return releases.stream()
+                    .filter(release -> holds.isEmpty() && release.line.owner().isEmpty());
         }
 
         private @Nullable String ownerOf(Claim release, Output output) {
@@ -152,11 +165,14 @@ final class HoldOwners {
                 return holders.isEmpty() ? Owners.CLIENT : holders.first();
             }
             String place = output + " at the priority " + release.priority.word();
-            report(release, "whose", () -> written.isEmpty()
-                    ? "this release could end the hold of " + some(" or of ") + " on " + place
-                            + "; say whose, as in: as " + holders.first()
-                    : "no rule holds " + place + " as " + written
-                            + (holders.isEmpty() ? "" : "; it is held as " + some(" and as ")));
+            report(
+                    release,
+                    "whose",
+                    () -> written.isEmpty()
+                            ? "this release could end the hold of " + some(" or of ") + " on " + place
+                                    + "; say whose, as in: as " + holders.first()
+                            : "no rule holds " + place + " as " + written
+                                    + (holders.isEmpty() ? "" : "; it is held as " + some(" and as ")));
             return null;
         }
 
@@ -184,7 +200,8 @@ final class HoldOwners {
 
     private List<Line> owned(List<Line> lines) {
         return lines.stream()
-                .map(line -> line instanceof Line.Put put && put.claims() ? put.as(owners.getOrDefault(line, "")) : line)
+                .map(line ->
+                        line instanceof Line.Put put && put.claims() ? put.as(owners.getOrDefault(line, "")) : line)
                 .toList();
     }
 }

@@ -24,7 +24,7 @@ final class RuleBook {
     private final Globs globs;
     private final Templates templates;
     private final ContestedPoints contested;
-private final HoldOwners owners;
+    private final HoldOwners owners;
     private final List<StoreBag> bags = new ArrayList<>();
     private List<Rule> rules = new ArrayList<>();
     private final Map<String, String> bagPlaces = new HashMap<>();
@@ -38,13 +38,13 @@ private final HoldOwners owners;
         this.globs = new Globs(inventory, mistakes, warnings);
         this.templates = new Templates(globs, mistakes);
         this.contested = new ContestedPoints(inventory, warnings);
-this.owners = new HoldOwners(mistakes, warnings);
+        this.owners = new HoldOwners(mistakes, warnings);
         parsed.forEach((file, read) -> read.mistakes().forEach(bad -> mistakes.add(file, bad.line(), bad.problem())));
         // Without the devices every glob and name would be reported, and would bury the one real mistake.
         if (inventory.deviceNames().isComplete()) {
             parsed.forEach((file, read) -> read.bags().forEach(bag -> addBags(file, bag)));
             parsed.forEach((file, read) -> read.rules().forEach(rule -> addRules(file, rule)));
-rules = owners.settle(rules);
+            rules = owners.settle(rules);
         }
     }
 
@@ -91,7 +91,8 @@ rules = owners.settle(rules);
                 templates.spend(1);
                 check.line(line, number, when);
                 contested.line(line, name, written.priority(), file, number);
-                (position < written.when().size() ? when : position < firstOfElse ? actions : otherwise).add(owners.line(line, turn, name, written.priority(), file, number));
+                (position < written.when().size() ? when : position < firstOfElse ? actions : otherwise)
+                        .add(owners.line(line, turn, name, written.priority(), file, number));
             }
             if (when.size() + actions.size() + otherwise.size() > Limits.LINES) {
                 mistakes.add(

@@ -21,10 +21,10 @@ class PlantWordsTest {
                 .get(0);
 
         assertThat(RuleText.print(rule.actions())).isEqualTo("""
-                hold b1/fan-1 ("speed", ?id + 1) for 90s
-                hold b1/fan-2 ("speed", ?id + 1) for 90s
+                hold b1/fan-1 ("speed", ?id + 1) for 90s as r
+                hold b1/fan-2 ("speed", ?id + 1) for 90s as r
                 then
-                release b1/fan-1 ("speed")
+                release b1/fan-1 ("speed") as r
                 """);
         assertThat(RuleText.parseRule(RuleText.print(rule))).isEqualTo(rule);
     }

@@ -51,9 +51,11 @@ final class HoldTimers {
 
     private void tick(Change.Holding hold) {
         long nowUs = board.uptimeUs();
-        long dueUs = dueUsById.computeIfAbsent(hold.id(), id -> nowUs + memory.holds().leftMs(hold) * Uptime.MS);
+        long dueUs = dueUsById.computeIfAbsent(
+                hold.id(), id -> nowUs + memory.holds().leftMs(hold) * Uptime.MS);
         if (dueUs <= nowUs) {
-            changes.write(new Change.Lapsed(hold.op().point(), hold.op().level(), hold.op().owner()));
+            changes.write(new Change.Lapsed(
+                    hold.op().point(), hold.op().level(), hold.op().owner()));
             return;
         }
         if (noteAtUs(hold, dueUs) <= nowUs) {

@@ -1,6 +1,5 @@
 package org.rouse.device.firmware;
 
-import org.rouse.device.memory.Change;
 import static org.rouse.device.Uptime.NEVER;
 
 import org.rouse.device.Board;
@@ -11,6 +10,7 @@ import org.rouse.device.commit.Voter;
 import org.rouse.device.flash.FlashImage;
 import org.rouse.device.flash.Journal;
 import org.rouse.device.link.RadioLink;
+import org.rouse.device.memory.Change;
 import org.rouse.device.memory.Memory;
 import org.rouse.device.sensing.OwedReadings;
 import org.rouse.device.sensing.Sampler;
@@ -61,7 +61,9 @@ public final class Participant implements Firmware {
     public void boot() {
         turn(() -> {
             journal.redoLastRecord();
-if (memory.installed() == null) { journal.note(new Change.Installed(board.provisioning().flashDigest())); }
+            if (memory.installed() == null) {
+                journal.note(new Change.Installed(board.provisioning().flashDigest()));
+            }
             link.boot();
         });
     }

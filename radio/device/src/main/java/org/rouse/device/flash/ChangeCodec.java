@@ -41,9 +41,9 @@ final class ChangeCodec {
 
     private static final int LAPSED = 24;
     private static final int HOLDING = 25;
-private static final int OWNED_LAPSED = 32;
-private static final int AGED = 33;
-private static final int INSTALLED = 34;
+    private static final int OWNED_LAPSED = 32;
+    private static final int AGED = 33;
+    private static final int INSTALLED = 34;
 
     private static final List<Kind> KINDS =
             List.of(Kind.READING, Kind.BOOT, Kind.UNFIT, Kind.FIT, Kind.OVERFLOW, Kind.OVERRIDDEN, Kind.LOW_BATTERY);
@@ -87,10 +87,10 @@ private static final int INSTALLED = 34;
             out.u8(EXPIRED).varint(expired.point()).varint(expired.sample());
         } else if (change instanceof Change.Lapsed lapsed) {
             out.u8(OWNED_LAPSED).varint(lapsed.point()).u8(lapsed.level()).fixed(lapsed.owner(), Integer.BYTES);
-} else if (change instanceof Change.Aged aged) {
-out.u8(AGED).signed(aged.id()).varint(aged.leftMs());
-} else if (change instanceof Change.Installed installed) {
-out.u8(INSTALLED).fixed(installed.digest(), Integer.BYTES);
+        } else if (change instanceof Change.Aged aged) {
+            out.u8(AGED).signed(aged.id()).varint(aged.leftMs());
+        } else if (change instanceof Change.Installed installed) {
+            out.u8(INSTALLED).fixed(installed.digest(), Integer.BYTES);
         } else if (change instanceof Change.Holding hold) {
             OpCodec.write(out.u8(HOLDING).signed(hold.id()), List.of(hold.op()));
         } else if (change instanceof Change.Reserved reserved) {
@@ -153,9 +153,9 @@ out.u8(INSTALLED).fixed(installed.digest(), Integer.BYTES);
             case LOGGED -> new Change.Logged(in.number());
             case EXPIRED -> new Change.Expired(in.natural(), in.number());
             case LAPSED -> new Change.Lapsed(in.natural(), in.u8(), Op.NO_OWNER);
-case OWNED_LAPSED -> new Change.Lapsed(in.natural(), in.u8(), (int) in.fixed(Integer.BYTES));
-case AGED -> new Change.Aged(in.signed(), in.natural());
-case INSTALLED -> new Change.Installed((int) in.fixed(Integer.BYTES));
+            case OWNED_LAPSED -> new Change.Lapsed(in.natural(), in.u8(), (int) in.fixed(Integer.BYTES));
+            case AGED -> new Change.Aged(in.signed(), in.natural());
+            case INSTALLED -> new Change.Installed((int) in.fixed(Integer.BYTES));
             case HOLDING ->
                 new Change.Holding(in.signed(), (Op.Hold) OpCodec.read(in).get(0));
             case RESERVED -> new Change.Reserved(in.number());

@@ -1,6 +1,5 @@
 package org.rouse.device.flash;
 
-import org.rouse.device.memory.Change;
 import static org.rouse.device.flash.FlashLayout.CHECKPOINT_HEAD_BYTES;
 import static org.rouse.device.flash.FlashLayout.CHECKSUM_BYTES;
 import static org.rouse.device.flash.FlashLayout.RING_BYTES;
@@ -10,8 +9,8 @@ import static org.rouse.device.flash.FlashLayout.SLOT_BYTES;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.rouse.device.Point;
 import org.rouse.device.Provisioning;
+import org.rouse.device.memory.Change;
 import org.rouse.device.memory.Effect;
 import org.rouse.device.memory.Memory;
 import org.rouse.tuples.Entry;
@@ -39,17 +38,17 @@ public final class FlashImage {
     long lastStamp;
 
     public FlashImage(Provisioning provisioning, Source flash) {
-this.flash = flash;
-this.memory = new Memory(provisioning.points());
-List<List<Change>> batches = new ArrayList<>(List.of(ChangeCodec.read(readCheckpoint())));
-endPosition = checkpointPosition;
-readRecords(batches);
-for (int index = firstSinceInstalled(batches, provisioning.flashDigest()); index < batches.size(); index++) {
-List<Effect> effects = new ArrayList<>();
-batches.get(index).forEach(change -> memory.apply(change, effects));
-lastEffects = index == 0 ? List.of() : effects;
-}
-}
+        this.flash = flash;
+        this.memory = new Memory(provisioning.points());
+        List<List<Change>> batches = new ArrayList<>(List.of(ChangeCodec.read(readCheckpoint())));
+        endPosition = checkpointPosition;
+        readRecords(batches);
+        for (int index = firstSinceInstalled(batches, provisioning.flashDigest()); index < batches.size(); index++) {
+            List<Effect> effects = new ArrayList<>();
+            batches.get(index).forEach(change -> memory.apply(change, effects));
+            lastEffects = index == 0 ? List.of() : effects;
+        }
+    }
 
     /** How many bytes of records the checkpoint that was read stands for. */
     public long checkpointPosition() {
@@ -109,19 +108,19 @@ lastEffects = index == 0 ? List.of() : effects;
     }
 
     /**
- * Where the changes of this installation begin. Those of another name other points by the same indexes, or an address in
- * another cell, so the device starts blank and takes its shard's word. Changes from before the first stamp go with it.
- */
-private static int firstSinceInstalled(List<List<Change>> batches, int digest) {
-int first = 0;
-for (int index = 0; index < batches.size(); index++) {
-List<Change> batch = batches.get(index);
-if (!batch.isEmpty() && batch.get(0) instanceof Change.Installed stamp) {
-first = stamp.digest() == digest ? Math.min(first, index) : batches.size();
-}
-}
-return first;
-}
+     * Where the changes of this installation begin. Those of another name other points by the same indexes, or an address in
+     * another cell, so the device starts blank and takes its shard's word. Changes from before the first stamp go with it.
+     */
+    private static int firstSinceInstalled(List<List<Change>> batches, int digest) {
+        int first = 0;
+        for (int index = 0; index < batches.size(); index++) {
+            List<Change> batch = batches.get(index);
+            if (!batch.isEmpty() && batch.get(0) instanceof Change.Installed stamp) {
+                first = stamp.digest() == digest ? Math.min(first, index) : batches.size();
+            }
+        }
+        return first;
+    }
 
     private byte[] readRing(long position, int length) {
         int offset = (int) (position % RING_BYTES);

@@ -54,11 +54,11 @@ public sealed interface Change {
     /** The time of a timed hold is up. */
     record Lapsed(int point, int level, int owner) implements Change {}
 
-/** So much is left of the timed hold with this id. */
-record Aged(long id, int leftMs) implements Change {}
+    /** So much is left of the timed hold with this id. */
+    record Aged(long id, int leftMs) implements Change {}
 
-/** What follows was written by a device that had been installed with the points and keys of this digest. */
-record Installed(int digest) implements Change {}
+    /** What follows was written by a device that had been installed with the points and keys of this digest. */
+    record Installed(int digest) implements Change {}
 
     /** A change to {@link LinkMemory}. */
     sealed interface OfLink extends Change {}

@@ -14,7 +14,10 @@ public sealed interface Effect {
         public List<Downlink.Held> uppermost() {
             return tuples.stream()
                     .filter(tuple -> tuples.stream()
-                            .noneMatch(other -> other.point() == tuple.point() && (other.level() == tuple.level() ? tuple.level() > 0 && other.id() > tuple.id() : other.level() > tuple.level())))
+                            .noneMatch(other -> other.point() == tuple.point()
+                                    && (other.level() == tuple.level()
+                                            ? tuple.level() > 0 && other.id() > tuple.id()
+                                            : other.level() > tuple.level())))
                     .toList();
         }
 

@@ -39,7 +39,9 @@ public final class Holds {
 
     Change.@Nullable Holding remove(int point, int level, int owner) {
         for (Change.Holding hold : holds) {
-            if (hold.op().point() == point && hold.op().level() == level && hold.op().owner() == owner) {
+            if (hold.op().point() == point
+                    && hold.op().level() == level
+                    && hold.op().owner() == owner) {
                 holds.remove(hold);
                 agesById.remove(hold.id());
                 return hold;

@@ -41,7 +41,7 @@ public final class Memory {
 
     private Fitness fitness = Fitness.OK;
     private long spentMs;
-private Change.@Nullable Installed installed;
+    private Change.@Nullable Installed installed;
 
     public Memory(List<Point> points) {
         this.points = points;
@@ -127,7 +127,9 @@ private Change.@Nullable Installed installed;
         }
         changes.addAll(held);
         changes.addAll(plant.holds.checkpoint());
-if (installed != null) { changes.add(0, installed); }
+        if (installed != null) {
+            changes.add(0, installed);
+        }
         return changes;
     }
 
@@ -143,9 +145,11 @@ if (installed != null) { changes.add(0, installed); }
     }
 
     /** Null until the device has written down what it was installed with. */
-public Change.@Nullable Installed installed() { return installed; }
+    public Change.@Nullable Installed installed() {
+        return installed;
+    }
 
-public boolean isBlank() {
+    public boolean isBlank() {
         return incarnation == 0;
     }
 
@@ -253,11 +257,11 @@ public boolean isBlank() {
             link.apply(ofLink);
         } else if (change instanceof Change.Holding hold) {
             plant.holds.add(hold);
-} else if (change instanceof Change.Aged aged) {
-plant.holds.age(aged);
-} else if (change instanceof Change.Installed stamp) {
-installed = stamp;
-} else if (change instanceof Change.Spent spent) {
+        } else if (change instanceof Change.Aged aged) {
+            plant.holds.age(aged);
+        } else if (change instanceof Change.Installed stamp) {
+            installed = stamp;
+        } else if (change instanceof Change.Spent spent) {
             spentMs = spent.ms();
         } else if (change instanceof Change.Kept kept) {
             if (kept.held()) {

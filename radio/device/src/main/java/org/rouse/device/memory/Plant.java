@@ -23,7 +23,9 @@ final class Plant {
             if (tuple.level() == 0) {
                 bag.add(tuple.point(), new Stored(tuple.id(), tuple.value(), 0));
             } else {
-                holds.add(new Change.Holding(tuple.id(), new Op.Hold(tuple.point(), tuple.level(), tuple.owner(), tuple.value(), tuple.lastsMs())));
+                holds.add(new Change.Holding(
+                        tuple.id(),
+                        new Op.Hold(tuple.point(), tuple.level(), tuple.owner(), tuple.value(), tuple.lastsMs())));
             }
         }
     }
@@ -43,7 +45,7 @@ final class Plant {
             Stored before = output(op.point());
             if (op instanceof Op.Hold hold) {
                 holds.release(op.point(), hold.level(), hold.owner());
-holds.add(new Change.Holding(id, hold));
+                holds.add(new Change.Holding(id, hold));
                 effects.add(new Effect.Hold(number, op.point(), new Stored(id, hold.value(), 0)));
                 follow(number, op.point(), before, effects);
             } else if (op instanceof Op.Release release) {

@@ -16,6 +16,7 @@ import org.rouse.shard.state.Plan;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.HoldTerms;
 import org.rouse.tuples.Relation;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
@@ -116,7 +117,9 @@ final class DeviceLines {
         }
         Entry entry = entry(effect);
         if (effect instanceof Effect.Claim claim) {
-            op.setLevel(level(urgency)).setLastsMs(claim.lasts().toMillis());
+            op.setLevel(level(urgency))
+                    .setOwner(HoldTerms.digest(claim.owner()))
+                    .setLastsMs(claim.lasts().toMillis());
             return (claim.releases()
                             ? op.setVerb(Verb.RELEASE)
                             : op.setVerb(Verb.HOLD)

@@ -19,6 +19,7 @@ import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.Plan;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.HoldTerms;
 
 /** What the shard tells devices. Whatever rests on a fact, a floor included, leaves only once that is committed. */
 final class Orders {
@@ -105,7 +106,8 @@ final class Orders {
                     .setPoint(Plan.pointIndex(device, Protos.value(tuple.getFields(0))))
                     .setId(hold.getEntry().getId())
                     .setValue(tuple.getFields(1))
-                    .setLevel(DeviceLines.level(hold.getPriority())));
+                    .setLevel(DeviceLines.level(hold.getPriority()))
+                    .setOwner(HoldTerms.digest(hold.getOwner())));
         }
         afterCommit(device, ShardItem.newBuilder().setWelcome(welcome));
     }

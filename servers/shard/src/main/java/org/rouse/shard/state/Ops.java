@@ -32,7 +32,8 @@ public final class Ops {
         } else if (effect instanceof Effect.Claim claim) {
             op.setVerb(claim.releases() ? Verb.RELEASE : Verb.HOLD)
                     .setEntry(Protos.data(claim.entry()))
-                    .setPriority(urgency).setOwner(claim.owner())
+                    .setPriority(urgency)
+                    .setOwner(claim.owner())
                     .setLastsMs(claim.lasts().toMillis());
         } else {
             op.setVerb(Verb.NONE).addAllPattern(Protos.data(((Effect.Absent) effect).pattern()));
@@ -43,7 +44,8 @@ public final class Ops {
     /** Whether two writes to one actuator's bag are to the same place: a point's base value, or its hold of one priority and owner. A hold without an owner is everybody's. */
     public static boolean replaces(Op later, Op earlier) {
         return (later.getVerb() == Verb.PUT) == (earlier.getVerb() == Verb.PUT)
-                && later.getPriority() == earlier.getPriority() && (earlier.getOwner().isEmpty() || earlier.getOwner().equals(later.getOwner()))
+                && later.getPriority() == earlier.getPriority()
+                && (earlier.getOwner().isEmpty() || earlier.getOwner().equals(later.getOwner()))
                 && later.getEntry()
                         .getTuple()
                         .getFields(0)
@@ -60,7 +62,12 @@ public final class Ops {
                 .<Expression>map(Expression.Literal::new)
                 .toList();
         return new Line.Put(
-                Line.Write.valueOf(op.getVerb().name()), op.getBag(), fields, Duration.ofMillis(op.getLastsMs()), 0, op.getOwner());
+                Line.Write.valueOf(op.getVerb().name()),
+                op.getBag(),
+                fields,
+                Duration.ofMillis(op.getLastsMs()),
+                0,
+                op.getOwner());
     }
 
     public static Effect effect(Op op, Plan plan) {
@@ -74,7 +81,8 @@ public final class Ops {
         Entry entry = Protos.entry(op.getEntry());
         return switch (op.getVerb()) {
             case RD -> new Effect.Read(op.getBag(), entry, Protos.pattern(op.getPatternList()));
-            case HOLD, RELEASE -> new Effect.Claim(op.getBag(), entry, Duration.ofMillis(op.getLastsMs()), op.getOwner());
+            case HOLD, RELEASE ->
+                new Effect.Claim(op.getBag(), entry, Duration.ofMillis(op.getLastsMs()), op.getOwner());
             case GET -> new Effect.Take(op.getBag(), entry);
             default ->
                 new Effect.Put(op.getBag(), entry, plan.role(op.getBag(), entry.tuple()) == PointSpec.Role.ACTUATOR);

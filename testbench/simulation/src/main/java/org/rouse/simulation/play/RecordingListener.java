@@ -111,7 +111,8 @@ public final class RecordingListener implements NodeListener {
                         : null,
                 op.getNumber(),
                 verb == Op.Verb.HOLD || verb == Op.Verb.RELEASE
-                        ? new Op.Claim(op.getPriority().name().toLowerCase(Locale.ROOT), op.getOwner(), op.getLastsMs() * 1000)
+                        ? new Op.Claim(
+                                op.getPriority().name().toLowerCase(Locale.ROOT), op.getOwner(), op.getLastsMs() * 1000)
                         : null,
                 op.getStage());
     }

@@ -129,7 +129,9 @@ record Binding(
     private static boolean isWrittenAs(Line.Put line, Op op) {
         return op.verb().name().equals(line.write().name())
                 && op.stage() == line.stage()
-&& (op.claim() == null || op.claim().owner().isEmpty() || op.claim().owner().equals(line.owner()))
+                && (op.claim() == null
+                        || op.claim().owner().isEmpty()
+                        || op.claim().owner().equals(line.owner()))
                 && (op.claim() == null ? 0 : op.claim().lastsUs()) == Times.micros(line.lasts());
     }
 

@@ -1,34 +1,32 @@
 package org.rouse.verification.checks;
 
 import static java.util.Comparator.comparingLong;
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.rouse.record.BadRecordException;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.Op;
 import org.rouse.rules.Names;
-import org.rouse.rules.Priority;
+import org.rouse.rules.Owners;
 import org.rouse.rules.Rule;
 import org.rouse.site.Point;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
+import org.rouse.verification.checks.HoldStack.Hold;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Part;
+import org.rouse.verification.history.Times;
 
 /**
- * An output stands at its highest hold, or else at its base value. A timed hold lasts its time, and ends at a boot. A
- * snapshot has the holds that have no time. It plays each device's lines forward, with the priorities of the commits.
+ * An output stands at its highest hold, or else at its base value, and only its owner or its time ends a hold. A brief hold
+ * also ends at a boot or a wipe. It plays each device's lines forward, with the priorities and owners of the commits.
  */
 final class PriorityArray {
     /** For waking and writing flash. */
@@ -37,22 +35,14 @@ final class PriorityArray {
     private static final long WAKING_US = 2_000;
     private static final long DRIFT_ONE_IN = 10_000;
 
-    private record Hold(Op op, DeviceLine since) {
-        long lastsUs() {
-            return requireNonNull(op.claim()).lastsUs();
-        }
-
-        long slackUs() {
-            return MARGIN_US + lastsUs() / DRIFT_ONE_IN;
-        }
-    }
+    /** How long the shard may take to end a long hold on a device that has lost count of its time. */
+    private static final long SHARD_ENDS_WITHIN_US = 30_000_000;
 
     private final History history;
     private final DeviceHistory device;
     private final String point;
     private final Findings findings;
-    /** Most urgent first. */
-    private final TreeMap<Priority, Hold> holds = new TreeMap<>();
+    private final HoldStack holds = new HoldStack();
 
     private @Nullable Tuple base;
     private @Nullable Tuple position;
@@ -85,13 +75,13 @@ final class PriorityArray {
         for (Op op : commit.attempt().ops()) {
             if (op.claim() != null
                     && (rule != null
-                            ? rule.priority() != priority(op)
+                            ? rule.priority() != HoldStack.priority(op)
                             : commit.attempt().key() != null
                                     && history.scenario().requests().stream()
                                             .noneMatch(request -> request.key()
                                                             .equals(commit.attempt()
                                                                     .key())
-                                                    && request.priority() == priority(op)))) {
+                                                    && request.priority() == HoldStack.priority(op)))) {
                 findings.add(
                         "a hold or release on " + op.bag() + " has another priority than its transaction",
                         commit.attempt());
@@ -105,7 +95,7 @@ final class PriorityArray {
             switch (line.event()) {
                 case OFF -> running = false;
                 case WIPE -> {
-                    holds.clear();
+                    holds.all().clear();
                     base = null;
                 }
                 case BOOT -> {
@@ -130,15 +120,13 @@ final class PriorityArray {
         switch (line.event()) {
             case HOLD, RELEASE -> {
                 if (claim != null) {
-                    holds.compute(
-                            priority(claim),
-                            (level, old) -> claim.verb() == Op.Verb.HOLD ? new Hold(claim, line) : null);
+                    claim(line, claim);
                 }
             }
-            case LAPSE -> lapse(line, claim == null ? null : holds.remove(priority(claim)));
+            case LAPSE -> lapse(line, holds.remove(line.id()));
             case BASE -> {
                 base = line.tuple();
-                if (holds.isEmpty()) {
+                if (holds.all().isEmpty()) {
                     findings.add(device.name() + " did not act on a put although nothing held " + point, line);
                 }
             }
@@ -147,13 +135,31 @@ final class PriorityArray {
         }
     }
 
+    private void claim(DeviceLine line, Op claim) {
+        Part part = line.txn() == null ? null : history.part(line.txn(), device.name());
+        long decidedUs = part == null ? line.atUs() : part.commit().decidedUs();
+        List<Hold> ended = holds.claim(claim, decidedUs, line.atUs());
+        if (part != null
+                && Owners.TIME_IS_UP.equals(part.commit().attempt().rule())
+                && (claim.verb() != Op.Verb.RELEASE
+                        || ended.stream().anyMatch(hold -> !hold.isLong() || !mayBeOver(hold, decidedUs)))) {
+            findings.add(
+                    "the shard ended a hold on " + device.name() + " whose time was not up",
+                    part.commit().attempt());
+        }
+    }
+
     private void act(DeviceLine line) {
         position = line.tuple();
         if (isOwnPut(line)) {
             base = line.tuple();
         }
+        Hold top = holds.top();
         if (!Objects.equals(position, due())) {
-            findings.add(device.name() + " moved to " + position + " in place of " + due(), line);
+            findings.add(
+                    device.name() + " moved to " + position + " in place of " + due()
+                            + (top == null ? "" : ", though " + Names.quoted(top.owner()) + " had not ended its hold"),
+                    line);
         }
     }
 
@@ -163,22 +169,23 @@ final class PriorityArray {
     }
 
     private void lapse(DeviceLine line, @Nullable Hold hold) {
-        if (hold == null || hold.op.id() != line.id() || hold.lastsUs() == 0) {
+        if (hold == null || hold.lastsUs() == 0) {
             findings.add(device.name() + " ended a hold that had no time or was not in force", line);
-        } else if (!outlivedABoot(hold) && line.atUs() < hold.since.atUs() + hold.lastsUs() - hold.slackUs()) {
-            findings.add(device.name() + " ended a timed hold early", hold.since, line);
+        } else if (!(outlivedABoot(hold) && mayEndAtABoot(hold))
+                && line.atUs()
+                        < (hold.isLong() ? hold.decidedUs() : hold.appliedUs()) + hold.lastsUs() - slackUs(hold)) {
+            findings.add(device.name() + " ended a timed hold early", line);
         }
     }
 
     private void restore(DeviceLine line) {
         changed = line;
-        holds.clear();
+        holds.all().clear();
         for (Part part :
                 device.parts().stream().sorted(comparingLong(Part::number)).toList()) {
             for (Op op : part.number() < line.number() ? part.ops() : List.<Op>of()) {
                 if (op.claim() != null && DeviceHistory.point(op.tuple()).equals(point)) {
-                    boolean stays = op.verb() == Op.Verb.HOLD && op.claim().lastsUs() == 0;
-                    holds.compute(priority(op), (level, old) -> stays ? new Hold(op, line) : null);
+                    holds.claim(op, part.commit().decidedUs(), line.atUs());
                 }
             }
         }
@@ -192,7 +199,12 @@ final class PriorityArray {
                 }
             }
         }
-        if (!restored.equals(holds.values().stream().map(hold -> hold.op.id()).collect(toSet()))) {
+        holds.all()
+                .removeIf(hold -> hold.isBrief()
+                        || (hold.isLong()
+                                && !restored.contains(hold.op().id())
+                                && (mayEndAtABoot(hold) || mayBeOver(hold, line.atUs()))));
+        if (!restored.equals(holds.all().stream().map(hold -> hold.op().id()).collect(toSet()))) {
             findings.add(
                     "the snapshot of " + device.name() + " has other holds on " + point + " than were in force", line);
         }
@@ -206,30 +218,46 @@ final class PriorityArray {
             findings.add(device.name() + " stayed at " + position + " in place of " + due(), changed);
             changed = null;
         }
-        for (Hold hold : holds.values()) {
-            long endUs = outlivedABoot(hold) ? bootedUs : hold.since.atUs() + hold.lastsUs();
-            if (hold.lastsUs() > 0 && atUs > endUs + hold.slackUs()) {
-                findings.add(device.name() + " kept a timed hold past its time", hold.since);
+        for (Hold hold : holds.all()) {
+            if (hold.lastsUs() > 0 && isOverdue(hold, atUs)) {
+                findings.add(device.name() + " kept the timed hold " + hold.op().tuple() + " past its time", changed);
                 running = false;
             }
         }
     }
 
+    private boolean isOverdue(Hold hold, long atUs) {
+        long fromUs = outlivedABoot(hold) ? bootedUs : hold.appliedUs();
+        if (atUs > fromUs + (hold.isBrief() && outlivedABoot(hold) ? 0 : hold.lastsUs()) + slackUs(hold)) {
+            return true;
+        }
+        long dueUs = hold.decidedUs() + hold.lastsUs();
+        return hold.isLong()
+                && atUs > dueUs
+                && history.outages().preventing(List.of(device)).longestGapUs(dueUs, atUs)
+                        > SHARD_ENDS_WITHIN_US + 3 * Times.micros(device.spec().wakePeriod());
+    }
+
+    private boolean mayBeOver(Hold hold, long atUs) {
+        return atUs >= hold.decidedUs() + hold.lastsUs() - slackUs(hold) - history.slackUs();
+    }
+
+    /** In a record from before holds had owners, a boot or a wipe ended every timed hold. */
+    private static boolean mayEndAtABoot(Hold hold) {
+        return hold.isBrief() || hold.owner().isEmpty();
+    }
+
     /** A part that reached flash as the power went is logged as the device wakes again, before it could hear a frame. */
     private boolean outlivedABoot(Hold hold) {
-        return hold.since.atUs() <= bootedUs + WAKING_US + history.slackUs();
+        return hold.appliedUs() <= bootedUs + WAKING_US + history.slackUs();
+    }
+
+    private static long slackUs(Hold hold) {
+        return MARGIN_US + hold.lastsUs() / DRIFT_ONE_IN;
     }
 
     private @Nullable Tuple due() {
-        return holds.isEmpty() ? base : holds.firstEntry().getValue().op.tuple();
-    }
-
-    private static Priority priority(Op op) {
-        String word = requireNonNull(op.claim()).priority();
-        return Arrays.stream(Priority.values())
-                .filter(priority -> priority.name().equalsIgnoreCase(word))
-                .findFirst()
-                .orElseThrow(() ->
-                        new BadRecordException("transactions.jsonl: " + Names.quoted(word) + " is not a priority"));
+        Hold top = holds.top();
+        return top == null ? base : top.op().tuple();
     }
 }

@@ -224,6 +224,8 @@ final class ThenOrder {
     private static List<String> place(Op op) {
         return List.of(
                 DeviceHistory.point(op.tuple()),
-                op.claim() == null ? "" : op.claim().priority() + " " + op.claim().owner());
+                op.claim() == null
+                        ? ""
+                        : op.claim().priority() + " " + op.claim().owner());
     }
 }

@@ -1,0 +1,86 @@
+package org.rouse.verification.checks;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rouse.record.BadRecordException;
+import org.rouse.record.Op;
+import org.rouse.rules.Names;
+import org.rouse.rules.Priority;
+
+/** The holds that the commits so far leave on one output. */
+final class HoldStack {
+    private static final long LONGEST_BRIEF_US = 60_000_000;
+
+    private final List<Hold> holds = new ArrayList<>();
+
+    /**
+     * @param decidedUs when it was committed
+     * @param appliedUs when the device took it, from its part or from a snapshot
+     */
+    record Hold(Op op, long decidedUs, long appliedUs) {
+        long lastsUs() {
+            return requireNonNull(op.claim()).lastsUs();
+        }
+
+        String owner() {
+            return requireNonNull(op.claim()).owner();
+        }
+
+        boolean isBrief() {
+            return lastsUs() > 0 && lastsUs() <= LONGEST_BRIEF_US;
+        }
+
+        boolean isLong() {
+            return lastsUs() > LONGEST_BRIEF_US;
+        }
+    }
+
+    static Priority priority(Op op) {
+        String word = requireNonNull(op.claim()).priority();
+        return Arrays.stream(Priority.values())
+                .filter(priority -> priority.name().equalsIgnoreCase(word))
+                .findFirst()
+                .orElseThrow(() ->
+                        new BadRecordException("transactions.jsonl: " + Names.quoted(word) + " is not a priority"));
+    }
+
+    List<Hold> all() {
+        return holds;
+    }
+
+    /** Takes a hold or a release, and gives the holds that it ends: its owner's, and one that has no owner. */
+    List<Hold> claim(Op op, long decidedUs, long appliedUs) {
+        String owner = requireNonNull(op.claim()).owner();
+        List<Hold> ended = holds.stream()
+                .filter(hold -> priority(hold.op) == priority(op)
+                        && (hold.owner().isEmpty() || hold.owner().equals(owner)))
+                .toList();
+        holds.removeAll(ended);
+        if (op.verb() == Op.Verb.HOLD) {
+            holds.add(new Hold(op, decidedUs, appliedUs));
+        }
+        return ended;
+    }
+
+    @Nullable
+    Hold remove(long id) {
+        Hold found =
+                holds.stream().filter(hold -> hold.op.id() == id).findFirst().orElse(null);
+        holds.remove(found);
+        return found;
+    }
+
+    /** The newest of the most urgent priority. */
+    @Nullable
+    Hold top() {
+        return holds.stream()
+                .min(Comparator.<Hold, Priority>comparing(hold -> priority(hold.op))
+                        .thenComparingLong(hold -> -hold.op.id()))
+                .orElse(null);
+    }
+}
