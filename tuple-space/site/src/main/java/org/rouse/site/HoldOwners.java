@@ -27,7 +27,7 @@ final class HoldOwners {
     private final Findings mistakes;
     private final Findings warnings;
     private final Map<Output, List<Claim>> byOutput = new LinkedHashMap<>();
-    private final Map<Line, String> owners = new IdentityHashMap<>();
+    private final IdentityHashMap<Line, String> owners = new IdentityHashMap<>();
 
     private record Output(String device, String point) {
         @Override
@@ -116,7 +116,7 @@ final class HoldOwners {
 
         /** A stored site may be ambiguous. It keeps the meaning that it had, in which holds have no owner. */
         void resolve(Output output) {
-            Map<Line, String> found = new IdentityHashMap<>();
+            IdentityHashMap<Line, String> found = new IdentityHashMap<>();
             holds.forEach(hold -> found.put(hold.line, hold.holder()));
             for (Claim release : releases) {
                 String owner = ownerOf(release, output);
