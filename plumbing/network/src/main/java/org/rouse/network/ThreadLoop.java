@@ -1,6 +1,7 @@
 package org.rouse.network;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.channels.SelectableChannel;
 import java.time.Duration;
 import java.time.Instant;
@@ -80,6 +81,11 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     public long wallUs() {
         Instant now = Instant.now();
         return now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000;
+    }
+
+    @Override
+    public long processorUs() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1_000;
     }
 
     @Override
@@ -207,7 +213,8 @@ public final class ThreadLoop implements Loop, AutoCloseable {
         parked = false;
     }
 
-    private static void halt(String name, Throwable failure) {
+    /** Ends the process because one of its threads has failed. */
+    public static void halt(String name, Throwable failure) {
         try {
             System.err.println("rouse: " + name + " failed, so this process stops rather than give a wrong answer."
                     + " Mend the cause below and start it again.");

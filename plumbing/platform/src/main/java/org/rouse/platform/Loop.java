@@ -7,8 +7,13 @@ public interface Loop {
     /** Monotonic time, comparable only within this process. */
     long nowUs();
 
-    /** Time since 1970. It may jump, so no safety rests on it. */
+    /** Time since 1970. It may jump, so no time-out or age is measured by it. */
     long wallUs();
+
+    /** Only on the loop: how long its thread has had a processor. On a virtual clock tasks take none. */
+    default long processorUs() {
+        return 0;
+    }
 
     /** Runs the task after those that are already queued. */
     void execute(Runnable task);

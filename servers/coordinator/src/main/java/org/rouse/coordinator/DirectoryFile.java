@@ -49,7 +49,7 @@ final class DirectoryFile {
             if (file.matches(PREFIX + "[0-9]{12}")) {
                 files.add(file);
                 serial = Long.parseLong(file.substring(PREFIX.length()));
-                Directory copy = decode(file, disk.read(file));
+                Directory copy = decode(file, disk.secure(file));
                 if (copy != null && copy.getVersion() > newest.getVersion()) {
                     newest = copy;
                 }

@@ -16,6 +16,12 @@ public interface Disk {
     byte[] read(String file) throws IOException;
 
     /**
+     * Reads a file whose last write may have failed, and makes those bytes durable. After a failed sync the kernel goes on
+     * showing bytes that the disk lacks, and a second sync passes over them, so they are written afresh. Only for start-up.
+     */
+    byte[] secure(String file) throws IOException;
+
+    /**
      * Adds bytes to the end of a file, which is made if need be, and syncs them and the file's name. The changes of one
      * lane are made one at a time, in order. If the power fails first, any prefix of the bytes may be left.
      * After a crash, the last file of the log's lane may also end in zeros.
@@ -38,7 +44,7 @@ public interface Disk {
 
     /** Hears the end of one change. */
     interface Done {
-        /** Takes null if the change is durable. After a failure nothing is known of the file's contents. */
+        /** Takes null if the change is durable. After a failure nothing is known of the file's contents, and no later append to it succeeds. */
         void finished(@Nullable IOException failure);
     }
 }

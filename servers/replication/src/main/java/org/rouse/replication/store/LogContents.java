@@ -29,18 +29,19 @@ final class LogContents {
     private final TreeSet<String> withoutBase = new TreeSet<>();
 
     void read(Disk disk) throws IOException {
-        for (long segment : Format.SEGMENT.numbers(disk.list())) {
-            segments.add(segment);
-            readSegment(disk, segment);
+        segments.addAll(Format.SEGMENT.numbers(disk.list()));
+        for (long segment : segments) {
+            String file = Format.SEGMENT.file(segment);
+            // The earlier ones were synced before this was begun, or secured at an earlier start.
+            readSegment(disk, segment, segment == segments.getLast() ? disk.secure(file) : disk.read(file));
         }
         if (!withoutBase.isEmpty()) {
             throw new IOException("the log of " + withoutBase.first() + " has lost its beginning");
         }
     }
 
-    private void readSegment(Disk disk, long segment) throws IOException {
+    private void readSegment(Disk disk, long segment, byte[] bytes) throws IOException {
         String file = Format.SEGMENT.file(segment);
-        byte[] bytes = disk.read(file);
         Frames frames = Frames.read(file, bytes);
         List<ByteBuffer> payloads = frames.payloads();
         if (IntStream.range(frames.soundBytes(), bytes.length).anyMatch(at -> bytes[at] != 0)) {

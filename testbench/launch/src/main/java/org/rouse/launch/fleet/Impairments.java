@@ -54,6 +54,11 @@ final class Impairments implements CoordinatorShell.Rigging {
             }
 
             @Override
+            public byte[] secure(String file) throws IOException {
+                return disk.secure(file);
+            }
+
+            @Override
             public void append(Lane lane, String file, List<ByteBuffer> bytes, Done done) {
                 disk.append(lane, file, bytes, late(done));
             }

@@ -38,6 +38,11 @@ public record RunClock(Loop loop, LongSupplier wall) implements Loop {
     }
 
     @Override
+    public long processorUs() {
+        return loop.processorUs();
+    }
+
+    @Override
     public void execute(Runnable task) {
         loop.execute(task);
     }

@@ -64,9 +64,16 @@ public final class Threads implements AutoCloseable {
 
     /** For work that would stall a loop. */
     public ExecutorService pool(String name, int threadCount) {
-        ExecutorService pool = Executors.newFixedThreadPool(threadCount, task -> daemon(name, task));
+        ExecutorService pool = Executors.newFixedThreadPool(threadCount, task -> vital(name, task));
         closers.add(pool::shutdownNow);
         return pool;
+    }
+
+    /** Others wait for its work, so if it dies the process stops, and does not seem alive while it can finish nothing. */
+    static Thread vital(String name, Runnable task) {
+        Thread thread = daemon(name, task);
+        thread.setUncaughtExceptionHandler((dead, failure) -> ThreadLoop.halt(dead.getName(), failure));
+        return thread;
     }
 
     public static Thread daemon(String name, Runnable task) {

@@ -1,6 +1,7 @@
 package org.rouse.replication.disk.file;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -11,11 +12,15 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -25,6 +30,7 @@ import org.rouse.replication.disk.Disk;
 /** A folder on a real file system, with a thread for each lane. It is locked against a second process. */
 public final class FileDisk implements Disk, Closeable {
     private static final String LOCK_FILE = "lock";
+    private static final String COPY_FILE = "copy";
     private static final int STAGING_BYTES = 1 << 20;
     /** The log writes this many zeros ahead of itself. A sync that need not record a new length takes half as long. */
     private static final int LOG_ROOM_BYTES = 256 << 10;
@@ -34,17 +40,20 @@ public final class FileDisk implements Disk, Closeable {
     private final Path folder;
     private final long spacingNs;
     private final FileChannel lock;
-    private final Writer log = new Writer("log", LOG_ROOM_BYTES);
-    private final Writer bulk = new Writer("bulk", 0);
+    private final Writer log;
+    private final Writer bulk;
     private long readyNs = System.nanoTime();
 
     /** Opens the folder, and makes it if need be. */
     public FileDisk(Path folder) throws IOException {
-        this(folder, Duration.ZERO);
+        this(folder, Duration.ZERO, Thread::new);
     }
 
-    /** The log's syncs begin at least {@code spacing} apart, which makes them fewer and later. */
-    public FileDisk(Path folder, Duration spacing) throws IOException {
+    /** The log's syncs begin at least {@code spacing} apart, which makes them fewer and later. If a thread of the
+     * factory dies, a change may never finish, so the node must stop. */
+    public FileDisk(Path folder, Duration spacing, ThreadFactory threads) throws IOException {
+        log = new Writer("log", LOG_ROOM_BYTES, threads);
+        bulk = new Writer("bulk", 0, threads);
         spacingNs = spacing.toNanos();
         this.folder = Files.createDirectories(folder).toAbsolutePath();
         Path parent = this.folder.getParent();
@@ -70,7 +79,7 @@ public final class FileDisk implements Disk, Closeable {
     public List<String> list() throws IOException {
         try (Stream<Path> paths = Files.list(folder)) {
             return paths.map(path -> path.getFileName().toString())
-                    .filter(name -> !name.equals(LOCK_FILE))
+                    .filter(name -> !name.equals(LOCK_FILE) && !name.equals(COPY_FILE))
                     .sorted()
                     .toList();
         }
@@ -83,6 +92,20 @@ public final class FileDisk implements Disk, Closeable {
             channel.force(false);
         }
         return Files.readAllBytes(folder.resolve(file));
+    }
+
+    @Override
+    public byte[] secure(String file) throws IOException {
+        byte[] bytes = Files.readAllBytes(folder.resolve(file));
+        Path copy = folder.resolve(COPY_FILE);
+        Files.deleteIfExists(copy);
+        Files.write(copy, bytes, CREATE_NEW, WRITE);
+        try (FileChannel channel = FileChannel.open(copy, WRITE)) {
+            channel.force(true);
+        }
+        Files.move(copy, folder.resolve(file), StandardCopyOption.ATOMIC_MOVE);
+        syncFolder(folder);
+        return bytes;
     }
 
     @Override
@@ -139,13 +162,15 @@ public final class FileDisk implements Disk, Closeable {
         private final ByteBuffer zeros;
         private long end;
         private long length;
+        private final Set<String> failed = new HashSet<>();
         private String openName = "";
         private @Nullable FileChannel open;
 
-        Writer(String lane, int roomBytes) {
+        Writer(String lane, int roomBytes, ThreadFactory threads) {
             zeros = ByteBuffer.allocateDirect(roomBytes);
             thread = Executors.newSingleThreadExecutor(task -> {
-                Thread made = new Thread(task, "disk-" + lane);
+                Thread made = threads.newThread(task);
+                made.setName("disk-" + lane);
                 made.setDaemon(true);
                 return made;
             });
@@ -168,11 +193,15 @@ public final class FileDisk implements Disk, Closeable {
                 change.make();
                 return null;
             } catch (IOException failure) {
+                failed.add(file);
                 return new IOException(folder.resolve(file) + ": " + failure.getMessage(), failure);
             }
         }
 
         void append(String file, List<ByteBuffer> bytes) throws IOException {
+            if (failed.contains(file)) {
+                throw new IOException("an earlier write to it failed");
+            }
             FileChannel channel = open;
             if (channel == null || !openName.equals(file)) {
                 closeFile();
@@ -219,6 +248,7 @@ public final class FileDisk implements Disk, Closeable {
                 closeFile();
             }
             Files.deleteIfExists(folder.resolve(file));
+            failed.remove(file);
             syncFolder(folder);
         }
 

@@ -1,5 +1,7 @@
 package org.rouse.replication.disk.simulated;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -48,6 +50,13 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public byte[] secure(String file) throws IOException {
+        byte[] bytes = read(file);
+        requireNonNull(files.get(file)).onlyCachedFrom = Integer.MAX_VALUE;
+        return bytes;
+    }
+
+    @Override
     public void append(Lane lane, String file, List<ByteBuffer> bytes, Done done) {
         enqueue(lane, new Change(file, bytes, done));
     }
@@ -66,6 +75,7 @@ public final class SimulatedDisk implements Disk {
             }
             queue.clear();
         }
+        files.values().forEach(Contents::loseCache);
     }
 
     /** Crashes, and loses every file. */
@@ -91,6 +101,7 @@ public final class SimulatedDisk implements Disk {
         this.capacityBytes = capacityBytes;
     }
 
+    /** Until the power is cut, a part of that write can be read although it is not durable. */
     public void failNextSync() {
         failNextSync = true;
     }
@@ -140,7 +151,13 @@ public final class SimulatedDisk implements Disk {
         int size = change.size();
         if (failNextSync) {
             failNextSync = false;
-            make(change, random.nextInt(size + 1));
+            Contents before = files.get(change.file);
+            int durableBytes = (before == null ? 0 : before.length) + random.nextInt(size + 1);
+            make(change, size);
+            Contents after = files.get(change.file);
+            if (after != null) {
+                after.onlyCachedFrom = Math.min(after.onlyCachedFrom, durableBytes);
+            }
             return new IOException(change.file + ": Input/output error");
         }
         long roomBytes = capacityBytes == Long.MAX_VALUE ? size : Math.max(0, capacityBytes - usedBytes());
@@ -192,10 +209,17 @@ public final class SimulatedDisk implements Disk {
         byte[] bytes = new byte[0];
         int length;
 
+        int onlyCachedFrom = Integer.MAX_VALUE;
+
+        void loseCache() {
+            length = Math.min(length, onlyCachedFrom);
+            onlyCachedFrom = Integer.MAX_VALUE;
+        }
+
         Contents copy() {
             Contents copy = new Contents();
             copy.bytes = Arrays.copyOf(bytes, length);
-            copy.length = length;
+            copy.length = Math.min(length, onlyCachedFrom);
             return copy;
         }
     }

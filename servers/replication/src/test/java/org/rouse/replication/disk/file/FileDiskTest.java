@@ -8,10 +8,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,6 +63,46 @@ class FileDiskTest {
             assertThat(await(done -> disk.append(Lane.LOG, "a", text("one"), done))
                             .orElseThrow())
                     .hasMessageContaining(obstacle.toString());
+        }
+    }
+
+    @Test
+    void aFileThatOnceFailedTakesNoMore(@TempDir Path folder) throws IOException {
+        Path obstacle = Files.createDirectory(folder.resolve("a"));
+        try (FileDisk disk = new FileDisk(folder)) {
+            assertThat(await(done -> disk.append(Lane.LOG, "a", text("one"), done)))
+                    .isPresent();
+            Files.delete(obstacle);
+            assertThat(await(done -> disk.append(Lane.LOG, "a", text("two"), done)))
+                    .isPresent();
+        }
+    }
+
+    @Test
+    void securingAFileWritesItsBytesToANewOne(@TempDir Path folder) throws IOException {
+        Path doubtful = Files.writeString(folder.resolve("a"), "one");
+        Path samePages = Files.createLink(folder.resolve("b"), doubtful);
+        try (FileDisk disk = new FileDisk(folder)) {
+            assertThat(disk.secure("a")).asString(UTF_8).isEqualTo("one");
+            assertThat(disk.list()).containsExactly("a", "b");
+        }
+        assertThat(doubtful).hasContent("one");
+        assertThat(Files.isSameFile(doubtful, samePages)).isFalse();
+    }
+
+    @Test
+    void anErrorOnTheDisksThreadReachesItsOwner(@TempDir Path folder) throws IOException {
+        CompletableFuture<Throwable> fatal = new CompletableFuture<>();
+        ThreadFactory watched = task -> {
+            Thread thread = new Thread(task);
+            thread.setUncaughtExceptionHandler((dead, failure) -> fatal.complete(failure));
+            return thread;
+        };
+        try (FileDisk disk = new FileDisk(folder, Duration.ZERO, watched)) {
+            disk.whenReady(() -> {
+                throw new OutOfMemoryError("direct memory");
+            });
+            assertThat(fatal).succeedsWithin(Duration.ofMinutes(1)).isInstanceOf(OutOfMemoryError.class);
         }
     }
 
