@@ -23,6 +23,19 @@ public interface Transport {
         return false;
     }
 
+    /**
+     * Whether a coordinator that was heard before has said nothing for longer than its link explains, as when it is paused or
+     * cut off. Like {@link #isGone}, this is a guess that only saves time.
+     */
+    default boolean isSilent(String node) {
+        return false;
+    }
+
+    /** Measured only between coordinators. */
+    default Delays delays(String node) {
+        return Delays.NONE;
+    }
+
     static boolean isCoordinator(String node) {
         return node.startsWith("coordinator-");
     }

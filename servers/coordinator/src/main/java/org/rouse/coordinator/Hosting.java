@@ -86,7 +86,7 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
         loadByLoop = new long[resources.loops().size()];
         random = new SplittableRandom(resources.random().nextLong());
         transport = new GuardedTransport(resources.transport(), this::isCoordinator);
-        peers = new Peers(loop, transport, this);
+        peers = new Peers(resources.loops(), transport, this);
         shared = new Group.Node(
                 transport,
                 new ReplicaNode(

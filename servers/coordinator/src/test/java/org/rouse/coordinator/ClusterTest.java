@@ -289,6 +289,15 @@ class ClusterTest {
     }
 
     @Test
+    void aLeaderWhoseOwnLoopIsBehindForWantOfAProcessorHandsOver() {
+        TestCluster cluster = withSpareLoops();
+        int first = leader(cluster, "b1");
+        cluster.spareLoop(first).starved = true;
+        cluster.spareLoop(first).lagUs = 30_000;
+        cluster.runUntil(() -> leader(cluster, "b1") != first, 2);
+    }
+
+    @Test
     void aLeaderWhoseOwnLoopIsFarBehindOrHeldUpForSecondsKeepsOffice() {
         TestCluster cluster = withSpareLoops();
         int first = leader(cluster, "b1");

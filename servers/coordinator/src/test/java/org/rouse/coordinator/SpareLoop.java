@@ -8,6 +8,9 @@ final class SpareLoop implements Loop {
     /** How long a task from another thread waits in the queue. Lowering it could reorder them. */
     long lagUs;
 
+    /** Whether it is behind for want of a processor. Otherwise it is full of its own work. */
+    boolean starved;
+
     private final Loop life;
     private final ArrayDeque<Runnable> due = new ArrayDeque<>();
     private boolean hung;
@@ -33,6 +36,11 @@ final class SpareLoop implements Loop {
     @Override
     public long wallUs() {
         return life.wallUs();
+    }
+
+    @Override
+    public long processorUs() {
+        return starved ? 0 : nowUs();
     }
 
     @Override

@@ -15,7 +15,7 @@ import org.rouse.replication.store.GroupStore;
  * Asks for votes and gives them.
  *
  * <pre>
- * quiet --no leader heard, or its process gone--> trial --quorum--> candidate --quorum--> won
+ * quiet --no leader heard, or its node gone or silent--> trial --quorum--> candidate --quorum--> won
  * trial, candidate --time is up--> trial          any --a leader heard--> quiet
  * </pre>
  *
@@ -24,9 +24,9 @@ import org.rouse.replication.store.GroupStore;
  * on from the newest. Nothing is sent before the term, vote and log that it rests on are synced.
  */
 final class Election {
-    private static final long SILENCE_US = 400_000;
+
     private static final long JITTER_US = 100_000;
-    private static final long RETRY_US = 100_000;
+    private static final long ASK_AGAIN_US = 50_000;
     /** How long a recovery waits for the last member, whose log may be the only one to have survived. */
     private static final long GRACE_US = 300_000;
     /** How long it waits for a last member that has a newer log, but may reach too few to win. Empty logs wait for ever. */
@@ -43,6 +43,7 @@ final class Election {
     private final GroupStore store;
     private final Outbox outbox;
     private final Winner winner;
+    private final Patience patience;
     /** Those who granted the current ask, and whether they have rejoined. */
     private final TreeMap<String, Boolean> grants = new TreeMap<>();
 
@@ -53,6 +54,7 @@ final class Election {
 
     private long askedUs = NEVER;
     private long dueUs;
+    private long leaderHeardUs;
     private long recoverableSinceUs = NEVER;
     /** When a trial last had a recovery quorum, and since when they have had one, refused by the last member or not. */
     private long quorateUs = Long.MIN_VALUE;
@@ -72,13 +74,14 @@ final class Election {
         seat = outbox.seat();
         boot = outbox.boot();
         raft = outbox.raft();
+        patience = new Patience(seat, raft, store);
         lastLedTerm = raft.term();
         if (seat.initial().getVotersCount() == 1 || raft.voters().size() == 1) {
             dueUs = seat.nowUs() + LONE_LISTEN_US;
         } else if (isFirstFounder()) {
             dueUs = seat.nowUs();
         } else {
-            waitFor(SILENCE_US);
+            waitFor(patience.silenceUs());
         }
     }
 
@@ -87,7 +90,12 @@ final class Election {
         recoverableSinceUs = NEVER;
         quorateUs = Long.MIN_VALUE;
         lastLedTerm = raft.term();
-        dueUs = seat.nowUs() + SILENCE_US + turnUs();
+        leaderHeardUs = seat.nowUs();
+        dueUs = leaderHeardUs + patience.silenceUs() + turnUs(JITTER_US);
+    }
+
+    Patience patience() {
+        return patience;
     }
 
     long dueUs() {
@@ -96,9 +104,9 @@ final class Election {
 
     void tick() {
         forsakeLeaderIfGone();
-        if (seat.nowUs() < dueUs || !store.isSynced()) {
+        if (seat.nowUs() < dueUs || isLoyal() || !store.isSynced()) {
             // A recovery needs every answer of two rounds, so one lost message must not cost it a whole term.
-            if (ask != null && askedUs <= seat.nowUs() - RETRY_US / 2) {
+            if (ask != null && askedUs <= seat.nowUs() - ASK_AGAIN_US) {
                 askTheSilent(ask);
             }
             return;
@@ -107,9 +115,9 @@ final class Election {
             raft.follow(raft.term());
         }
         if (raft.lastIndex() > 0) {
-            waitFor(RETRY_US);
+            waitFor(patience.trialUs());
         } else if (!isFirstFounder()) {
-            waitFor(SILENCE_US);
+            waitFor(patience.silenceUs());
         }
         if (raft.voters().contains(seat.self())) {
             begin(VoteAsk.newBuilder().setTrial(true).setTerm(raft.term() + 1));
@@ -130,7 +138,7 @@ final class Election {
                 : theirs.getIndex() > own.getIndex();
         if (newer && !raft.voters().contains(node)) {
             ask = null;
-            waitFor(4 * SILENCE_US);
+            waitFor(4 * patience.silenceUs());
         }
     }
 
@@ -138,11 +146,13 @@ final class Election {
         VoteAsk theirs = message.getVoteAsk();
         boolean justGone = forsakeLeaderIfGone();
         boolean founding = theirs.getLast().getIndex() == 0;
-        boolean granted = (!founding || raft.voters().contains(seat.self())) && raft.grants(candidate, theirs);
+        boolean granted = (theirs.getInvited() || !isLoyal())
+                && (!founding || raft.voters().contains(seat.self()))
+                && raft.grants(candidate, theirs);
         if (granted && !theirs.getTrial()) {
-            waitFor(SILENCE_US);
-        } else if (granted && justGone) {
-            waitFor(RETRY_US);
+            waitFor(patience.silenceUs());
+        } else if (granted && (justGone || ask == null)) {
+            dueUs = Math.max(dueUs, seat.nowUs() + patience.trialUs() + patience.headStartUs());
         }
         heardOfLog(candidate, theirs.getLast());
         Envelope.Builder answer = Envelope.newBuilder()
@@ -185,7 +195,8 @@ final class Election {
         List<String> voters = raft.voters();
         List<String> silent = voters.stream()
                 .filter(voter -> !voter.equals(seat.self()))
-                .filter(voter -> answeredUs.getOrDefault(voter, Long.MIN_VALUE) < seat.nowUs() - 4 * SILENCE_US)
+                .filter(voter ->
+                        answeredUs.getOrDefault(voter, Long.MIN_VALUE) < seat.nowUs() - 4 * patience.silenceUs())
                 .toList();
         if (!voters.contains(seat.self())) {
             return "waiting to hear from the leader of " + String.join(", ", voters);
@@ -199,14 +210,20 @@ final class Election {
                 + ". Start or reconnect them, with an empty disk if need be. Forcing recovery may lose commits";
     }
 
-    /** If so there is no silence to wait out. Whoever notices first asks, and the others let it go first. */
+    /** Its links may have got worse since the leader was last heard, so this is judged afresh. */
+    private boolean isLoyal() {
+        return raft.leader() != null && seat.nowUs() - leaderHeardUs < patience.loyalUs();
+    }
+
+    /** If its whole node is gone or silent, there is no more to wait out. Whoever asks first is let go first. */
     private boolean forsakeLeaderIfGone() {
         String leader = raft.leader();
-        if (leader == null || !seat.transport().isGone(leader)) {
+        if (leader == null
+                || !(seat.transport().isGone(leader) || seat.transport().isSilent(leader))) {
             return false;
         }
+        dueUs = seat.nowUs() + turnUs(0);
         raft.forsakeLeader();
-        dueUs = seat.nowUs();
         return true;
     }
 
@@ -214,18 +231,19 @@ final class Election {
      * Followers lose their leader at the same moment, so they take turns, where random waits would often split the vote.
      * Each group starts from another member, so that one node does not inherit all that the lost one led.
      */
-    private long turnUs() {
+    private long turnUs(long leastSpanUs) {
         List<String> voters = raft.voters();
         String leader = raft.leader();
         int followers = Math.max(1, voters.size() - 1);
         int behindLeader = Math.floorMod(
                 voters.indexOf(seat.self()) - (leader == null ? 0 : voters.indexOf(leader)), followers + 1);
-        return Math.floorMod(behindLeader + seat.group().hashCode(), followers) * JITTER_US / followers;
+        return Math.floorMod(behindLeader + seat.group().hashCode(), followers)
+                * Math.max(leastSpanUs / followers, patience.headStartUs());
     }
 
     private void stand(boolean invited) {
         raft.stand();
-        waitFor(2 * RETRY_US);
+        waitFor(patience.candidacyUs());
         begin(VoteAsk.newBuilder().setTerm(raft.term()).setInvited(invited));
     }
 
@@ -241,7 +259,7 @@ final class Election {
             }
             askTheSilent(begun);
             if (!begun.getTrial()) {
-                waitFor(2 * RETRY_US);
+                waitFor(patience.candidacyUs());
             }
             grants.put(seat.self(), boot.hasRejoined());
             tally(begun);
@@ -295,6 +313,7 @@ final class Election {
     /** Each term without a leader, after two, doubles the wait, so that slow disks and links get their answers in. */
     private void waitFor(long leastUs) {
         int doublings = Math.max(0, Math.min(MAX_DOUBLINGS, raft.term() - lastLedTerm - 2));
-        dueUs = seat.nowUs() + ((leastUs + seat.random().nextLong(JITTER_US)) << doublings);
+        dueUs = seat.nowUs()
+                + ((leastUs + seat.random().nextLong(JITTER_US + 2 * patience.headStartUs())) << doublings);
     }
 }

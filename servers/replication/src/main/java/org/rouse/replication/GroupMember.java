@@ -50,7 +50,7 @@ final class GroupMember implements Member {
         this.onStop = onStop;
         inbox = new Inbox(seat.group());
         standIn = new StandIn(seat);
-        store = new GroupStore(seat.group(), log, this::later);
+        store = new GroupStore(seat.group(), log, this::later, seat::nowUs);
         boot = new Boot(seat);
         Stored stored = store.open();
         roles = newRoles(stored);

@@ -29,8 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Leader {
     private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
-    private static final long ALONE_US = 600_000;
-    private static final long HANDOVER_US = 250_000;
+    private static final long STALL_US = 300_000;
     private static final long MAX_QUEUED_BYTES = 256L << 20;
 
     private final Seat seat;
@@ -38,6 +37,7 @@ final class Leader {
     private final Raft raft;
     private final GroupStore store;
     private final Outbox outbox;
+    private final Patience patience;
     private final int term;
     private final long openingIndex;
     private final TreeMap<String, Feed> feeds = new TreeMap<>();
@@ -56,7 +56,8 @@ final class Leader {
     private long handoverEndsUs;
     private boolean successorInvited;
 
-    Leader(Outbox outbox, GroupStore store, boolean recovering) {
+    Leader(Outbox outbox, GroupStore store, Patience patience, boolean recovering) {
+        this.patience = patience;
         this.outbox = outbox;
         this.store = store;
         this.recovering = recovering;
@@ -146,11 +147,11 @@ final class Leader {
 
     void tick() {
         long nowUs = seat.nowUs();
-        listeningSinceUs = nowUs - tickedUs > ALONE_US / 2 ? nowUs : listeningSinceUs;
+        listeningSinceUs = nowUs - tickedUs > STALL_US ? nowUs : listeningSinceUs;
         tickedUs = nowUs;
         Quorum heard = count(nowUs, Feed::heardUs);
         recovering &= heard.ordinary() == Quorum.NONE;
-        if (Math.max(listeningSinceUs, reached(heard)) < nowUs - ALONE_US) {
+        if (Math.max(listeningSinceUs, reached(heard)) < nowUs - patience.aloneUs()) {
             resign("no majority of rejoined members answers");
         } else if (queuedBytes > MAX_QUEUED_BYTES) {
             resign("the group cannot keep up with what is proposed");
@@ -167,7 +168,7 @@ final class Leader {
         if (successor == null && !node.equals(seat.self()) && raft.voters().contains(node) && ready().contains(node)) {
             successor = node;
             successorInvited = false;
-            handoverEndsUs = seat.nowUs() + HANDOVER_US;
+            handoverEndsUs = seat.nowUs() + patience.handoverUs();
         }
     }
 

@@ -239,7 +239,7 @@ final class Roles {
                 raft.term(),
                 recovering ? ", having compared logs with members that had just started" : "");
         follower = null;
-        leader = new Leader(outbox, store, recovering);
+        leader = new Leader(outbox, store, election.patience(), recovering);
         briefStandIn();
     }
 

@@ -2,6 +2,7 @@ package org.rouse.simulation;
 
 import org.rouse.platform.Transport;
 import org.rouse.platform.VirtualClock;
+import org.rouse.platform.mesh.Mesh;
 
 /** A machine on the network whose process can be killed, paused and started again. Kills may overlap. */
 abstract class SimulatedNode {
@@ -10,6 +11,7 @@ abstract class SimulatedNode {
     private final SimulatedNetwork network;
     private SimulatedProcess process;
     private int kills = 1;
+    private int lives;
     private boolean paused;
     private boolean slow;
 
@@ -42,9 +44,10 @@ abstract class SimulatedNode {
     final void revive() {
         if (kills > 0 && --kills == 0) {
             SimulatedProcess next = new SimulatedProcess(clock);
+            int life = name.hashCode() * 7_919 + ++lives;
             next.setPaused(paused);
             next.setSlow(slow);
-            next.execute(() -> boot(next, network.connect(name, next)));
+            next.execute(() -> boot(next, Mesh.over(network.connect(name, next), next, life)));
             process = next;
         }
     }

@@ -36,6 +36,7 @@ public final class Caller {
     private final String group;
     private final Loop loop;
     private final Post<Call> calls;
+    private final GuardedTransport transport;
     private final String self;
     private final Callee own;
     private final Supplier<String> whyLeaderless;
@@ -56,6 +57,7 @@ public final class Caller {
             Supplier<String> whyLeaderless) {
         this.self = transport.self();
         this.own = own;
+        this.transport = transport;
         this.group = group;
         this.loop = loop;
         this.nextId = firstId;
@@ -155,8 +157,9 @@ public final class Caller {
         ticking = false;
         long nowUs = loop.nowUs();
         String to = leader;
+        long patienceUs = PATIENCE_US + (to == null ? 0 : transport.delays(to).answerUs());
         for (Waiting call : new ArrayList<>(waiting.values())) {
-            if (nowUs >= call.limitUs || nowUs - call.encouragedUs >= PATIENCE_US) {
+            if (nowUs >= call.limitUs || nowUs - call.encouragedUs >= patienceUs) {
                 waiting.remove(call.id);
                 call.answer.accept(unavailable(whyUnanswered(call)));
             } else if (!call.sent) {

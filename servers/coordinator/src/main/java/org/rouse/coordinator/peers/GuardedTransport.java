@@ -2,6 +2,7 @@ package org.rouse.coordinator.peers;
 
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.rouse.platform.Delays;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 import org.slf4j.Logger;
@@ -28,7 +29,10 @@ public final class GuardedTransport implements Transport {
 
     @Override
     public void send(String node, String mailbox, byte[] message) {
-        transport.send(node, mailbox, message);
+        // Whomever this node sends to, it also believes as a relay.
+        if (!Transport.isCoordinator(node) || isCoordinator.test(node)) {
+            transport.send(node, mailbox, message);
+        }
     }
 
     @Override
@@ -49,6 +53,16 @@ public final class GuardedTransport implements Transport {
     @Override
     public boolean isGone(String node) {
         return transport.isGone(node);
+    }
+
+    @Override
+    public boolean isSilent(String node) {
+        return transport.isSilent(node);
+    }
+
+    @Override
+    public Delays delays(String node) {
+        return transport.delays(node);
     }
 
     /** How many messages were malformed, or came from a node that may not send them. */

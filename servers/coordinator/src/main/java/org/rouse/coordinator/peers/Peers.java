@@ -1,10 +1,9 @@
 package org.rouse.coordinator.peers;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Gossip;
@@ -26,7 +25,8 @@ public final class Peers {
     private final Post<Gossip> post;
     private final Map<String, Heard> heard = new ConcurrentHashMap<>();
     private final String self;
-    private final RoundTrips roundTrips = new RoundTrips();
+    private final GuardedTransport transport;
+    private final Fitness fitness;
     private long mayFetchUs = Long.MIN_VALUE;
     private boolean beatQueued;
     private volatile String apiUrl = "";
@@ -46,8 +46,10 @@ public final class Peers {
         void offered(Directory directory);
     }
 
-    public Peers(Loop loop, GuardedTransport transport, Node node) {
-        this.loop = loop;
+    public Peers(List<Loop> loops, GuardedTransport transport, Node node) {
+        this.transport = transport;
+        loop = loops.get(0);
+        fitness = new Fitness(transport, loops, this::announce);
         this.node = node;
         self = transport.self();
         post = new Post<>(transport, "peers", Gossip.parser());
@@ -55,6 +57,7 @@ public final class Peers {
 
     public void start() {
         post.listen(loop, this::received);
+        fitness.start(loop.nowUs());
         tick();
     }
 
@@ -75,7 +78,11 @@ public final class Peers {
     /** The node's last heartbeat, or null if it is down. Any thread may ask. */
     public @Nullable Heartbeat heartbeat(String peer) {
         Heard last = heard.get(peer);
-        return last != null && loop.nowUs() - last.atUs < DOWN_AFTER_US ? last.heartbeat : null;
+        return last != null
+                        && loop.nowUs() - last.atUs
+                                < DOWN_AFTER_US + transport.delays(peer).jitterUs()
+                ? last.heartbeat
+                : null;
     }
 
     private void tick() {
@@ -86,20 +93,19 @@ public final class Peers {
     private void beat() {
         beatQueued = false;
         Directory directory = node.directory();
-        long roundTripUs = roundTrips.shortestUs(loop.nowUs());
-        LongStream othersUs = heard.keySet().stream()
-                .filter(peer -> !peer.equals(self))
-                .map(this::heartbeat)
-                .filter(Objects::nonNull)
-                .mapToLong(Heartbeat::getRoundTripUs);
+        Map<String, Heartbeat> others = new HashMap<>();
+        for (String peer : heard.keySet()) {
+            Heartbeat theirs = heartbeat(peer);
+            if (theirs != null && !peer.equals(self)) {
+                others.put(peer, theirs);
+            }
+        }
+        Heartbeat.Builder own = Heartbeat.newBuilder();
+        fitness.describe(own, others, loop.nowUs());
         Gossip beat = Gossip.newBuilder()
-                .setHeartbeat(Heartbeat.newBuilder()
-                        .setDirectoryVersion(directory.getVersion())
+                .setHeartbeat(own.setDirectoryVersion(directory.getVersion())
                         .setStopping(node.isStopping())
                         .setApiUrl(apiUrl)
-                        .setSentUs(loop.nowUs())
-                        .setRoundTripUs(roundTripUs)
-                        .setSlow(RoundTrips.isSlow(roundTripUs, othersUs))
                         .addAllLeads(node.leads())
                         .addAllHung(node.hung()))
                 .build();
@@ -111,8 +117,7 @@ public final class Peers {
     private void received(String from, Gossip gossip) {
         if (gossip.hasHeartbeat()) {
             heardBeat(from, gossip.getHeartbeat());
-        } else if (gossip.hasEcho()) {
-            roundTrips.echoed(from.equals(self), gossip.getEcho(), loop.nowUs());
+
         } else if (gossip.hasSendDirectory()) {
             post.send(from, Gossip.newBuilder().setDirectory(node.directory()).build());
         } else if (gossip.hasDirectory()) {
@@ -122,7 +127,7 @@ public final class Peers {
     }
 
     private void heardBeat(String from, Heartbeat beat) {
-        post.send(from, Gossip.newBuilder().setEcho(beat.getSentUs()).build());
+
         heard.put(from, new Heard(beat, loop.nowUs()));
         beat.getLeadsList().forEach(lead -> node.heardLead(from, lead));
         if (beat.getDirectoryVersion() > node.directory().getVersion() && loop.nowUs() >= mayFetchUs) {

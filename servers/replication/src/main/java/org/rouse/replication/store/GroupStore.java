@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.replication.proto.Change;
@@ -27,11 +28,18 @@ public final class GroupStore {
     private boolean changed;
     private long writes;
     private long syncedWrites;
+    private final LongSupplier nowUs;
+    /** When the disk was given the oldest write that is not synced, or finished the one before. */
+    private long waitingSinceUs;
+
+    private long syncUs;
+    private long syncBeforeUs;
     private boolean compacting;
     private @Nullable Snapshot latestOwn;
     private int replacements;
 
-    public GroupStore(String group, NodeLog log, Executor loop) {
+    public GroupStore(String group, NodeLog log, Executor loop, LongSupplier nowUs) {
+        this.nowUs = nowUs;
         this.group = group;
         this.log = log;
         this.loop = loop;
@@ -76,6 +84,11 @@ public final class GroupStore {
         firstUnwrittenIndex += unwritten.size();
         unwritten.clear();
         changed = false;
+    }
+
+    /** How long a sync takes just now. One slow sync may be chance, so it is the shorter of the last two. */
+    public long syncUs() {
+        return Math.min(syncUs, syncBeforeUs);
     }
 
     public boolean isSynced() {
@@ -149,12 +162,18 @@ public final class GroupStore {
     }
 
     private void write(Change.Builder change) {
+        if (syncedWrites == writes) {
+            waitingSinceUs = nowUs.getAsLong();
+        }
         long write = ++writes;
         log.write(change.setGroup(group).build(), () -> loop.execute(() -> synced(write)));
     }
 
     private void synced(long write) {
         syncedWrites = write;
+        syncBeforeUs = syncUs;
+        syncUs = nowUs.getAsLong() - waitingSinceUs;
+        waitingSinceUs += syncUs;
         while (!waiters.isEmpty() && waiters.getFirst().write <= write) {
             waiters.removeFirst().task.run();
         }

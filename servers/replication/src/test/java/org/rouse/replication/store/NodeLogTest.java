@@ -28,9 +28,9 @@ class NodeLogTest {
 
     @Test
     void aTornTailIsIgnoredAtEveryLaterStart() {
-        new GroupStore("a", open(), clock::execute).open();
+        new GroupStore("a", open(), clock::execute, clock::nowUs).open();
         disk.append(Lane.LOG, Format.SEGMENT.file(1), List.of(ByteBuffer.allocate(4096)), failure -> {});
-        new GroupStore("b", open(), clock::execute).open();
+        new GroupStore("b", open(), clock::execute, clock::nowUs).open();
         assertThat(open().groups()).containsExactly("a", "b");
         assertThat(fatals).isEmpty();
     }
@@ -49,10 +49,26 @@ class NodeLogTest {
 
     @Test
     void aSegmentMissingFromTheMiddleStopsTheNode() {
-        List.of("a", "b", "c").forEach(group -> new GroupStore(group, open(), clock::execute).open());
+        List.of("a", "b", "c").forEach(group -> new GroupStore(group, open(), clock::execute, clock::nowUs).open());
         disk.delete(Lane.LOG, Format.SEGMENT.file(2), failure -> {});
         open();
         assertThat(fatals).singleElement().asString().contains("log-000000000002 has a corrupt or missing end");
+    }
+
+    @Test
+    void whatIsReadAfterAFailedSyncSurvivesALaterPowerCut() {
+        disk.failNextSync();
+        new GroupStore("a", open(), clock::execute, clock::nowUs).open();
+        NodeLog restarted = open();
+        assertThat(fatals).singleElement().asString().contains("Input/output error");
+        assertThat(restarted.groups()).containsExactly("a");
+        new GroupStore("b", restarted, clock::execute, clock::nowUs).open();
+        clock.advance(100_000);
+
+        disk.crash();
+
+        assertThat(open().groups()).containsExactly("a", "b");
+        assertThat(fatals).hasSize(1);
     }
 
     private NodeLog open() {

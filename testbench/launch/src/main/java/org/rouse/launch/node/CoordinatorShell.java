@@ -22,6 +22,7 @@ import org.rouse.network.ThreadLoop;
 import org.rouse.network.TlsTransport;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
+import org.rouse.platform.mesh.Mesh;
 import org.rouse.replication.disk.Disk;
 import org.rouse.replication.disk.file.FileDisk;
 import org.slf4j.Logger;
@@ -65,11 +66,16 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
         NodeCredentials credentials = NodeCredentials.load(settings.credentials());
         NodeSettings own = new NodeSettings(founders(settings), settings.replicas(), credentials.firstTokenHash());
         boolean thrifty = Threads.cores() <= FEW_CORES;
-        FileDisk disk = new FileDisk(settings.data(), thrifty ? THRIFTY_SYNCS : Duration.ZERO);
+        FileDisk disk = new FileDisk(
+                settings.data(), thrifty ? THRIFTY_SYNCS : Duration.ZERO, task -> Threads.vital("disk", task));
         Duration nap = thrifty ? THRIFTY_NAP : ThreadLoop.SHORT_NAP;
         TlsTransport transport = threads.network(Math.max(1, Math.min(4, Threads.cores() / 2)), nap)
                 .coordinator(credentials, settings.listen(), settings.coordinators());
-        Transport rigged = settings.rigging().around(transport);
+        Loop standIn = threads.loop("stand-in");
+        Transport mesh = Mesh.over(
+                settings.rigging().around(transport),
+                standIn,
+                Threads.freshRandom().nextInt());
         // A client's transaction passes through these loops seven times, and would meet a nap at each.
         Duration loopsNap = thrifty ? THRIFTY_NAP : Duration.ZERO;
         List<Loop> loops = IntStream.range(0, Math.max(2, Math.min(MOST_LOOPS, Threads.cores() / 2)))
@@ -79,9 +85,9 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
                 own,
                 new NodeResources(
                         loops,
-                        threads.loop("stand-in"),
+                        standIn,
                         threads.pool("background", 2),
-                        rigged,
+                        mesh,
                         settings.rigging().around(disk),
                         Threads.freshRandom(),
                         Runtime.getRuntime().maxMemory()),

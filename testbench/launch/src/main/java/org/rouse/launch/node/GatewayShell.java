@@ -22,6 +22,7 @@ import org.rouse.network.NodeCredentials;
 import org.rouse.network.TlsTransport;
 import org.rouse.network.UdpPort;
 import org.rouse.platform.Loop;
+import org.rouse.platform.mesh.Mesh;
 import org.rouse.site.Site;
 import org.rouse.wire.CellSecret;
 
@@ -59,7 +60,7 @@ public final class GatewayShell {
             shell.transports.add(transport);
             Gateway gateway = new Gateway(
                     loop,
-                    transport,
+                    Mesh.over(transport, loop, Threads.freshRandom().nextInt()),
                     Threads.freshRandom(),
                     List.copyOf(settings.coordinators().keySet()),
                     settings.protocol());

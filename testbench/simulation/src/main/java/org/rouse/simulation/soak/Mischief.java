@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.rouse.record.FaultLine;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.generation.Dice;
 import org.rouse.simulation.SimulatedCampus;
@@ -94,23 +93,27 @@ final class Mischief {
         });
     }
 
+    /** The record counts it as isolated, though it is cut off only from some. */
     private void cutCoordinators() {
         String one = stoppable();
         List<String> others = campus.membersOf(dice.pick(premises.buildings()));
-        cut(COORDINATOR, one, dice.pick(others, dice.between(1, 4)));
+        forAWhile(begins -> campus.note(COORDINATOR, one, "isolate", begins));
+        cut(one, dice.pick(others, dice.between(1, 4)));
     }
 
+    /** The record counts each of those coordinators as cut from all gateways. */
     private void cutGateway() {
         List<String> others = campus.membersOf(dice.pick(premises.buildings()));
-        cut(GATEWAY, dice.pick(premises.gateways()), dice.pick(others, dice.between(1, 5)));
+        List<String> unreached = dice.pick(others, dice.between(1, 5));
+        forAWhile(begins -> unreached.forEach(coordinator -> campus.note(COORDINATOR, coordinator, "cut", begins)));
+        cut(dice.pick(premises.gateways()), unreached);
     }
 
-    /** The record counts it as isolated, though it is cut off only from some, and perhaps only one way. */
-    private void cut(FaultLine.Target target, String one, List<String> others) {
+    /** Perhaps only one way. */
+    private void cut(String one, List<String> others) {
         boolean mute = dice.chance(0.6);
         boolean deaf = !mute || dice.chance(0.3);
         forAWhile(begins -> {
-            campus.note(target, one, "isolate", begins);
             for (String other : others) {
                 campus.network().cut(one, other, begins && mute);
                 campus.network().cut(other, one, begins && deaf);

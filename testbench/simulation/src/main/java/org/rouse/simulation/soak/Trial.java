@@ -47,6 +47,7 @@ record Trial(Scenario scenario, Protocol protocol, Sizes sizes, Consumer<Simulat
         Settings settings = Settings.of(seed, Duration.ofMillis(dice.between(0, spanMs / 2)), healed.plus(calm))
                 .withCluster(coordinators, replicas)
                 .withRadio(radio(dice))
+                .withWire(wire(dice.split()))
                 .withFaults(faults);
         return new Trial(
                 new Scenario(files, site, settings, premises.links(), stimuli, requests),
@@ -58,6 +59,13 @@ record Trial(Scenario scenario, Protocol protocol, Sizes sizes, Consumer<Simulat
     /** Only once, as the mischief draws while it goes. */
     RunRecord play() {
         return Simulation.run(scenario, protocol, new Simulation.Economy(sizes, true), progress -> {}, mischief);
+    }
+
+    private static Settings.Wire wire(Dice dice) {
+        return dice.chance(0.85)
+                ? Settings.Wire.PERFECT
+                : new Settings.Wire(
+                        Duration.ofMillis(dice.pick(List.of(2, 10, 50))), dice.pick(List.of(0.0, 0.0, 0.01)));
     }
 
     private static Settings.Radio radio(Dice dice) {

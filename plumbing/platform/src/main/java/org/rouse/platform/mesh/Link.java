@@ -1,0 +1,165 @@
+package org.rouse.platform.mesh;
+
+import java.util.Objects;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import org.rouse.platform.Transport;
+
+/**
+ * The route to one other node, and what has come back from it. Any thread may call it.
+ *
+ * <pre>
+ * direct --no answer, and a probe returns through a relay--> relayed
+ * relayed --no answer, and a probe returns another way--> relayed or direct
+ * relayed --several probes in a row return directly--> direct
+ * </pre>
+ *
+ * <p>The receiver drops what still comes by an earlier route, so a change may lose messages but cannot reorder them.
+ */
+final class Link {
+    private static final long NEVER = Long.MIN_VALUE / 2;
+    private static final long NOTHING_OWED = Long.MAX_VALUE / 2;
+    private static final int PROBES_TO_RETURN = 5;
+
+    final String node;
+    final boolean toCoordinator;
+    private final Stalls stalls = new Stalls();
+
+    private Route route = new Route(null, 0);
+    private long usedUs = NEVER;
+    private long unansweredSinceUs = NOTHING_OWED;
+    private long probedUs = NEVER;
+    private int directProbesBack;
+    private boolean directProbeOut;
+    private long heardUs = NEVER;
+    private long echoUs = NEVER;
+    private int theirLife;
+    private int theirFormerLife;
+    private int theirRoute;
+
+    /** {@code relay} is null for the direct one. */
+    record Route(@Nullable String relay, int number) {}
+
+    /** A message as it is to be sent. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    record Stamped(@Nullable String relay, byte[] bytes) {}
+
+    Link(String node) {
+        this.node = node;
+        toCoordinator = Transport.isCoordinator(node);
+    }
+
+    Stamped stamp(byte[] message, int life, long nowUs) {
+        Route taken;
+        long echoedUs;
+        synchronized (this) {
+            unansweredSinceUs = Math.min(unansweredSinceUs, nowUs);
+            taken = route;
+            echoedUs = echoUs;
+        }
+        return new Stamped(taken.relay, Stamp.add(message, life, taken.number, nowUs, echoedUs));
+    }
+
+    /** The beat is made from how long ago the message that it echoes came. */
+    synchronized Stamped stampBeat(LongFunction<byte[]> beat, int life, long nowUs) {
+        return stamp(beat.apply(nowUs - heardUs), life, nowUs);
+    }
+
+    /** The node's own protocols have something for it. */
+    synchronized void use(long nowUs) {
+        usedUs = nowUs;
+    }
+
+    synchronized boolean wasUsedSince(long sinceUs) {
+        return usedUs >= sinceUs;
+    }
+
+    /** False if the message has been overtaken. A gateway is answered by the way that it chose. */
+    synchronized boolean accept(Stamp stamp, @Nullable String relay, long nowUs) {
+        if (stamp.route() == Stamp.PROBE) {
+            return true;
+        }
+        if (heardUs == NEVER || stamp.life() != theirLife) {
+            if (heardUs != NEVER && stamp.life() == theirFormerLife) {
+                return false;
+            }
+            theirFormerLife = heardUs == NEVER ? stamp.life() : theirLife;
+            theirLife = stamp.life();
+        } else if (stamp.route() < theirRoute) {
+            return false;
+        } else if (toCoordinator) {
+            stalls.note(nowUs - heardUs - Mesh.BEAT_US, nowUs);
+        }
+        theirRoute = stamp.route();
+        heardUs = Math.max(heardUs, nowUs);
+        echoUs = stamp.sentUs();
+        // An echo from the future was meant for an earlier life, which had another clock.
+        if (stamp.echoUs() >= unansweredSinceUs && stamp.echoUs() <= nowUs) {
+            unansweredSinceUs = NOTHING_OWED;
+        }
+        if (!toCoordinator) {
+            goThrough(relay);
+        }
+        return true;
+    }
+
+    synchronized long heardUs() {
+        return heardUs;
+    }
+
+    synchronized boolean wasEverHeard() {
+        return heardUs != NEVER;
+    }
+
+    synchronized @Nullable String relay() {
+        return route.relay;
+    }
+
+    /** For how long nothing that was sent is known to have arrived. Negative if all has. */
+    synchronized long unansweredUs(long nowUs) {
+        return nowUs - unansweredSinceUs;
+    }
+
+    /** Nobody wants the node now, so its silence is not held against the next message. */
+    synchronized void rest() {
+        unansweredSinceUs = NOTHING_OWED;
+    }
+
+    /** Whether a round of probes may go now, which always includes a direct one. */
+    synchronized boolean beginProbes(long everyUs, long nowUs) {
+        if (nowUs - probedUs < everyUs) {
+            return false;
+        }
+        probedUs = nowUs;
+        directProbesBack = directProbeOut ? 0 : directProbesBack;
+        directProbeOut = true;
+        return true;
+    }
+
+    /** {@code lost} says that the present route has been given up. */
+    synchronized void probeReturned(@Nullable String relay, boolean lost) {
+        if (relay == null) {
+            directProbeOut = false;
+            directProbesBack++;
+        }
+        if (lost || Objects.equals(relay, route.relay) || (relay == null && directProbesBack >= PROBES_TO_RETURN)) {
+            goThrough(relay);
+            unansweredSinceUs = NOTHING_OWED;
+        }
+    }
+
+    synchronized long briefStallUs(long nowUs) {
+        return stalls.briefUs(nowUs);
+    }
+
+    synchronized long usualStallUs(long nowUs) {
+        return stalls.usualUs(nowUs);
+    }
+
+    private void goThrough(@Nullable String relay) {
+        if (!Objects.equals(relay, route.relay)) {
+            route = new Route(relay, route.number + 1);
+            directProbesBack = 0;
+        }
+    }
+}

@@ -1,0 +1,248 @@
+package org.rouse.platform.mesh;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+import org.rouse.platform.Delays;
+import org.rouse.platform.Loop;
+import org.rouse.platform.Transport;
+
+/**
+ * A transport that reaches a coordinator through another when the direct link is cut, in either direction. So the protocols
+ * above it see a node that is reachable or not, and never half of one. Between coordinators it also measures the links.
+ *
+ * <p>Each message echoes the last one that came the other way, which shows that the route works at no cost in packets. Probes go
+ * only while that echo is missing, or a relay is in use.
+ *
+ * <p>A relay is believed about who sent a message only if this node's own protocols have lately sent to it. They send to no
+ * coordinator outside the cluster.
+ */
+public final class Mesh implements Transport {
+    /** Coordinators hear from each other at least this often. */
+    static final long BEAT_US = 50_000;
+
+    private static final String MAILBOX = "mesh";
+    private static final long PROBE_EVERY_US = 100_000;
+    /** Longer than the wait for the answer to a gateway's heartbeat. */
+    private static final long DOUBT_AFTER_US = 200_000;
+
+    private static final long LOST_AFTER_US = DOUBT_AFTER_US + PROBE_EVERY_US;
+    private static final long IN_USE_US = 1_000_000;
+    private static final long KNOWN_US = 60_000_000;
+    private static final int RELAYS_A_ROUND = 2;
+
+    private static final byte BEAT = 0;
+    private static final byte PROBE = 1;
+    private static final byte RETURN = 2;
+
+    private final Transport wire;
+    private final Loop loop;
+    private final int life;
+    private final String self;
+    private final boolean coordinator;
+    private final Map<String, Link> links = new ConcurrentHashMap<>();
+    private final Map<String, Link> coordinators = new ConcurrentSkipListMap<>();
+    private final Gauges gauges = new Gauges();
+    private int relayTurn;
+
+    private Mesh(Transport wire, Loop loop, int life) {
+        this.wire = wire;
+        this.loop = loop;
+        this.life = life;
+        self = wire.self();
+        coordinator = Transport.isCoordinator(self);
+        relayTurn = life;
+    }
+
+    /**
+     * Every node of a cluster must send through one.
+     *
+     * @param loop on a coordinator, one that no long task holds up
+     * @param life must differ at each start
+     */
+    public static Mesh over(Transport wire, Loop loop, int life) {
+        Mesh mesh = new Mesh(wire, loop, life);
+        wire.listen(MAILBOX, loop, (from, bytes) -> mesh.receive(from, bytes, mesh::signalled));
+        if (mesh.coordinator) {
+            Relay.serve(wire, loop);
+        }
+        loop.execute(mesh::tick);
+        return mesh;
+    }
+
+    @Override
+    public String self() {
+        return self;
+    }
+
+    @Override
+    public void send(String node, String mailbox, byte[] message) {
+        if (node.equals(self)) {
+            wire.send(node, mailbox, message);
+            return;
+        }
+        long nowUs = loop.nowUs();
+        Link link = link(node);
+        link.use(nowUs);
+        Link.Stamped stamped = link.stamp(message, life, nowUs);
+        send(stamped.relay(), node, mailbox, stamped.bytes());
+    }
+
+    @Override
+    public void listen(String mailbox, Loop receiversLoop, Receiver receiver) {
+        Arrival strip =
+                (link, relay, stamp, bytes) -> receiver.receive(link.node, Arrays.copyOf(bytes, stamp.messageBytes()));
+        wire.listen(mailbox, receiversLoop, (from, bytes) -> {
+            if (from.equals(self)) {
+                receiver.receive(from, bytes);
+            } else {
+                receive(from, bytes, strip);
+            }
+        });
+    }
+
+    @Override
+    public boolean isGone(String node) {
+        Link link = links.get(node);
+        return wire.isGone(node) && (link == null || link.relay() == null);
+    }
+
+    @Override
+    public boolean isSilent(String node) {
+        Link link = links.get(node);
+        return link != null && gauges.isSilent(link);
+    }
+
+    @Override
+    public Delays delays(String node) {
+        return gauges.delays(node);
+    }
+
+    private interface Arrival {
+        void take(Link link, @Nullable String relay, Stamp stamp, byte[] bytes);
+    }
+
+    private void receive(String from, byte[] bytes, Arrival arrival) {
+        Stamp stamp = Stamp.read(bytes);
+        if (stamp == null) {
+            return;
+        }
+        long nowUs = loop.nowUs();
+        String origin = stamp.origin();
+        if (origin != null && !isTrusted(from, nowUs)) {
+            return;
+        }
+        Link link = link(origin == null ? from : origin);
+        String relay = origin == null ? null : from;
+        if (link.accept(stamp, relay, nowUs)) {
+            arrival.take(link, relay, stamp, bytes);
+        }
+    }
+
+    private boolean isTrusted(String relay, long nowUs) {
+        Link link = links.get(relay);
+        return link != null && link.toCoordinator && link.wasUsedSince(nowUs - KNOWN_US);
+    }
+
+    private void signalled(Link link, @Nullable String relay, Stamp stamp, byte[] bytes) {
+        long nowUs = loop.nowUs();
+        if (bytes[0] == PROBE) {
+            probe(link, relay, RETURN);
+        } else if (bytes[0] == RETURN) {
+            link.probeReturned(relay, isLost(link, nowUs));
+        } else if (bytes[0] == BEAT && link.toCoordinator && stamp.messageBytes() == 1 + Long.BYTES) {
+            long roundTripUs = nowUs - stamp.echoUs() - ByteBuffer.wrap(bytes).getLong(1);
+            if (roundTripUs >= 0 && roundTripUs < KNOWN_US) {
+                gauges.timed(link.node, roundTripUs);
+            }
+        }
+    }
+
+    private void tick() {
+        long nowUs = loop.nowUs();
+        long periodUs = coordinator ? BEAT_US : PROBE_EVERY_US;
+        loop.after(periodUs - Math.floorMod(nowUs + life, periodUs), this::tick);
+        List<Link> known = new ArrayList<>(coordinators.size());
+        for (Link link : coordinators.values()) {
+            if (link.wasUsedSince(nowUs - KNOWN_US)) {
+                known.add(link);
+            }
+        }
+        if (coordinator) {
+            known.forEach(link -> beat(link, nowUs));
+            gauges.read(known, nowUs);
+        }
+        for (Link link : known) {
+            if (!link.wasUsedSince(nowUs - IN_USE_US)) {
+                link.rest();
+            } else if (link.relay() != null
+                    || link.unansweredUs(nowUs)
+                            >= DOUBT_AFTER_US + delays(link.node).answerUs()) {
+                seek(link, known, nowUs);
+            }
+        }
+    }
+
+    /** It says how long its echo has waited here, which is no part of the round trip. */
+    private void beat(Link link, long nowUs) {
+        Link.Stamped stamped = link.stampBeat(
+                heldUs -> ByteBuffer.allocate(1 + Long.BYTES)
+                        .put(BEAT)
+                        .putLong(heldUs)
+                        .array(),
+                life,
+                nowUs);
+        send(stamped.relay(), link.node, MAILBOX, stamped.bytes());
+    }
+
+    private void seek(Link link, List<Link> known, long nowUs) {
+        if (!link.beginProbes(PROBE_EVERY_US / 2 + delays(link.node).roundTripUs(), nowUs)) {
+            return;
+        }
+        probe(link, null, PROBE);
+        String present = link.relay();
+        if (present != null) {
+            probe(link, present, PROBE);
+        }
+        if (isLost(link, nowUs)) {
+            List<Link> others = known.stream()
+                    .filter(other -> other != link && !other.node.equals(present))
+                    .toList();
+            for (int tried = 0; tried < Math.min(RELAYS_A_ROUND, others.size()); tried++) {
+                probe(link, others.get(Math.floorMod(relayTurn++, others.size())).node, PROBE);
+            }
+        }
+    }
+
+    private boolean isLost(Link link, long nowUs) {
+        return link.unansweredUs(nowUs) >= LOST_AFTER_US + delays(link.node).answerUs();
+    }
+
+    private void probe(Link link, @Nullable String relay, byte kind) {
+        send(relay, link.node, MAILBOX, Stamp.add(new byte[] {kind}, life, Stamp.PROBE, 0, 0));
+    }
+
+    private void send(@Nullable String relay, String node, String mailbox, byte[] stamped) {
+        if (relay == null) {
+            wire.send(node, mailbox, stamped);
+        } else {
+            Relay.ask(wire, relay, node, mailbox, stamped);
+        }
+    }
+
+    private Link link(String node) {
+        Link link = links.get(node);
+        if (link == null) {
+            link = links.computeIfAbsent(node, Link::new);
+            if (link.toCoordinator) {
+                coordinators.put(node, link);
+            }
+        }
+        return link;
+    }
+}

@@ -1,0 +1,103 @@
+package org.rouse.coordinator.peers;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.rouse.coordinator.proto.Heartbeat;
+import org.rouse.platform.Loop;
+import org.rouse.platform.Transport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Judges whether this node is too slow to lead, by its link or by its processor. It is slow only beside others that are not:
+ * when all are far or starved, a change of leader would cost work and gain nothing. It runs on the node's first loop.
+ */
+final class Fitness {
+    private static final Logger LOG = LoggerFactory.getLogger(Fitness.class);
+
+    /** Below this, a change of leader would cost more than it saves. */
+    private static final long TOLERATED_TRIP_US = 15_000;
+
+    private static final int TIMES_THE_BEST = 3;
+    private static final long FAR_FOR_US = 1_000_000;
+
+    /** A starved node may keep up as a follower and not as a leader, so it rests, for twice as long after each relapse. */
+    private static final long FIRST_REST_US = 60_000_000;
+
+    private static final long LONGEST_REST_US = 16 * FIRST_REST_US;
+
+    private final Transport transport;
+    private final List<LoopWatch> loops;
+    private long nearUs;
+    private long restUs = FIRST_REST_US;
+    private long restEndsUs = Long.MIN_VALUE / 2;
+
+    /** From best to worst. */
+    enum Processor {
+        PROMPT,
+        /** Seen sooner than starvation, so that the first of several nodes to starve does not take the rest for fit. */
+        LAGGING,
+        STARVED
+    }
+
+    Fitness(Transport transport, List<Loop> loops, Runnable starvedNow) {
+        this.transport = transport;
+        this.loops = loops.stream()
+                .distinct()
+                .map(loop -> new LoopWatch(loop, starvedNow))
+                .toList();
+    }
+
+    void start(long nowUs) {
+        nearUs = nowUs;
+        loops.forEach(LoopWatch::start);
+    }
+
+    /** Fills in this node's heartbeat, given those of the others that are up. */
+    void describe(Heartbeat.Builder own, Map<String, Heartbeat> others, long nowUs) {
+        // Only the shortest counts, since a far peer cannot lengthen that.
+        long tripUs = others.keySet().stream()
+                .mapToLong(node -> transport.delays(node).roundTripUs())
+                .filter(us -> us > 0)
+                .min()
+                .orElse(0);
+        Processor processor = loops.stream()
+                .map(LoopWatch::state)
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+        boolean far = isFar(tripUs, others.values(), nowUs);
+        boolean resting = isResting(processor, others.values(), nowUs);
+        own.setRoundTripUs(tripUs).setLagging(processor != Processor.PROMPT).setSlow(far || resting);
+    }
+
+    private boolean isFar(long tripUs, Collection<Heartbeat> others, long nowUs) {
+        if (tripUs <= TOLERATED_TRIP_US
+                || others.stream()
+                        .noneMatch(
+                                beat -> beat.getRoundTripUs() > 0 && tripUs > TIMES_THE_BEST * beat.getRoundTripUs())) {
+            nearUs = nowUs;
+        }
+        return nowUs - nearUs >= FAR_FOR_US;
+    }
+
+    private boolean isResting(Processor processor, Collection<Heartbeat> others, long nowUs) {
+        long prompt = others.stream().filter(beat -> !beat.getLagging()).count();
+        if (processor == Processor.STARVED && prompt > 0 && 2 * prompt >= others.size()) {
+            if (nowUs >= restEndsUs) {
+                restUs = nowUs - restEndsUs < restUs ? Math.min(2 * restUs, LONGEST_REST_US) : FIRST_REST_US;
+                LOG.warn(
+                        "{} is short of processor time, and leads nothing for at least {} s.",
+                        transport.self(),
+                        restUs / 1_000_000);
+            }
+            restEndsUs = nowUs + restUs;
+        } else if (processor == Processor.PROMPT
+                && 2 * others.stream().filter(Heartbeat::getSlow).count() > others.size()) {
+            // Trouble that went round the nodes in turn must not leave the last one to lead everything.
+            restEndsUs = Math.min(restEndsUs, nowUs);
+        }
+        return nowUs < restEndsUs;
+    }
+}

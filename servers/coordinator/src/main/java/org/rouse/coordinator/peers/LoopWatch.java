@@ -1,0 +1,78 @@
+package org.rouse.coordinator.peers;
+
+import java.util.ArrayDeque;
+import org.rouse.platform.Loop;
+
+/**
+ * Tells whether one loop is starved: its tasks wait long although its thread is often without a processor. A loop that is
+ * merely full of its own work is not, since it would be as full on another node. Nor does one long task count, because most
+ * of the samples must be late.
+ */
+final class LoopWatch {
+    private static final long SAMPLE_EVERY_US = 50_000;
+    private static final int SAMPLES = 14;
+    private static final int LATEST_SAMPLES = 4;
+
+    /** A firing waits on a loop about eight times, so this much at each doubles the usual wait. */
+    private static final long STARVED_US = 10_000;
+
+    private static final long LAGGING_US = STARVED_US / 2;
+    private static final double FULL_SHARE = 0.6;
+
+    private final Loop loop;
+    private final Runnable starvedNow;
+    private final ArrayDeque<Sample> newestFirst = new ArrayDeque<>();
+    private volatile Fitness.Processor state = Fitness.Processor.PROMPT;
+
+    private record Sample(long atUs, long processorUs, long waitedUs) {}
+
+    LoopWatch(Loop loop, Runnable starvedNow) {
+        this.loop = loop;
+        this.starvedNow = starvedNow;
+    }
+
+    void start() {
+        loop.execute(this::schedule);
+    }
+
+    /** Any thread may ask. */
+    Fitness.Processor state() {
+        return state;
+    }
+
+    /** A timer may go before the queue, so the sample then waits its turn in that too. */
+    private void schedule() {
+        long dueUs = loop.nowUs() + SAMPLE_EVERY_US;
+        loop.after(SAMPLE_EVERY_US, () -> {
+            schedule();
+            loop.execute(() -> note(new Sample(loop.nowUs(), loop.processorUs(), loop.nowUs() - dueUs)));
+        });
+    }
+
+    private void note(Sample sample) {
+        newestFirst.addFirst(sample);
+        if (newestFirst.size() <= SAMPLES) {
+            return;
+        }
+        Sample oldest = newestFirst.removeLast();
+        boolean full = sample.processorUs - oldest.processorUs > FULL_SHARE * (sample.atUs - oldest.atUs);
+        boolean wasStarved = state == Fitness.Processor.STARVED;
+        if (!full && late(SAMPLES, STARVED_US) > SAMPLES / 2) {
+            state = Fitness.Processor.STARVED;
+            if (!wasStarved) {
+                starvedNow.run();
+            }
+        } else {
+            state = late(LATEST_SAMPLES, LAGGING_US) >= LATEST_SAMPLES / 2
+                    ? Fitness.Processor.LAGGING
+                    : Fitness.Processor.PROMPT;
+        }
+    }
+
+    private long late(int samples, long byUs) {
+        return newestFirst.stream()
+                .limit(samples)
+                .filter(sample -> sample.waitedUs > byUs)
+                .count();
+    }
+}

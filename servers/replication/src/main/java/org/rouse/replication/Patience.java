@@ -1,0 +1,80 @@
+package org.rouse.replication;
+
+import org.rouse.platform.Delays;
+import org.rouse.replication.store.GroupStore;
+
+/**
+ * Every wait of a member for the others. Each is what suffices on a good network, plus what this node has measured of its
+ * links and its disk. No safety rests on them.
+ */
+final class Patience {
+    /** A leader sends something every 100 ms, and its {@link StandIn} may take 150 ms more to step in. */
+    private static final long SILENCE_US = 400_000;
+
+    private static final long LOYAL_US = 300_000;
+    private static final long RETRY_US = 100_000;
+    private static final long ALONE_US = 600_000;
+    private static final long HANDOVER_US = 250_000;
+
+    private final Seat seat;
+    private final Raft raft;
+    private final GroupStore store;
+
+    Patience(Seat seat, Raft raft, GroupStore store) {
+        this.seat = seat;
+        this.raft = raft;
+        this.store = store;
+    }
+
+    /** From the last word of a leader, or a vote for a candidate, until this member stands. */
+    long silenceUs() {
+        String leader = raft.leader();
+        return SILENCE_US
+                + (leader == null
+                        ? ballotUs() + links().jitterUs()
+                        : seat.transport().delays(leader).jitterUs());
+    }
+
+    /** From the last word of its leader until it helps another to stand. */
+    long loyalUs() {
+        return LOYAL_US + silenceUs() - SILENCE_US;
+    }
+
+    /** Between two trials. */
+    long trialUs() {
+        return RETRY_US + links().answerUs();
+    }
+
+    /** For the votes of a candidate. */
+    long candidacyUs() {
+        return 2 * RETRY_US + ballotUs() + links().jitterUs();
+    }
+
+    /** From when one member begins a trial until the others have been asked for their votes. */
+    long headStartUs() {
+        return 2 * links().roundTripUs() + store.syncUs();
+    }
+
+    /** Until a leader that no quorum answers steps down. */
+    long aloneUs() {
+        return ALONE_US + ballotUs() + links().jitterUs();
+    }
+
+    /** For a successor to have the whole log on its disk, and win. */
+    long handoverUs() {
+        return HANDOVER_US + 2 * ballotUs();
+    }
+
+    /** A question, the sync of its answer, which may wait for one under way, and the answer. */
+    private long ballotUs() {
+        return links().roundTripUs() + 2 * store.syncUs();
+    }
+
+    private Delays links() {
+        Delays worst = Delays.NONE;
+        for (String voter : raft.voters()) {
+            worst = worst.or(seat.transport().delays(voter));
+        }
+        return worst;
+    }
+}

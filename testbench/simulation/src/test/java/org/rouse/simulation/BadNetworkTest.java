@@ -1,0 +1,124 @@
+package org.rouse.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.gateway.Protocol;
+import org.rouse.record.Attempt;
+import org.rouse.record.RunRecord;
+import org.rouse.scenario.Scenario;
+import org.rouse.verification.Verifier;
+import org.rouse.verification.report.Report;
+
+/** Coordinators that are slow, far or half connected. The lab's readings come at 2, 22 and 42 s of the virtual clock. */
+class BadNetworkTest {
+    private static final long SECOND_US = 1_000_000;
+    private static final String FIVE = "replicas: 5\n";
+
+    @TempDir
+    private Path folder;
+
+    @ParameterizedTest
+    @ValueSource(ints = {21_000, 21_990, 22_030, 22_060, 22_090})
+    void aBuildingWhoseLeaderIsCutFromTheGatewaysIsServedWithinTwoSeconds(int atMs) throws IOException {
+        Result played =
+                play("faults: [{at: %dms, do: cut, target: leader b1, for: 50s}]\n".formatted(atMs), campus -> {});
+        played.servesAllWithinMs(2_000);
+        assertThat(played.report.json().at("/lock_ms/max").asDouble()).isLessThan(3_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void gatewaysThatReachOneMemberAreServedThoughTheOtherLinksFailOneWay(boolean mute) throws IOException {
+        play(FIVE, campus -> campus.loop().after(21 * SECOND_US, () -> {
+                    List<String> unreached = new ArrayList<>(campus.membersOf("b1"));
+                    unreached.remove(unreached.stream()
+                            .filter(node -> !node.equals(campus.leaderOf("b1")) && !node.equals(campus.leaderOf("b2")))
+                            .findFirst()
+                            .orElseThrow());
+                    for (String node : unreached) {
+                        for (String gateway : List.of("b1/gw", "b2/gw")) {
+                            campus.network().cut(mute ? gateway : node, mute ? node : gateway, true);
+                        }
+                    }
+                }))
+                .servesAllWithinMs(2_000);
+    }
+
+    @Test
+    void twoHalvesElectThroughTheOneNodeBetweenThemThoughItHasJustRestarted() throws IOException {
+        String restart = "faults: [{at: 18s, do: kill, target: coordinator 3, for: 2s}]\n";
+        play(FIVE + restart, campus -> campus.loop().after(10 * SECOND_US, () -> {
+                    for (String left : List.of("coordinator-1", "coordinator-2")) {
+                        for (String right : List.of("coordinator-4", "coordinator-5")) {
+                            campus.network().cut(left, right, true);
+                            campus.network().cut(right, left, true);
+                        }
+                    }
+                }))
+                .servesAllWithinMs(1_000);
+    }
+
+    @Test
+    void leadershipLeavesAStarvedNodeAndStaysAwayAfterwards() throws IOException {
+        List<String> leaders = new ArrayList<>();
+        play(FIVE + "faults: [{at: 10s, do: slow, target: leader b1, for: 5s}]\n", campus -> {
+                    for (long atS : List.of(9, 12, 44)) {
+                        campus.loop().after(atS * SECOND_US, () -> leaders.add(campus.leaderOf("b1")));
+                    }
+                })
+                .servesAllWithinMs(1_000);
+        assertThat(leaders.get(1)).isNotNull().isNotEqualTo(leaders.get(0)).isEqualTo(leaders.get(2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "faults: [{at: 5s, do: slow, target: coordinators}]",
+                "faults: [{at: 5s, do: slow-disk, target: coordinators}]",
+                "wire_loss: 0.2",
+                "wire_delay: 350ms"
+            })
+    void troubleThatAllShareChangesNoLeader(String trouble) throws IOException {
+        Result played = play(FIVE + trouble + "\n", campus -> {});
+        assertThat(played.record.transactions())
+                .filteredOn(attempt -> attempt.home().equals("b1") && attempt.decidedUs() > 0)
+                .extracting(Attempt::term)
+                .hasSizeGreaterThan(2)
+                .satisfies(terms -> assertThat(Set.copyOf(terms)).hasSize(1));
+    }
+
+    @Test
+    void aFarLeaderThatFallsSilentIsReplaced() throws IOException {
+        List<String> leaders = new ArrayList<>();
+        play(FIVE + "wire_delay: 350ms\nfaults: [{at: 10s, do: pause, target: leader b1, for: 10s}]\n", campus -> {
+            campus.loop().after(9 * SECOND_US, () -> leaders.add(campus.leaderOf("b1")));
+            campus.loop().after(16 * SECOND_US, () -> leaders.add(campus.leaderOf("b1")));
+        });
+        assertThat(leaders).doesNotContainNull().doesNotHaveDuplicates();
+    }
+
+    private Result play(String settings, Consumer<SimulatedCampus> atZero) throws IOException {
+        Scenario scenario = Scenarios.lab(folder, settings, "");
+        RunRecord record = Simulation.run(scenario, Protocol.WAKE_AWARE, progress -> {}, atZero);
+        Report report = Verifier.verify(scenario, record);
+        assertThat(report.violations()).isEmpty();
+        return new Result(record, report);
+    }
+
+    private record Result(RunRecord record, Report report) {
+        void servesAllWithinMs(double mostMs) {
+            assertThat(report.json().get("served").asInt()).isEqualTo(3);
+            assertThat(report.json().at("/wait_ms/max").asDouble()).isLessThan(mostMs);
+        }
+    }
+}
