@@ -15,7 +15,7 @@ public interface DeviceLog {
     /** A sensor's reading or an event has entered the bag. */
     void publish(int point, Value value, long id);
 
-    /** An event that nobody took has left the bag. */
+    /** An event that nobody took, or the last reading of a sensor that has broken, has left the bag. */
     void expire(int point, Value value, long id);
 
     void lock(long number);

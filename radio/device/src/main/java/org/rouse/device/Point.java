@@ -31,6 +31,16 @@ public record Point(
         this(name, role, type, min, max, initial, expiresMs, null);
     }
 
+    /** Whether the value is of this point's type, and in its range. */
+    public boolean takes(Value value) {
+        if (value instanceof Value.Decimal decimal) {
+            return type == Type.NUMBER
+                    && (min == null || decimal.number().compareTo(min) >= 0)
+                    && (max == null || decimal.number().compareTo(max) <= 0);
+        }
+        return type == (value instanceof Value.Bool ? Type.BOOLEAN : Type.STRING);
+    }
+
     /** What rules may do with a point. */
     public enum Role {
         SENSOR,

@@ -1,5 +1,6 @@
 package org.rouse.device;
 
+import org.rouse.wire.Uplink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.device.Rig.DAMPER;
 import static org.rouse.device.Rig.ME;
@@ -25,51 +26,70 @@ class BatteryTest {
     private final Rig rig = Rig.joined();
 
     @Test
-    void anEmptyAccountSaysBudgetButSafetyOverdrawsAndOutcomesAreTaken() {
-        spendSeconds(80);
+    void aDeviceThatItsGatewayHasRunDownSaysBudgetButTakesOutcomes() {
+        spendSeconds(230);
         assertThat(rig.ask(prepare(1, 1, put(DAMPER, 1)))).isEqualTo(Answer.OK);
-        rig.tell(release(1));
-        spendSeconds(8);
-        assertThat(rig.ask(prepare(2, 2, put(DAMPER, 2)))).isEqualTo(Answer.BUDGET);
-        assertThat(rig.ask(safety(3))).isEqualTo(Answer.OK);
-        spendSeconds(200);
-        assertThat(rig.ask(safety(4))).isEqualTo(Answer.BUDGET);
-        rig.tell(commit(3));
-        assertThat(rig.board.moves).containsExactly(Value.of(3));
+        spendSeconds(10);
+        assertThat(rig.ask(prepare(2, 1, put(DAMPER, 2)))).isEqualTo(Answer.BUDGET);
+        rig.tell(commit(1));
+        assertThat(rig.board.moves).containsExactly(Value.of(1));
+        rig.board.runMs(60_000);
+        assertThat(rig.ask(prepare(2, 2, put(DAMPER, 2)))).isEqualTo(Answer.OK);
     }
 
     @Test
-    void anEmptyAccountRefillsAtTheAllowance() {
-        spendSeconds(90);
-        rig.board.runMs(3_000_000);
-        assertThat(rig.ask(prepare(1, 1, put(DAMPER, 1)))).isEqualTo(Answer.BUDGET);
-        rig.board.runMs(1_000_000);
-        assertThat(rig.ask(prepare(1, 1, put(DAMPER, 1)))).isEqualTo(Answer.OK);
+    void aDeviceTellsItsLevelOnlyOnceItIsADayAheadOfItsAllowance() {
+        spendSeconds(80);
+        rig.tell(new Downlink.Ping(ME, 1));
+        assertThat(rig.all(Uplink.Spending.class)).isEmpty();
+
+        spendSeconds(50);
+        rig.tell(new Downlink.Ping(ME, 1));
+        assertThat(rig.last(Uplink.Spending.class).level()).as("130 s of 86.4").isBetween(1490, 1510);
+        assertThat(rig.last(Uplink.Spending.class).percent()).as("130 s in an hour").isBetween(3500, 3620);
+
+        rig.board.runMs(3_600_000);
+        spendSeconds(1);
+        rig.logAll();
+        rig.tell(new Downlink.Ping(ME, 1));
+        assertThat(rig.last(Uplink.Spending.class).level()).isBetween(1320, 1360);
     }
 
     @Test
     void powerCutsDoNotRefillTheAccount() {
-        for (int cut = 0; cut < 87; cut++) {
-            rig.tell(new Downlink.Linger(ME, 2000));
-            rig.board.runMs(1000);
+        for (int cut = 0; cut < 130; cut++) {
+            spendSeconds(1);
             rig.board.cutPower();
         }
-        assertThat(rig.ask(prepare(1, 1, put(DAMPER, 1)))).isEqualTo(Answer.BUDGET);
+        spendSeconds(1);
+        rig.tell(new Downlink.Ping(ME, 1));
+        assertThat(rig.last(Uplink.Spending.class).level()).isBetween(1200, 1520);
     }
 
     @Test
-    void anHourOfWakeCallsAndUnheardRepliesStaysWithinTheBucketAndOverdraft() {
+    void aThousandBootsLeaveADeviceAbleToWork() {
+        for (int boot = 0; boot < 1_000; boot++) {
+            rig.board.cutPower();
+            rig.board.runMs(200);
+            rig.logAll();
+        }
+        assertThat(rig.ask(prepare(1, 1, put(DAMPER, 1)))).isEqualTo(Answer.OK);
+        assertThat(rig.all(Uplink.Spending.class)).allMatch(spending -> spending.level() < 10);
+    }
+
+    @Test
+    void anHourOfWakeCallsAndUnheardRepliesCostsUnderThreeDays() {
         for (int call = 0; call < 36_000; call++) {
             rig.board.call();
             rig.board.runMs(80);
             rig.tell(new Downlink.Ping(ME, 1));
         }
-        assertThat(rig.board.awakeUs - rig.board.log.unavoidableUs).isBetween(2 * DAY_US, 3 * DAY_US + DAY_US / 24);
+        assertThat(rig.board.awakeUs - rig.board.log.unavoidableUs).isBetween(2 * DAY_US, 3 * DAY_US);
         assertThat(rig.board.log.unavoidableUs).isLessThan(DAY_US / 24);
     }
 
     @Test
-    void anHourOfCallsFromADeposedGatewayLeavesTheOverdraftToSafety() {
+    void anHourOfCallsFromADeposedGatewayCostsUnderAQuarterOfADay() {
         Frame deposed = rig.seal(prepare(1, 1, put(DAMPER, 1)));
         rig.epoch = 2;
         rig.tell(new Downlink.Floor(ME, 1));
@@ -78,15 +98,13 @@ class BatteryTest {
             rig.board.call();
             rig.deliver(deposed);
         }
-        assertThat(rig.board.awakeUs - rig.board.log.unavoidableUs).isBetween(DAY_US, DAY_US + DAY_US / 24 + 1_500_000);
+        assertThat(rig.board.awakeUs - rig.board.log.unavoidableUs).isBetween(DAY_US / 10, DAY_US / 4);
         assertThat(rig.ask(safety(1))).isEqualTo(Answer.OK);
     }
 
     @Test
-    void anOverdrawnDeviceHearsCallsAgainSoonAfterABriefSpateAndAtOnceAfterAFrame() {
-        spendSeconds(90);
-        rig.board.runMs(100);
-        for (int call = 0; call < 150; call++) {
+    void aDeviceHearsCallsAgainSoonAfterASpateOfIdleOnesAndAtOnceAfterAFrame() {
+        for (int call = 0; call < 790; call++) {
             rig.board.call();
             rig.board.runMs(20);
         }

@@ -104,6 +104,22 @@ class SamplesTest {
     }
 
     @Test
+    void aPinnedReadingHoldsBackOneThatFitsAndIsWithdrawnOnlyByOneThatDoesNot() {
+        rig.sense(PPM, 1200);
+        rig.logAll();
+        rig.ask(prepare(1, 1, new Op.Rd(PPM, ((Op.Rd) highPpm()).condition(), true)));
+        rig.sense(PPM, 1300);
+        assertThat(rig.last(Sample.class).value()).isEqualTo(Value.of(1300));
+        assertThat(rig.last(Vote.class).answer()).isEqualTo(Answer.OK);
+        assertThat(rig.bag()).contains("ppm=1200");
+
+        rig.sense(PPM, 700);
+        assertThat(rig.last(Vote.class).answer()).isEqualTo(Answer.WITHDRAWN);
+        rig.tell(release(1));
+        assertThat(rig.bag()).contains("ppm=700");
+    }
+
+    @Test
     void aHigherAskDoesNotUndoAWithdrawal() {
         rig.sense(PPM, 1200);
         rig.tell(prepare(1, 1, highPpm()));

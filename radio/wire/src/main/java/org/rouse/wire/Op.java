@@ -22,8 +22,17 @@ public sealed interface Op {
                 || this instanceof Release;
     }
 
-    /** Some tuple of the point meets the condition. */
-    record Rd(int point, Condition condition) implements Op {}
+    /**
+     * Some tuple of the point meets the condition.
+     *
+     * @param pins a sensor keeps the reading that it has now: it holds back new ones, and withdraws only for one that fails
+     *     the condition
+     */
+    record Rd(int point, Condition condition, boolean pins) implements Op {
+        public Rd(int point, Condition condition) {
+            this(point, condition, false);
+        }
+    }
 
     /** No tuple of the point meets the condition. */
     record None(int point, Condition condition) implements Op {}

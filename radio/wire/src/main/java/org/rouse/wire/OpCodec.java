@@ -15,6 +15,9 @@ public final class OpCodec {
 
     private static final int TIMED = 16;
     private static final int LEVEL_MASK = OWNED - 1;
+    /** Stands before the condition of an rd that pins. No condition begins so. */
+    private static final int PINS = 8;
+
     private static final int RD = 0;
     private static final int NONE = 1;
     private static final int PUT = 2;
@@ -37,7 +40,8 @@ public final class OpCodec {
             Op op = ops.get(index);
             boolean more = index < ops.size() - 1;
             if (op instanceof Op.Rd rd) {
-                ValueCodec.write(head(out, more, RD, op), rd.condition());
+                head(out, more, RD, op);
+ ValueCodec.write(rd.pins() ? out.u8(PINS) : out, rd.condition());
             } else if (op instanceof Op.None none) {
                 ValueCodec.write(head(out, more, NONE, op), none.condition());
             } else if (op instanceof Op.Put put) {
@@ -66,8 +70,8 @@ public final class OpCodec {
             int point = (head & FAR_POINT) == FAR_POINT ? in.upTo(MAX_POINT) : head & FAR_POINT;
             ops.add(
                     switch ((head >> 4) & 7) {
-                        case RD -> new Op.Rd(point, ValueCodec.readCondition(in));
-                        case NONE -> new Op.None(point, ValueCodec.readCondition(in));
+                        case RD -> readRd(in, point);
+                        case NONE -> new Op.None(point, ValueCodec.readCondition(in, in.u8()));
                         case PUT -> new Op.Put(point, ValueCodec.read(in));
                         case GET -> new Op.Get(point, ValueCodec.read(in));
                         case RD_EVENT -> new Op.RdEvent(point, in.number());
@@ -97,6 +101,11 @@ public final class OpCodec {
         int lastsMs = (place & TIMED) == 0 ? 0 : in.natural();
         return new Downlink.Held(
                 head & MAX_POINT, in.signed(), ValueCodec.read(in), place & LEVEL_MASK, owner, lastsMs);
+    }
+
+    private static Op readRd(ByteReader in, int point) {
+        int kind = in.u8();
+        return new Op.Rd(point, ValueCodec.readCondition(in, kind == PINS ? in.u8() : kind), kind == PINS);
     }
 
     private static Op readHold(ByteReader in, int point) {

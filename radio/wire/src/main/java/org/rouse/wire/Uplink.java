@@ -8,7 +8,7 @@ public sealed interface Uplink {
     /**
      * Something that the device keeps until it hears that it is logged. Numbers run from 1 in each incarnation.
      *
-     * @param point for a READING or an OVERFLOW, otherwise zero
+     * @param point for a READING, a NO_READING or an OVERFLOW, otherwise zero
      * @param value a READING's; for a BOOT, the device's {@link org.rouse.tuples.Nameplate}
      * @param beforeCut it was taken before the last power cut
      * @param ms its age when the frame was made or, if {@code beforeCut}, at least how long after the sample before it
@@ -24,7 +24,9 @@ public sealed interface Uplink {
             FIT,
             OVERFLOW,
             OVERRIDDEN,
-            LOW_BATTERY
+            LOW_BATTERY,
+            /** What a sensor shows is no value of its point, so it has no reading until its next. */
+            NO_READING
         }
     }
 
@@ -99,6 +101,14 @@ public sealed interface Uplink {
      * @param spent its battery account is empty
      */
     record Pong(int token, int windowInMs, int attentiveMs, boolean spent) implements Uplink {}
+
+    /**
+     * Rides on a frame that goes anyway, while the device spends beyond its allowance. Nothing acknowledges it.
+     *
+     * @param level of its {@link org.rouse.tuples.BatteryRation}, in thousandths of a day's allowance
+     * @param percent what it has spent lately, against its allowance
+     */
+    record Spending(int level, int percent) implements Uplink {}
 
     /** Its newest wake groups are in flash. */
     record Grouped() implements Uplink {}

@@ -14,6 +14,7 @@ final class UplinkCodec {
     private static final int APPLIED = 0x40;
     private static final int PONG = 0x60;
     private static final int GROUPED = 0x80;
+    private static final int SPENDING = 0xA0;
 
     private static final int SAMPLE_BEFORE_CUT = 0x08;
     private static final int SAMPLE_POINT = 0x10;
@@ -28,7 +29,7 @@ final class UplinkCodec {
             Sample.Kind.FIT,
             Sample.Kind.OVERFLOW,
             Sample.Kind.OVERRIDDEN,
-            Sample.Kind.LOW_BATTERY);
+            Sample.Kind.LOW_BATTERY, Sample.Kind.NO_READING);
     private static final List<Answer> ANSWERS = List.of(
             Answer.OK,
             Answer.NOK,
@@ -64,6 +65,8 @@ final class UplinkCodec {
             out.varint(pong.windowInMs()).varint(pong.attentiveMs());
         } else if (item instanceof Uplink.Grouped) {
             out.u8(GROUPED);
+        } else if (item instanceof Uplink.Spending spending) {
+ out.u8(SPENDING).varint(spending.level()).varint(spending.percent());
         } else {
             throw new IllegalArgumentException("only a blank device sends " + item);
         }
@@ -108,6 +111,7 @@ final class UplinkCodec {
                 yield new Uplink.Applied(number);
             }
             case PONG -> new Uplink.Pong((int) in.varint(), in.natural(), in.natural(), (head & PONG_SPENT) != 0);
+            case SPENDING -> new Uplink.Spending(in.natural(), in.natural());
             case GROUPED -> new Uplink.Grouped();
             default -> throw in.malformed("an item's kind is unknown");
         };

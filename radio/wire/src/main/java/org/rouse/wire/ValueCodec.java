@@ -77,8 +77,7 @@ public final class ValueCodec {
         }
     }
 
-    static Condition readCondition(ByteReader in) {
-        int kind = in.u8();
+    static Condition readCondition(ByteReader in, int kind) {
         return switch (kind) {
             case ANY -> Condition.ANY;
             case WITHIN -> new Condition.Within(readNumber(in), readNumber(in));

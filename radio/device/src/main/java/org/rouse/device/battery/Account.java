@@ -1,75 +1,84 @@
 package org.rouse.device.battery;
 
+import static org.rouse.device.Uptime.MINUTE;
 import static org.rouse.device.Uptime.MS;
 
+import java.util.Optional;
 import org.rouse.device.Board;
 import org.rouse.device.Uptime;
 import org.rouse.device.flash.Journal;
 import org.rouse.device.memory.Change;
 import org.rouse.device.memory.Memory;
+import org.rouse.tuples.BatteryRation;
+import org.rouse.wire.Uplink;
 
 /**
- * The battery account: a bucket of awake time that fills at the allowance and holds one day's worth.
+ * Measures the device's awake time against its allowance. The shard does the rationing, by what {@link #news} tells it.
  *
- * <pre>
- * above zero           every part is taken
- * down to -1.9 days    only safety parts; others are answered "budget"
- * down to -1.98 days   deaf to wake calls, and listens only in its windows; every part is answered "budget"
- * below that           answers nothing but outcomes
- * </pre>
- *
- * What the device cannot avoid drains a second bucket, which only slows its reports. Flash is never more than {@link
- * #UNRECORDED_US} behind, and each boot takes that off, so power cuts cannot refill the account.
+ * <p>Time spent on transactions raises the level of the {@link BatteryRation}. What the device cannot avoid, which is its
+ * own samples, joining and asking for outcomes, is counted apart and only slows its reports. So no outage and no run of
+ * boots can keep it from working. The level is in flash, so a power cut forgives at most {@link #RECORD_EVERY_US}.
  */
 public final class Account {
-    /** The firmware takes a turn at least this often while it spends from the account. */
+    /** The firmware takes a turn at least this often while it spends on transactions. */
     public static final long SETTLE_EVERY_US = 200 * MS;
 
-    private static final long OFFERS_RESERVE_US = 2_000 * MS;
     private static final long RECORD_EVERY_US = 200 * MS;
-    private static final long UNRECORDED_US = SETTLE_EVERY_US + RECORD_EVERY_US;
-    /** An overdrawn device takes a part only if it can afford to wait for the outcome. */
+    /** A part is taken only if the device can afford to wait for its outcome. */
     private static final long PART_US = 100 * MS;
 
     private static final double AWAKE_UA = 6_000;
-    private static final double DAY_US = 86_400e6;
-    private static final double DEAF_DAYS = -1.9;
-    private static final double MUTE_DAYS = -1.98;
+    private static final double HOUR_US = 60.0 * MINUTE;
+    private static final double DAY_US = 24 * HOUR_US;
+    /** In days of the allowance, as is the next. A quarter of a day of thrift then ends the news. */
+    private static final double MOST_EXCESS = 1.25;
+
+    private static final double TOLD_EVERY = 0.005;
 
     private final Board board;
     private final Memory memory;
     private final Journal journal;
     private final double refillRate;
-    private final double fullUs;
+    /** The awake time that a day's allowance pays for. */
+    private final double dayUs;
 
-    private double balanceUs;
-    private double unavoidableBalanceUs;
+    private double levelUs;
+    private double unavoidableUs;
+    /** How far all its spending is ahead of the allowance. */
+    private double excessUs;
+    /** All its spending, fading with a time constant of an hour. */
+    private double latelyUs;
+
     private long settledAtUs;
     private long settledAwakeUs;
+    private long toldAwakeUs;
 
     public Account(Board board, Memory memory, Journal journal) {
         this.board = board;
         this.memory = memory;
         this.journal = journal;
         refillRate = board.provisioning().allowanceUa() / AWAKE_UA;
-        fullUs = refillRate * DAY_US;
-        unavoidableBalanceUs = fullUs;
-        balanceUs = Math.max(-2 * fullUs, fullUs - memory.spentMs() * MS - (memory.isBlank() ? 0 : UNRECORDED_US));
+        dayUs = refillRate * DAY_US;
+        levelUs = Math.min(BatteryRation.MUTE * dayUs, (double) memory.spentMs() * MS);
+        excessUs = levelUs;
+        latelyUs = levelUs;
     }
 
     /** Books the awake time since the last call. */
     public void settle(boolean onTransactions) {
-        long nowUs = board.uptimeUs();
+        long elapsedUs = board.uptimeUs() - settledAtUs;
         long spentUs = board.extraAwakeUs() - settledAwakeUs;
-        double refillUs = refillUs(nowUs - settledAtUs);
-        settledAtUs = nowUs;
+        double refillUs = refillUs(elapsedUs);
+        settledAtUs += elapsedUs;
         settledAwakeUs += spentUs;
-        balanceUs = Math.min(fullUs, balanceUs + refillUs);
-        unavoidableBalanceUs = Math.min(fullUs, unavoidableBalanceUs + refillUs);
+        levelUs = Math.max(0, levelUs - BatteryRation.FALL * refillUs);
+        unavoidableUs = Math.max(0, unavoidableUs - refillUs);
+        excessUs = Math.min(MOST_EXCESS * dayUs, Math.max(0, excessUs - refillUs) + spentUs);
+        latelyUs = latelyUs * StrictMath.exp(-elapsedUs / HOUR_US) + spentUs;
         if (onTransactions) {
-            balanceUs -= spentUs;
+            levelUs += spentUs;
         } else if (spentUs > 0) {
-            unavoidableBalanceUs = Math.max(-fullUs / 100, unavoidableBalanceUs - spentUs);
+            unavoidableUs = Math.min(1.01 * dayUs, unavoidableUs + spentUs);
             board.log().unavoidable(spentUs);
         }
     }
@@ -79,9 +88,14 @@ public final class Account {
         return elapsedUs * refillRate;
     }
 
+    /** The awake time that a day's allowance pays for. */
+    public double dayUs() {
+        return dayUs;
+    }
+
     /** Mostly this rides with a record that is being written anyway. */
     public void record() {
-        long spentMs = (long) Math.ceil((fullUs - balanceUs) / MS);
+        long spentMs = (long) Math.ceil(levelUs / MS);
         long unrecordedUs = (spentMs - memory.spentMs()) * MS;
         if (unrecordedUs > RECORD_EVERY_US
                 || (journal.isAboutToWrite() && Math.abs(unrecordedUs) > RECORD_EVERY_US / 4)) {
@@ -89,17 +103,28 @@ public final class Account {
         }
     }
 
-    public boolean admits(boolean safety) {
-        return balanceUs > 0 || (safety && listenableUs() > PART_US);
+    /** What to add to a frame that is about to go. It is told so often that a few losses do not matter. */
+    public Optional<Uplink.Spending> news() {
+        if (excessUs <= dayUs || settledAwakeUs - toldAwakeUs < TOLD_EVERY * dayUs) {
+            return Optional.empty();
+        }
+        toldAwakeUs = settledAwakeUs;
+        return Optional.of(new Uplink.Spending(
+                (int) (1000 * levelUs / dayUs), (int) (100 * latelyUs / (refillRate * HOUR_US))));
     }
 
-    /** An offer costs less than being asked, so a device makes them for as long as it could not run into the overdraft. */
+    /** Whether it takes a new part. A safety part may take the last of what it has. */
+    public boolean admits(boolean safety) {
+        return listenableUs() > (safety ? 0 : PART_US);
+    }
+
+    /** An offer costs less than being asked, but is wasted on a rule that the shard is holding back. */
     public boolean affordsOffers() {
-        return balanceUs > Math.min(fullUs / 2, OFFERS_RESERVE_US);
+        return levelUs < BatteryRation.SLOWED * dayUs;
     }
 
     public boolean isHalfFull() {
-        return balanceUs > fullUs / 2;
+        return levelUs < dayUs / 2;
     }
 
     public boolean mayListen() {
@@ -108,20 +133,22 @@ public final class Account {
 
     /** How much longer the device may listen at the gateway's wish. */
     public long listenableUs() {
-        return (long) (balanceUs - DEAF_DAYS * fullUs);
+        return (long) (BatteryRation.DEAF * dayUs - levelUs);
     }
 
     /** When a deaf device will have saved enough to be worth a call. */
     public long hearsAgainAtUs(long callUs) {
         double missingUs = callUs - (double) listenableUs();
-        return refillRate <= 0 ? Uptime.NEVER : settledAtUs + (long) Math.min(DAY_US, missingUs / refillRate);
+        return refillRate <= 0
+                ? Uptime.NEVER
+                : settledAtUs + (long) Math.min(DAY_US, missingUs / (BatteryRation.FALL * refillRate));
     }
 
     public boolean mayAnswer() {
-        return balanceUs > MUTE_DAYS * fullUs;
+        return levelUs < BatteryRation.MUTE * dayUs;
     }
 
     public boolean samplesCostTooMuch() {
-        return unavoidableBalanceUs <= 0;
+        return unavoidableUs >= dayUs;
     }
 }

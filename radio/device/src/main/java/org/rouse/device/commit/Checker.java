@@ -100,14 +100,16 @@ final class Checker {
             return false;
         }
         Point point = memory.points().get(op.point());
-        if (op instanceof Op.Put put) {
+        if (memory.hasNoReadingAt(op.point())) {
+ return false;
+ } else if (op instanceof Op.Put put) {
             return (point.role() == Point.Role.ACTUATOR || point.role() == Point.Role.SLOT)
-                    && takes(point, put.value());
+                    && point.takes(put.value());
         } else if (op instanceof Op.Hold hold) {
             // Without a base value the output would stay where it is when the hold ends.
             return point.role() == Point.Role.ACTUATOR
                     && !memory.bag().of(op.point()).isEmpty()
-                    && takes(point, hold.value());
+                    && point.takes(hold.value());
         } else if (op instanceof Op.Release) {
             return point.role() == Point.Role.ACTUATOR;
         } else if (op instanceof Op.Get) {
@@ -116,16 +118,5 @@ final class Checker {
             return point.role() == Point.Role.EVENT;
         }
         return true;
-    }
-
-    private static boolean takes(Point point, Value value) {
-        if (value instanceof Value.Decimal decimal) {
-            BigDecimal min = point.min();
-            BigDecimal max = point.max();
-            return point.type() == Point.Type.NUMBER
-                    && (min == null || decimal.number().compareTo(min) >= 0)
-                    && (max == null || decimal.number().compareTo(max) <= 0);
-        }
-        return point.type() == (value instanceof Value.Bool ? Point.Type.BOOLEAN : Point.Type.STRING);
     }
 }

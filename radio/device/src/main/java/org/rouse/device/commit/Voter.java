@@ -155,6 +155,11 @@ public final class Voter {
         withdraw(lock -> lock.isBrokenBy(reading.point(), role, reading.value()));
     }
 
+    /** Withdraws the votes that rest on a sensor which has broken. */
+    public void sensedNothing(int point) {
+        withdraw(lock -> lock.reads(point));
+    }
+
     public void fitnessChanged() {
         withdraw(lock -> !isFit.getAsBoolean());
     }
@@ -184,7 +189,7 @@ public final class Voter {
         changes.write(new Change.Narrowed(ops));
         int point = ops.get(0).point();
         boolean renews =
-                ready.withdrawn() && isFit.getAsBoolean() && memory.heldAt(point) == 0 && !isBehindAt.test(point);
+                ready.withdrawn() && isFit.getAsBoolean() && !memory.holdsWhatBreaks(lockOf(ready.number())) && !memory.hasNoReadingAt(point) && !isBehindAt.test(point);
         if (renews) {
             changes.write(new Change.Renewed(ready.number()));
         }

@@ -36,6 +36,7 @@ final class ChangeCodec {
     private static final int READIED = 18;
     private static final int NARROWED = 19;
     private static final int RENEWED = 20;
+    private static final int UNREADABLE = 21;
     private static final int OFFERED = 30;
     private static final int RETRACTED = 31;
 
@@ -46,7 +47,7 @@ final class ChangeCodec {
     private static final int INSTALLED = 34;
 
     private static final List<Kind> KINDS =
-            List.of(Kind.READING, Kind.BOOT, Kind.UNFIT, Kind.FIT, Kind.OVERFLOW, Kind.OVERRIDDEN, Kind.LOW_BATTERY);
+            List.of(Kind.READING, Kind.BOOT, Kind.UNFIT, Kind.FIT, Kind.OVERFLOW, Kind.OVERRIDDEN, Kind.LOW_BATTERY, Kind.NO_READING);
 
     private static final List<Fitness> FITNESSES =
             List.of(Fitness.OK, Fitness.FAULT, Fitness.OVERRIDE, Fitness.LOW_BATTERY);
@@ -75,6 +76,8 @@ final class ChangeCodec {
             out.u8(WITHDREW).varint(withdrew.number());
         } else if (change instanceof Change.Renewed renewed) {
             out.u8(RENEWED).varint(renewed.number());
+        } else if (change instanceof Change.Unreadable unreadable) {
+ out.u8(UNREADABLE).varint(unreadable.point());
         } else if (change instanceof Change.Applied applied) {
             out.u8(APPLIED).varint(applied.number());
         } else if (change instanceof Change.Released released) {
@@ -147,6 +150,7 @@ final class ChangeCodec {
             case RETRACTED -> new Change.Retracted(in.number());
             case WITHDREW -> new Change.Withdrew(in.number());
             case RENEWED -> new Change.Renewed(in.number());
+            case UNREADABLE -> new Change.Unreadable(in.natural());
             case APPLIED -> new Change.Applied(in.number());
             case RELEASED -> new Change.Released(in.number());
             case FLOOR -> new Change.Floor(in.number());

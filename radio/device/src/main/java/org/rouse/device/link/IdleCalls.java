@@ -5,9 +5,9 @@ import org.rouse.device.Uptime;
 import org.rouse.device.battery.Account;
 
 /**
- * Keeps wake calls that bring nothing from using up the overdraft, which is there for safety parts.
+ * Keeps wake calls that bring nothing from draining the battery.
  *
- * <p>A call says neither who makes it nor why, so an overdrawn device must still listen to one. But once a few have
+ * <p>A call says neither who makes it nor why, so a device must listen to each. But once many have
  * brought no frame of its gateway, it masks calls after each for twice as long as after the last. What they cost is
  * forgiven at the allowance, so the pause stops growing where the allowance pays for the calls that still come through.
  */
@@ -16,6 +16,8 @@ final class IdleCalls {
 
     /** Loss alone can keep the frames of a few calls in a row from a device. */
     private static final long UNPACED_US = 4 * A_CALL_US;
+    /** In days of the allowance. */
+    private static final double UNPACED_DAYS = 0.15;
 
     private final Board board;
     private final Account account;
@@ -29,14 +31,12 @@ final class IdleCalls {
     }
 
     void called() {
-        if (account.admits(false)) {
-            return;
-        }
         long sinceUs = board.uptimeUs() - calledUs;
         calledUs = board.uptimeUs();
         wastedUs = Math.max(0, wastedUs - account.refillUs(sinceUs)) + Math.min(sinceUs, A_CALL_US);
-        if (wastedUs > UNPACED_US) {
-            maskedUntilUs = calledUs + (long) (A_CALL_US * StrictMath.pow(2, (wastedUs - UNPACED_US) / A_CALL_US));
+        double overUs = wastedUs - Math.max(UNPACED_US, UNPACED_DAYS * account.dayUs());
+if (overUs > 0) {
+            maskedUntilUs = calledUs + (long) (A_CALL_US * StrictMath.pow(2, overUs / A_CALL_US));
         }
     }
 

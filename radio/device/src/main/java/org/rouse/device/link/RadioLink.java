@@ -147,6 +147,7 @@ public final class RadioLink {
         if (outbox.isSpeaking()) {
             List<Uplink.Sample> report = reporter.ride(sampler.nowMs());
             spokesman.offerWith(report);
+            account.news().ifPresent(spending -> outbox.say(spending, 1));
             outbox.flush(report);
         }
     }

@@ -77,6 +77,15 @@ public record Lock(long number, List<Op> ops, Basis basis, long sample, boolean 
         return false;
     }
 
+    /** Whether this reading has to wait for the lock to end. */
+    boolean holdsBack(int point, Point.Role role, Value value) {
+        return isBrokenBy(point, role, value) || ops.stream().anyMatch(op -> op instanceof Op.Rd rd && rd.pins() && rd.point() == point);
+    }
+
+    public boolean reads(int point) {
+        return ops.stream().anyMatch(op -> op.point() == point && !op.writes());
+    }
+
     /** Whether the lock keeps this event from expiring. */
     public boolean vouchesFor(int point, long event, Value value) {
         for (Op op : ops) {

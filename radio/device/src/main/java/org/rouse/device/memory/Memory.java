@@ -1,5 +1,6 @@
 package org.rouse.device.memory;
 
+import org.rouse.wire.Uplink;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.rouse.wire.Op;
  *             unseen --Released--> finished;  unseen or locked --Floor--> below the floor
  * a reading:  Sampled --> published, or held while it would break a lock or its point holds another
  *             held --the last lock in its way ends--> published
+ *             published --its sensor breaks, and no lock reads it--> gone
  * </pre>
  *
  * A number never moves left, so a late or repeated frame finds nothing to change.
@@ -32,6 +34,7 @@ public final class Memory {
     private final TreeSet<Long> finished = new TreeSet<>();
     private final LinkMemory link = new LinkMemory();
     private final List<Change.Kept> held = new ArrayList<>();
+    private final TreeSet<Integer> unreadable = new TreeSet<>();
     private Plant plant;
     private Backlog backlog = new Backlog(0, 0);
 
@@ -130,6 +133,7 @@ public final class Memory {
         if (installed != null) {
             changes.add(0, installed);
         }
+        unreadable.forEach(point -> changes.add(new Change.Unreadable(point)));
         return changes;
     }
 
@@ -212,6 +216,16 @@ public final class Memory {
         return (int) held.stream().filter(kept -> kept.point() == point).count();
     }
 
+    /** Whether this sensor's newest sample says that it has no reading. */
+    public boolean hasNoReadingAt(int point) {
+        return unreadable.contains(point);
+    }
+
+    /** Whether a reading that is held back makes the lock untrue. */
+    public boolean holdsWhatBreaks(Lock lock) {
+        return held.stream().anyMatch(kept -> lock.isBrokenBy(kept.point(), points.get(kept.point()).role(), kept.tuple().value()));
+    }
+
     public int poolBytes() {
         int bytes = plant.bag.bytes() + plant.holds.bytes();
         for (Lock lock : locks.values()) {
@@ -261,6 +275,8 @@ public final class Memory {
             plant.holds.age(aged);
         } else if (change instanceof Change.Installed stamp) {
             installed = stamp;
+        } else if (change instanceof Change.Unreadable sensor) {
+ unreadable.add(sensor.point());
         } else if (change instanceof Change.Spent spent) {
             spentMs = spent.ms();
         } else if (change instanceof Change.Kept kept) {
@@ -282,6 +298,7 @@ public final class Memory {
         locks.clear();
         finished.clear();
         held.clear();
+        unreadable.clear();
         plant = new Plant(points, joined.tuples());
         backlog = new Backlog(0, 0);
         address = joined.address();
@@ -300,7 +317,11 @@ public final class Memory {
             fitness = told.sample() == sampled.kind() ? told : fitness;
         }
         Value value = sampled.value();
-        if (value != null) {
+        if (sampled.kind() == Uplink.Sample.Kind.NO_READING) {
+            unreadable.add(sampled.point());
+            publishUnblocked(effects);
+        } else if (value != null) {
+            unreadable.remove(sampled.point());
             long atMs = points.get(sampled.point()).role() == Point.Role.EVENT ? sampled.atMs() : 0;
             Stored tuple = new Stored(DeviceTupleIds.sampled(incarnation, backlog.newest()), value, atMs);
             held.add(new Change.Kept(sampled.point(), tuple, true));
@@ -336,11 +357,17 @@ public final class Memory {
             Point.Role role = points.get(point).role();
             blocked[point] |= locks().stream()
                     .anyMatch(
-                            lock -> lock.isBrokenBy(point, role, sample.tuple().value()));
+                            lock -> lock.holdsBack(point, role, sample.tuple().value()));
             if (!blocked[point]) {
                 samples.remove();
                 plant.bag.add(point, sample.tuple());
                 effects.add(new Effect.Publish(point, sample.tuple()));
+            }
+        }
+        for (int point : unreadable) {
+            if (locks().stream().noneMatch(lock -> lock.reads(point))) {
+                plant.bag.of(point).forEach(reading -> effects.add(new Effect.Expire(point, reading)));
+                plant.bag.of(point).clear();
             }
         }
     }

@@ -12,7 +12,9 @@ public final class Room {
     /** Locked and finished numbers from the floor up. */
     public static final int NUMBERS = 128;
 
-    public static final int SAMPLE_VALUE_BYTES = 88;
+    /** The most that the rest of a report takes of its frame. */
+    public static final int BESIDE_A_SAMPLES_VALUE_BYTES = 18;
+
     public static final int BACKLOG_BYTES = 1536;
 
     // Tuples and locks share one pool. Events fill it least far, so that there is room left to take them.

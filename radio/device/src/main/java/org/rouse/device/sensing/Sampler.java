@@ -1,5 +1,6 @@
 package org.rouse.device.sensing;
 
+import java.math.RoundingMode;
 import static org.rouse.device.Uptime.MS;
 
 import java.math.BigDecimal;
@@ -38,6 +39,9 @@ public final class Sampler {
     private static final int EARLY_EVENTS = 16;
     /** Events that occur before the device has joined are kept in RAM for this long. */
     private static final long EARLY_EVENT_US = 10 * Uptime.SECOND;
+
+    /** No tuple holds more places after its point. */
+    private static final int MOST_PLACES = 18;
 
     private record Sensed(Reading reading, long atUptimeUs) {}
 
@@ -81,7 +85,8 @@ public final class Sampler {
         }
     }
 
-    public void sampled(Reading reading) {
+    public void sampled(Reading sensed) {
+        Reading reading = new Reading(sensed.point(), rounded(sensed.value()), sensed.mark());
         Point.Role role = roleOf(reading.point());
         if (memory.isBlank()) {
             if (role == Point.Role.EVENT && earlyEvents.size() < EARLY_EVENTS) {
@@ -89,7 +94,8 @@ public final class Sampler {
             }
             return;
         }
-        if (role == Point.Role.SENSOR && isInDeadband(reading)) {
+        boolean broken = role == Point.Role.SENSOR && !isValid(reading);
+        if (memory.hasNoReadingAt(reading.point()) ? broken : !broken && isInDeadband(reading)) {
             owedReadings.remove(reading.point());
             return;
         }
@@ -100,7 +106,11 @@ public final class Sampler {
             catchUp();
             numberEvent(reading, board.uptimeUs());
         }
-        voter.sensed(reading);
+        if (broken) {
+ voter.sensedNothing(reading.point());
+ } else {
+ voter.sensed(reading);
+ }
     }
 
     public void fitnessChanged() {
@@ -179,8 +189,7 @@ public final class Sampler {
         if (tellsFitness) {
             number(fitness.sample(), 0, null, nowUs);
         }
-        owedReadings.removeIf(reading -> fits(reading, memory.heldAt(reading.point()), Room.POOL_FOR_READINGS_BYTES)
-                && number(Kind.READING, reading.point(), reading, nowUs));
+        owedReadings.removeIf(reading -> isValid(reading) ? fits(reading, memory.heldAt(reading.point()), Room.POOL_FOR_READINGS_BYTES) && number(Kind.READING, reading.point(), reading, nowUs) : number(Kind.NO_READING, reading.point(), null, nowUs));
         owedOverflows.removeIf(point -> number(Kind.OVERFLOW, point, null, nowUs));
     }
 
@@ -194,10 +203,23 @@ public final class Sampler {
         }
     }
 
+    private boolean isValid(Reading reading) {
+        return memory.points().get(reading.point()).takes(reading.value()) && fitsAFrame(reading.value());
+    }
+
+    private boolean fitsAFrame(Value value) {
+        return ValueCodec.sizeOf(value) <= board.payloadLimitBytes() - Room.BESIDE_A_SAMPLES_VALUE_BYTES;
+    }
+
+    private static Value rounded(Value value) {
+        return value instanceof Value.Decimal decimal && decimal.number().scale() > MOST_PLACES
+                ? Value.of(decimal.number().setScale(MOST_PLACES, RoundingMode.HALF_UP))
+                : value;
+    }
+
     private boolean fits(Reading reading, int tuples, int poolLimitBytes) {
         return tuples < Room.TUPLES_A_POINT
-                && ValueCodec.isReadable(reading.value())
-                && ValueCodec.sizeOf(reading.value()) <= Room.SAMPLE_VALUE_BYTES
+                && fitsAFrame(reading.value())
                 && memory.poolBytes() + Stored.bytesFor(reading.value()) <= poolLimitBytes;
     }
 

@@ -30,6 +30,8 @@ final class Reports {
                 pong(peer, pong, nowUs);
             } else if (item instanceof Uplink.Grouped) {
                 peer.owesGroups = false;
+            } else if (item instanceof Uplink.Spending spending) {
+ peer.tell(peer.item().setSpending(Translation.spending(spending)));
             }
         }
         if (peer.hearsCalls() && (wasSilent || peer.isProbed(nowUs))) {

@@ -1,5 +1,6 @@
 package org.rouse.gateway.cell;
 
+import org.rouse.messages.proto.Spending;
 import java.util.List;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceOp;
@@ -55,6 +56,10 @@ final class Translation {
         return (sample.beforeCut() ? data.setAfterPreviousMs(sample.ms()) : data.setAgeMs(sample.ms())).build();
     }
 
+    static Spending spending(Uplink.Spending spending) {
+        return Spending.newBuilder().setLevel(spending.level()).setPercent(spending.percent()).build();
+    }
+
     static Vote vote(Uplink.Vote vote) {
         return Vote.newBuilder()
                 .setNumber(vote.number())
@@ -84,7 +89,7 @@ final class Translation {
         boolean onEvent = op.getEvent() != 0;
         return switch (op.getVerb()) {
             case RD ->
-                onEvent ? new Op.RdEvent(point, op.getEvent()) : new Op.Rd(point, Protos.condition(op.getCondition()));
+                onEvent ? new Op.RdEvent(point, op.getEvent()) : new Op.Rd(point, Protos.condition(op.getCondition()), op.getPins());
             case GET ->
                 onEvent ? new Op.GetEvent(point, op.getEvent()) : new Op.Get(point, Protos.value(op.getValue()));
             case NONE -> new Op.None(point, Protos.condition(op.getCondition()));

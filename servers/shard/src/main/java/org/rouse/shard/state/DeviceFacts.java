@@ -78,7 +78,7 @@ final class DeviceFacts {
             case BOOT -> device.condition = Sample.Kind.FIT;
             case FIT, UNFIT, OVERRIDDEN, LOW_BATTERY -> device.condition = sample.getKind();
             case OVERFLOW -> device.overflows++;
-            case UNRECOGNIZED -> {}
+            case NO_READING, UNRECOGNIZED -> {}
         }
     }
 

@@ -1,0 +1,26 @@
+package org.rouse.tuples;
+
+/**
+ * How much a device may spend on transactions. Its <b>level</b>, in days of its allowance, rises by what it spends and
+ * falls at a steady rate. The device measures the level, and its shard slows or refuses work by it.
+ *
+ * <p>A level that stays under L bounds any hour by L plus an hour's fall, and any day by L plus a day's. So rules on
+ * readings stay within two days in an hour, and everything within three days in an hour and a week in a day.
+ */
+public final class BatteryRation {
+    /** The level falls this many times as fast as the allowance comes in. */
+    public static final double FALL = 4.08;
+
+    /** From here, rules on readings are slowed. */
+    public static final double SLOWED = 1.62;
+    /** Here they are at their slowest. */
+    public static final double SLOWEST = 1.8;
+    /** From here, only the first urgent attempt after a quiet minute is served. */
+    public static final double SPENT = 2.6;
+    /** The device stops listening, in case its gateway goes on regardless. No shard takes it this far. */
+    public static final double DEAF = 2.75;
+    /** The device answers nothing but outcomes. */
+    public static final double MUTE = 2.8;
+
+    private BatteryRation() {}
+}
