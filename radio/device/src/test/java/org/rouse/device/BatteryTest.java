@@ -1,6 +1,5 @@
 package org.rouse.device;
 
-import org.rouse.wire.Uplink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.device.Rig.DAMPER;
 import static org.rouse.device.Rig.ME;
@@ -8,7 +7,6 @@ import static org.rouse.device.Rig.PPM;
 import static org.rouse.device.Rig.commit;
 import static org.rouse.device.Rig.prepare;
 import static org.rouse.device.Rig.put;
-import static org.rouse.device.Rig.release;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,6 +14,7 @@ import org.rouse.tuples.Value;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Frame;
 import org.rouse.wire.Hints;
+import org.rouse.wire.Uplink;
 import org.rouse.wire.Uplink.Answer;
 
 class BatteryTest {
@@ -46,7 +45,9 @@ class BatteryTest {
         spendSeconds(50);
         rig.tell(new Downlink.Ping(ME, 1));
         assertThat(rig.last(Uplink.Spending.class).level()).as("130 s of 86.4").isBetween(1490, 1510);
-        assertThat(rig.last(Uplink.Spending.class).percent()).as("130 s in an hour").isBetween(3500, 3620);
+        assertThat(rig.last(Uplink.Spending.class).percent())
+                .as("130 s in an hour")
+                .isBetween(3500, 3620);
 
         rig.board.runMs(3_600_000);
         spendSeconds(1);

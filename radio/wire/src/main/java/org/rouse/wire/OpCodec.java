@@ -41,7 +41,7 @@ public final class OpCodec {
             boolean more = index < ops.size() - 1;
             if (op instanceof Op.Rd rd) {
                 head(out, more, RD, op);
- ValueCodec.write(rd.pins() ? out.u8(PINS) : out, rd.condition());
+                ValueCodec.write(rd.pins() ? out.u8(PINS) : out, rd.condition());
             } else if (op instanceof Op.None none) {
                 ValueCodec.write(head(out, more, NONE, op), none.condition());
             } else if (op instanceof Op.Put put) {

@@ -29,7 +29,8 @@ final class UplinkCodec {
             Sample.Kind.FIT,
             Sample.Kind.OVERFLOW,
             Sample.Kind.OVERRIDDEN,
-            Sample.Kind.LOW_BATTERY, Sample.Kind.NO_READING);
+            Sample.Kind.LOW_BATTERY,
+            Sample.Kind.NO_READING);
     private static final List<Answer> ANSWERS = List.of(
             Answer.OK,
             Answer.NOK,
@@ -66,7 +67,7 @@ final class UplinkCodec {
         } else if (item instanceof Uplink.Grouped) {
             out.u8(GROUPED);
         } else if (item instanceof Uplink.Spending spending) {
- out.u8(SPENDING).varint(spending.level()).varint(spending.percent());
+            out.u8(SPENDING).varint(spending.level()).varint(spending.percent());
         } else {
             throw new IllegalArgumentException("only a blank device sends " + item);
         }

@@ -109,8 +109,8 @@ public final class Account {
             return Optional.empty();
         }
         toldAwakeUs = settledAwakeUs;
-        return Optional.of(new Uplink.Spending(
-                (int) (1000 * levelUs / dayUs), (int) (100 * latelyUs / (refillRate * HOUR_US))));
+        return Optional.of(
+                new Uplink.Spending((int) (1000 * levelUs / dayUs), (int) (100 * latelyUs / (refillRate * HOUR_US))));
     }
 
     /** Whether it takes a new part. A safety part may take the last of what it has. */

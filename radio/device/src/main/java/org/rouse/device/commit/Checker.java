@@ -1,13 +1,11 @@
 package org.rouse.device.commit;
 
-import java.math.BigDecimal;
 import java.util.List;
 import org.rouse.device.Point;
 import org.rouse.device.memory.Bag;
 import org.rouse.device.memory.Lock;
 import org.rouse.device.memory.Memory;
 import org.rouse.device.memory.Room;
-import org.rouse.tuples.Value;
 import org.rouse.wire.Op;
 import org.rouse.wire.Uplink.Answer;
 
@@ -101,10 +99,9 @@ final class Checker {
         }
         Point point = memory.points().get(op.point());
         if (memory.hasNoReadingAt(op.point())) {
- return false;
- } else if (op instanceof Op.Put put) {
-            return (point.role() == Point.Role.ACTUATOR || point.role() == Point.Role.SLOT)
-                    && point.takes(put.value());
+            return false;
+        } else if (op instanceof Op.Put put) {
+            return (point.role() == Point.Role.ACTUATOR || point.role() == Point.Role.SLOT) && point.takes(put.value());
         } else if (op instanceof Op.Hold hold) {
             // Without a base value the output would stay where it is when the hold ends.
             return point.role() == Point.Role.ACTUATOR

@@ -188,8 +188,11 @@ public final class Voter {
     private Verdict narrow(Lock ready, int ask, List<Op> ops) {
         changes.write(new Change.Narrowed(ops));
         int point = ops.get(0).point();
-        boolean renews =
-                ready.withdrawn() && isFit.getAsBoolean() && !memory.holdsWhatBreaks(lockOf(ready.number())) && !memory.hasNoReadingAt(point) && !isBehindAt.test(point);
+        boolean renews = ready.withdrawn()
+                && isFit.getAsBoolean()
+                && !memory.holdsWhatBreaks(lockOf(ready.number()))
+                && !memory.hasNoReadingAt(point)
+                && !isBehindAt.test(point);
         if (renews) {
             changes.write(new Change.Renewed(ready.number()));
         }

@@ -36,6 +36,7 @@ final class ChangeCodec {
     private static final int READIED = 18;
     private static final int NARROWED = 19;
     private static final int RENEWED = 20;
+    private static final int REACHED = 22;
     private static final int UNREADABLE = 21;
     private static final int OFFERED = 30;
     private static final int RETRACTED = 31;
@@ -46,8 +47,15 @@ final class ChangeCodec {
     private static final int AGED = 33;
     private static final int INSTALLED = 34;
 
-    private static final List<Kind> KINDS =
-            List.of(Kind.READING, Kind.BOOT, Kind.UNFIT, Kind.FIT, Kind.OVERFLOW, Kind.OVERRIDDEN, Kind.LOW_BATTERY, Kind.NO_READING);
+    private static final List<Kind> KINDS = List.of(
+            Kind.READING,
+            Kind.BOOT,
+            Kind.UNFIT,
+            Kind.FIT,
+            Kind.OVERFLOW,
+            Kind.OVERRIDDEN,
+            Kind.LOW_BATTERY,
+            Kind.NO_READING);
 
     private static final List<Fitness> FITNESSES =
             List.of(Fitness.OK, Fitness.FAULT, Fitness.OVERRIDE, Fitness.LOW_BATTERY);
@@ -77,7 +85,9 @@ final class ChangeCodec {
         } else if (change instanceof Change.Renewed renewed) {
             out.u8(RENEWED).varint(renewed.number());
         } else if (change instanceof Change.Unreadable unreadable) {
- out.u8(UNREADABLE).varint(unreadable.point());
+            out.u8(UNREADABLE).varint(unreadable.point());
+        } else if (change instanceof Change.Reached reached) {
+            out.u8(REACHED).varint(reached.number());
         } else if (change instanceof Change.Applied applied) {
             out.u8(APPLIED).varint(applied.number());
         } else if (change instanceof Change.Released released) {
@@ -151,6 +161,7 @@ final class ChangeCodec {
             case WITHDREW -> new Change.Withdrew(in.number());
             case RENEWED -> new Change.Renewed(in.number());
             case UNREADABLE -> new Change.Unreadable(in.natural());
+            case REACHED -> new Change.Reached(in.number());
             case APPLIED -> new Change.Applied(in.number());
             case RELEASED -> new Change.Released(in.number());
             case FLOOR -> new Change.Floor(in.number());

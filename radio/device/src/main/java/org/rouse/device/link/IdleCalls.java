@@ -35,7 +35,7 @@ final class IdleCalls {
         calledUs = board.uptimeUs();
         wastedUs = Math.max(0, wastedUs - account.refillUs(sinceUs)) + Math.min(sinceUs, A_CALL_US);
         double overUs = wastedUs - Math.max(UNPACED_US, UNPACED_DAYS * account.dayUs());
-if (overUs > 0) {
+        if (overUs > 0) {
             maskedUntilUs = calledUs + (long) (A_CALL_US * StrictMath.pow(2, overUs / A_CALL_US));
         }
     }

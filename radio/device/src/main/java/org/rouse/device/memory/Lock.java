@@ -79,7 +79,8 @@ public record Lock(long number, List<Op> ops, Basis basis, long sample, boolean 
 
     /** Whether this reading has to wait for the lock to end. */
     boolean holdsBack(int point, Point.Role role, Value value) {
-        return isBrokenBy(point, role, value) || ops.stream().anyMatch(op -> op instanceof Op.Rd rd && rd.pins() && rd.point() == point);
+        return isBrokenBy(point, role, value)
+                || ops.stream().anyMatch(op -> op instanceof Op.Rd rd && rd.pins() && rd.point() == point);
     }
 
     public boolean reads(int point) {

@@ -1,6 +1,5 @@
 package org.rouse.device.memory;
 
-import org.rouse.wire.Uplink;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.rouse.device.Point;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Op;
+import org.rouse.wire.Uplink;
 
 /**
  * All that a device keeps across a power cut. It changes by {@link #apply} alone, which reads neither clock nor board,
@@ -41,6 +41,7 @@ public final class Memory {
     private int address;
     private int incarnation;
     private long floor;
+    private long reached;
 
     private Fitness fitness = Fitness.OK;
     private long spentMs;
@@ -133,6 +134,7 @@ public final class Memory {
         if (installed != null) {
             changes.add(0, installed);
         }
+        changes.add(new Change.Reached(reached));
         unreadable.forEach(point -> changes.add(new Change.Unreadable(point)));
         return changes;
     }
@@ -183,6 +185,11 @@ public final class Memory {
                 floor, 1 + Math.max(finished.isEmpty() ? 0 : finished.last(), locks.isEmpty() ? 0 : locks.lastKey()));
     }
 
+    /** The highest number that this incarnation has locked or finished, or left below its floor. It never falls. */
+    public long highestNumber() {
+        return Math.max(reached, nextNumber() - 1);
+    }
+
     public boolean hasRoomForNumber() {
         return finished.size() + locks.size() < Room.NUMBERS;
     }
@@ -223,7 +230,11 @@ public final class Memory {
 
     /** Whether a reading that is held back makes the lock untrue. */
     public boolean holdsWhatBreaks(Lock lock) {
-        return held.stream().anyMatch(kept -> lock.isBrokenBy(kept.point(), points.get(kept.point()).role(), kept.tuple().value()));
+        return held.stream()
+                .anyMatch(kept -> lock.isBrokenBy(
+                        kept.point(),
+                        points.get(kept.point()).role(),
+                        kept.tuple().value()));
     }
 
     public int poolBytes() {
@@ -276,7 +287,9 @@ public final class Memory {
         } else if (change instanceof Change.Installed stamp) {
             installed = stamp;
         } else if (change instanceof Change.Unreadable sensor) {
- unreadable.add(sensor.point());
+            unreadable.add(sensor.point());
+        } else if (change instanceof Change.Reached highest) {
+            reached = highest.number();
         } else if (change instanceof Change.Spent spent) {
             spentMs = spent.ms();
         } else if (change instanceof Change.Kept kept) {
@@ -304,6 +317,7 @@ public final class Memory {
         address = joined.address();
         incarnation = joined.incarnation();
         floor = joined.floor();
+        reached = 0;
         fitness = Fitness.OK;
         link.joined();
         if (!isBlank()) {
@@ -343,6 +357,7 @@ public final class Memory {
     }
 
     private void unlock(long number, List<Effect> effects) {
+        reached = Math.max(reached, number);
         if (locks.remove(number) != null) {
             effects.add(new Effect.Unlocked(number));
             publishUnblocked(effects);
@@ -356,8 +371,7 @@ public final class Memory {
             int point = sample.point();
             Point.Role role = points.get(point).role();
             blocked[point] |= locks().stream()
-                    .anyMatch(
-                            lock -> lock.holdsBack(point, role, sample.tuple().value()));
+                    .anyMatch(lock -> lock.holdsBack(point, role, sample.tuple().value()));
             if (!blocked[point]) {
                 samples.remove();
                 plant.bag.add(point, sample.tuple());

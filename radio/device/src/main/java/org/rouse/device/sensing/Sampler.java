@@ -1,9 +1,9 @@
 package org.rouse.device.sensing;
 
-import java.math.RoundingMode;
 import static org.rouse.device.Uptime.MS;
 
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.TreeSet;
@@ -107,10 +107,10 @@ public final class Sampler {
             numberEvent(reading, board.uptimeUs());
         }
         if (broken) {
- voter.sensedNothing(reading.point());
- } else {
- voter.sensed(reading);
- }
+            voter.sensedNothing(reading.point());
+        } else {
+            voter.sensed(reading);
+        }
     }
 
     public void fitnessChanged() {
@@ -189,7 +189,10 @@ public final class Sampler {
         if (tellsFitness) {
             number(fitness.sample(), 0, null, nowUs);
         }
-        owedReadings.removeIf(reading -> isValid(reading) ? fits(reading, memory.heldAt(reading.point()), Room.POOL_FOR_READINGS_BYTES) && number(Kind.READING, reading.point(), reading, nowUs) : number(Kind.NO_READING, reading.point(), null, nowUs));
+        owedReadings.removeIf(reading -> isValid(reading)
+                ? fits(reading, memory.heldAt(reading.point()), Room.POOL_FOR_READINGS_BYTES)
+                        && number(Kind.READING, reading.point(), reading, nowUs)
+                : number(Kind.NO_READING, reading.point(), null, nowUs));
         owedOverflows.removeIf(point -> number(Kind.OVERFLOW, point, null, nowUs));
     }
 

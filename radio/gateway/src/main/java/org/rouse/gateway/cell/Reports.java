@@ -31,7 +31,7 @@ final class Reports {
             } else if (item instanceof Uplink.Grouped) {
                 peer.owesGroups = false;
             } else if (item instanceof Uplink.Spending spending) {
- peer.tell(peer.item().setSpending(Translation.spending(spending)));
+                peer.tell(peer.item().setSpending(Translation.spending(spending)));
             }
         }
         if (peer.hearsCalls() && (wasSilent || peer.isProbed(nowUs))) {

@@ -1,11 +1,11 @@
 package org.rouse.gateway.cell;
 
-import org.rouse.messages.proto.Spending;
 import java.util.List;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.Offer;
 import org.rouse.messages.proto.Sample;
+import org.rouse.messages.proto.Spending;
 import org.rouse.messages.proto.Vote;
 import org.rouse.messages.proto.Welcome;
 import org.rouse.tuples.Value;
@@ -57,7 +57,10 @@ final class Translation {
     }
 
     static Spending spending(Uplink.Spending spending) {
-        return Spending.newBuilder().setLevel(spending.level()).setPercent(spending.percent()).build();
+        return Spending.newBuilder()
+                .setLevel(spending.level())
+                .setPercent(spending.percent())
+                .build();
     }
 
     static Vote vote(Uplink.Vote vote) {
@@ -89,7 +92,9 @@ final class Translation {
         boolean onEvent = op.getEvent() != 0;
         return switch (op.getVerb()) {
             case RD ->
-                onEvent ? new Op.RdEvent(point, op.getEvent()) : new Op.Rd(point, Protos.condition(op.getCondition()), op.getPins());
+                onEvent
+                        ? new Op.RdEvent(point, op.getEvent())
+                        : new Op.Rd(point, Protos.condition(op.getCondition()), op.getPins());
             case GET ->
                 onEvent ? new Op.GetEvent(point, op.getEvent()) : new Op.Get(point, Protos.value(op.getValue()));
             case NONE -> new Op.None(point, Protos.condition(op.getCondition()));
