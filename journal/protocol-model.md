@@ -37,3 +37,19 @@ Reading the code to write the model found more than the search did, all of it in
 - A halted shard still served other shards, and could give out a number that a device had locked for other operations.
 
 The first was reproduced, and the others were found by reading alone. All four were then changed in the shard.
+
+## Unasked votes, short numbers and rejoining
+Each got a model of its own. One search over all of them would multiply their states, and they share few rules. Unasked votes and the quorums held as built.
+
+Short numbers were modelled before they were built, and the first design failed. It took the device's next number for an upper bound on any number that it had voted for.
+But a prepare can take back a lock that nobody asked for, and after a power cut the next number is then lower than it was. With a modulus of two: the device holds lock 1,
+offers 2 and 3, has both taken back, and restarts. A replayed prepare for 1 gives it an anchor, and the short release of 3 ends lock 1.
+
+| mend | result |
+|---|---|
+| Keep the highest number ever locked in flash, and shorten only a number whose vote was heard in this incarnation | Holds, in 19.2 million states with four numbers. It changes the flash format. |
+| Shorten a release only within one modulus of the floor | Holds, and needs neither flash nor a note of votes. Chosen. |
+
+One rule of rejoining yields no counterexample when it is off: that a member which rejoins counts its vote in that term as spent. By then its log has an entry that
+any earlier candidate lacks, so it refuses them anyway. The rule costs nothing and stays. Nor does the model show why only a leader that was elected by a recovery quorum may
+commit with one: that takes two bad disks among five.

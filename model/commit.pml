@@ -37,12 +37,7 @@
 #define SHARD(l) (l == DEPOSED -> CHANGES_AT : l)
 #define IS_HOME(l, t) (SHARD(l) == HOME(t))
 
-/* Sets of numbers and of transactions are bit masks. */
-#define BIT(n) (1 << (n))
-#define HAS(set, n) (((set) & BIT(n)) != 0)
-#define BELOW(n) (BIT(n) - 1)
-#define ADD(set, n) set = set | BIT(n)
-#define DROP(set, n) set = set & ~BIT(n)
+#include "sets.pml"
 
 /* How the second transaction's branch stands to the first's. */
 #define FREE 0

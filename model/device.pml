@@ -103,9 +103,17 @@ inline cutPower(d) {
 #define REPEATS_VOTES true
 #endif
 
+/* "Over" names the last of an unbroken run of numbers, and acknowledges every commit among them. */
+#define UNBROKEN(set) (((set) | 1) & ~(((set) | 1) + 1) & UNDER(NUMBERS + 1))
+#ifdef WITHOUT_OVER_MEANS_FINISHED
+#define SAYS_OVER(d) UNBROKEN(~LOCKS(d))
+#else
+#define SAYS_OVER(d) UNBROKEN(OVER(d))
+#endif
+
 inline deviceSpeaks(d) {
     air[d].votes = air[d].votes | (REPEATS_VOTES -> LOCKS(d) : 0);
-    air[d].applied = air[d].applied | (air[d].commit & OVER(d))
+    air[d].applied = air[d].applied | (air[d].commit & OVER(d)) | SAYS_OVER(d)
 }
 
 inline deviceHearsAll(d, n) {
