@@ -1,5 +1,7 @@
 package org.rouse.shard;
 
+import org.rouse.shard.home.HoldEndings;
+import org.rouse.shard.state.Renames;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -57,6 +59,7 @@ final class Leader {
     private final Participant participant;
     private final Home home;
     private final FollowUps followUps;
+private final HoldEndings holdEndings;
     private final Firings firings;
     private final Feeds feeds;
     private final ClockBag clock;
@@ -91,7 +94,8 @@ final class Leader {
 
         firings = new Firings(tenure, home, random);
         followUps = new FollowUps(tenure, home, firings::followedUp);
-        feeds = new Feeds(tenure, peers, firings);
+        holdEndings = new HoldEndings(tenure, home);
+feeds = new Feeds(tenure, peers, firings);
         clock = new ClockBag(tenure, participant, firings);
         healthBag = new HealthBag(tenure, cells, participant);
         mender = new Mender(tenure, cells, healthBag, participant::hasForeignBranches);
@@ -145,12 +149,16 @@ final class Leader {
         tenure.agenda().run(tenure.log()::committed);
     }
 
-    void install(BuildingPlan plan) {
+    /** A transaction that has a device under its old name must end first, or its commit would not find the device. */
+void install(BuildingPlan plan) {
         tenure.agenda().run(() -> {
-            if (plan.getVersion() > tenure.plan().source().getVersion()) {
-                tenure.log().record(Fact.newBuilder().setInstalled(plan));
-                followPlan();
-            }
+            if (plan.getVersion() <= tenure.plan().source().getVersion()) { return; }
+if (participant.sweeps().vacate(Renames.between(tenure.plan().source(), plan).keySet())) {
+tenure.log().record(Fact.newBuilder().setInstalled(plan));
+followPlan();
+} else {
+tenure.agenda().after(TICK_US, () -> install(plan));
+}
         });
     }
 
@@ -235,6 +243,7 @@ final class Leader {
     private void followPlan() {
         cells.followPlan();
         participant.sweeps().followPlan();
+participant.devices().followPlan();
         clock.followPlan();
         healthBag.followPlan();
         firings.followPlan();
@@ -249,6 +258,7 @@ final class Leader {
         participant.tick();
         home.tick();
         followUps.tick();
+holdEndings.tick();
         feeds.tick();
         mender.tick();
         tenure.log().keepTime();

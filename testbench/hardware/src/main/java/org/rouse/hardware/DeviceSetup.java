@@ -48,7 +48,7 @@ public record DeviceSetup(Provisioning provisioning, Link link, List<Reading> fi
                     point.min(),
                     point.max(),
                     role == Point.Role.SENSOR ? null : point.initial(),
-                    point.expiry() == null ? 0 : point.expiry().toMillis(),
+                    point.expiry() == null ? 0 : Math.max(1, point.expiry().toMillis()),
                     point.deadband()));
         }
         long hardwareId = device.hardwareId() != null ? device.hardwareId() : HardwareId.of(device.name(), unit);

@@ -1,5 +1,7 @@
 package org.rouse.coordinator.plans;
 
+import org.rouse.rules.Names;
+import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,8 +18,8 @@ import org.rouse.messages.proto.DeviceSpecOrBuilder;
 import org.rouse.messages.proto.Unit;
 
 /**
- * Device addresses and cell keepers, carried from one version of the site to the next. An address is never given out
- * twice, so a late frame cannot be taken for another device's. A keeper never changes, so no epoch is issued twice.
+ * Device addresses and cell keepers, carried from one version of the site to the next. An address is only ever given to one
+ * piece of hardware, whatever its name, so a late frame cannot be taken for another device's. A keeper never changes, so no epoch is issued twice.
  */
 final class AddressBook {
     /** A lost cluster may have given out addresses after its backup. */
@@ -25,14 +27,17 @@ final class AddressBook {
 
     private final SortedMap<String, CellEntry.Builder> cells = new TreeMap<>();
     private final Map<String, DeviceSpec> known = new HashMap<>();
-    private final Map<String, Unit> named = new HashMap<>();
+    private final Map<Long, DeviceSpec> knownHardware = new HashMap<>();
+private final Set<Map.Entry<String, Integer>> fitted = new HashSet<>();
+private final Map<String, Unit> named = new HashMap<>();
     private final Set<Map.Entry<String, Integer>> inUse = new HashSet<>();
 
     AddressBook(List<CellEntry> entries, Collection<BuildingPlan> earlier, List<Unit> units) {
         units.forEach(unit -> named.put(unit.getDevice(), unit));
         entries.forEach(entry -> cells.put(entry.getCell(), entry.toBuilder()));
         earlier.forEach(plan -> plan.getDevicesList().forEach(spec -> known.put(spec.getName(), spec)));
-        known.values().forEach(spec -> inUse.add(Map.entry(spec.getCell(), spec.getAddress())));
+        known.values().forEach(spec -> knownHardware.put(Units.hardwareId(spec), spec));
+known.values().forEach(spec -> inUse.add(Map.entry(spec.getCell(), spec.getAddress())));
     }
 
     /** Opens the cell's entry if it has none. The first keeper is the building with the most devices in the cell. */
@@ -59,28 +64,51 @@ final class AddressBook {
                 named.getOrDefault(device.getName(), Unit.getDefaultInstance()).getReplacements());
         device.setReplacements(replacements);
         DeviceSpec before = known.get(device.getName());
-        if (before != null
-                && before.getReplacements() == replacements
+DeviceSpec same = earlier(device);
+if (same != null && !same.getName().equals(device.getName())) {
+device.setReplacements(device.getHardwareId() == 0 ? replacements : same.getReplacements());
+} else if (before != null && before.getReplacements() == replacements
                 && Units.hardwareId(before) != Units.hardwareId(device)) {
             device.setReplacements(replacements + 1);
         }
         device.setAddress(address(device));
-    }
+fitted.add(Map.entry(device.getCell(), device.getAddress()));
+}
+
+/** The same hardware in the last version, under whatever name. */
+@Nullable DeviceSpec earlier(DeviceSpecOrBuilder device) { return knownHardware.get(Units.hardwareId(device)); }
+
+/** Once every device of a site has been fitted, keeps the addresses of the others for their return. */
+void keepTheRest() {
+knownHardware.forEach((id, device) -> {
+CellEntry.Builder cell = cells.get(device.getCell());
+if (cell != null && !fitted.contains(Map.entry(device.getCell(), device.getAddress()))) {
+cell.putLeft(id, device.getAddress());
+}
+});
+}
 
     /** A new unit gets a new address, or the old one would go on obeying. A backup's unit keeps the one in its flash. */
-    private int address(DeviceSpecOrBuilder device) {
-        DeviceSpec before = known.get(device.getName());
+    private int address(DeviceSpec.Builder device) {
+DeviceSpec before = earlier(device);
+device.clearReturning();
         if (before != null
-                && before.getCell().equals(device.getCell())
-                && before.getReplacements() == device.getReplacements()) {
-            return before.getAddress();
+                && before.getCell().equals(device.getCell())) {
+            device.setReturning(before.getReturning() || !Names.building(before.getName()).equals(Names.building(device.getName())));
+return before.getAddress();
         }
         CellEntry.Builder cell = cells.get(device.getCell());
         if (cell == null) {
             throw new IllegalStateException("the cell " + device.getCell() + " has no keeper yet");
         }
-        Unit unit = named.getOrDefault(device.getName(), Unit.getDefaultInstance());
-        if (unit.getCell().equals(device.getCell())
+        int left = cell.getLeftOrDefault(Units.hardwareId(device), 0);
+if (left != 0) {
+cell.removeLeft(Units.hardwareId(device));
+device.setReturning(true);
+return left;
+}
+Unit unit = named.getOrDefault(device.getName(), Unit.getDefaultInstance());
+if (unit.getCell().equals(device.getCell())
                 && unit.getReplacements() == device.getReplacements()
                 && inUse.add(Map.entry(device.getCell(), unit.getAddress()))) {
             cell.setLastAddress(Math.max(cell.getLastAddress(), unit.getAddress() + SKIPPED_AFTER_A_RESTORE));

@@ -1,5 +1,8 @@
 package org.rouse.coordinator.plans;
 
+import org.rouse.tuples.Nameplate;
+import org.jspecify.annotations.Nullable;
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -52,6 +55,7 @@ public final class PlanCompiler {
         PlanCompiler compiler = new PlanCompiler(site, earlierPlans, earlierBook, units);
         List<GatewayDirectory.Cell> cells = compiler.addCells();
         compiler.addDevices();
+compiler.book.keepTheRest();
         compiler.addBags();
         compiler.addRules();
         return new CompiledSite(compiler.changedPlans(version), compiler.book.entries(), cells);
@@ -94,6 +98,7 @@ public final class PlanCompiler {
 
     private void addDevices() {
         Company company = new Company(site);
+HoldClaims claims = new HoldClaims(site);
         Map<Long, String> namesByHardwareId = new HashMap<>();
         for (Device device : site.devices()) {
             DeviceSpec.Builder spec = DeviceSpec.newBuilder()
@@ -104,12 +109,12 @@ public final class PlanCompiler {
                     .setAllowanceUa(device.allowanceUa())
                     .addAllGroups(company.wakeGroups(device))
                     .setWidestRule(company.widestRule(device))
-                    .putAllLabels(device.labels())
+                    .putAllLabels(device.labels()).setSettings(settings(device)).addAllClaims(claims.on(device.name()))
                     .setHardwareId(Objects.requireNonNullElse(device.hardwareId(), 0L))
                     .setOutOfService(device.outOfService());
             book.fit(spec);
             claimHardware(spec, namesByHardwareId);
-            device.points().forEach(point -> spec.addPoints(spec(point)));
+            inEarlierOrder(device.points(), book.earlier(spec)).forEach(point -> spec.addPoints(spec(point)));
             plan(device.building()).addDevices(spec);
         }
     }
@@ -126,7 +131,19 @@ public final class PlanCompiler {
         }
     }
 
-    private static PointSpec spec(Point point) {
+    /** So sorting the rows of points.csv changes no plan. New points go last. */
+private static List<Point> inEarlierOrder(List<Point> points, @Nullable DeviceSpec earlier) {
+if (earlier == null || points.size() == 1) { return points; }
+List<String> names = earlier.getPointsList().stream().map(PointSpec::getName).toList();
+return points.stream().sorted(Comparator.comparingInt(point -> names.contains(point.name()) ? names.indexOf(point.name()) : names.size())).toList();
+}
+
+private static int settings(Device device) {
+List<String> deadbands = device.points().stream().map(point -> Nameplate.deadband(point.name(), point.deadband())).toList();
+return Nameplate.settings(device.wakePeriod().toMillis(), device.onDemand(), device.allowanceUa(), deadbands);
+}
+
+private static PointSpec spec(Point point) {
         PointSpec.Builder spec = PointSpec.newBuilder()
                 .setName(point.name())
                 .setRole(PointSpec.Role.valueOf(point.role().name()))

@@ -164,7 +164,7 @@ public final class Explainer {
                 .setKind(device == null ? "bag" : "device")
                 .addItems(item(name, name));
         if (device != null) {
-            explanation.addAllFacts(DeviceStory.of(device, tenure, recent));
+            explanation.addAllFacts(DeviceStory.of(device, tenure));
         }
         List<String> users = tenure.plan().rules().values().stream()
                 .filter(rule -> rule.lines().stream().anyMatch(line -> name.equals(line.bag())))

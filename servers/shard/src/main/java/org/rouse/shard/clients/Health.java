@@ -85,7 +85,7 @@ public final class Health {
                         dueUs));
             }
         }
-        return status.addAllAlarms(deviceAlarms.list())
+        return status.addAllAlarms(deviceAlarms.list()).addAllAlarms(SiteAlarms.list(tenure, deviceAlarms))
                 .addAllAlarms(tenure.state().alarms().all());
     }
 

@@ -1,5 +1,6 @@
 package org.rouse.shard.clients;
 
+import org.rouse.shard.inspect.HoldRows;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -57,6 +58,7 @@ public final class Reads {
         int limit = read.getLimit() <= 0 ? DEFAULT_LIMIT : Math.min(read.getLimit(), HIGHEST_LIMIT);
         Parcel contents = new Parcel(READ_MIB, mostBytes);
         contents.add(name, bag, found, limit);
+contents.contents.getBagsBuilder(0).addAllHolds(HoldRows.of(tenure, name));
         answer(contents.reply("lower the limit or narrow the pattern"), reply);
     }
 

@@ -1,5 +1,7 @@
 package org.rouse.shard.inspect;
 
+import org.rouse.messages.proto.HoldRow;
+import java.util.List;
 import java.util.Comparator;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -62,7 +64,8 @@ public final class Inspector {
         switch (request.getView()) {
             case DEVICES -> devices(request, search).forEach(found::addDevices);
             case RULES -> rules(request, search).forEach(found::addRules);
-            case LOCKS -> locks(request, search).forEach(found::addLocks);
+            case HOLDS -> holds(request, search).forEach(found::addHolds);
+case LOCKS -> locks(request, search).forEach(found::addLocks);
             case BATTERIES -> batteries(request, search).forEach(found::addBatteries);
             case TIMELINES -> timelines(request, search).forEach(timeline -> found.addTimelines(timeline.summary()));
             case TIMELINE ->
@@ -101,7 +104,8 @@ public final class Inspector {
     private DeviceRow row(DeviceSpec device) {
         String name = device.getName();
         DeviceState state = tenure.state().device(name);
-        return DeviceRow.newBuilder()
+List<HoldRow> holds = HoldRows.of(tenure, name);
+return DeviceRow.newBuilder()
                 .setName(name)
                 .setCell(device.getCell())
                 .setHealth(health(name))
@@ -111,7 +115,7 @@ public final class Inspector {
                         .toList())
                 .setSampledUs(state.loggedSample() == 0 ? 0 : tenure.wallUs(state.sampledUs()))
                 .setLocks(participant.holders(name).size())
-                .setPending(state.pending().size())
+                .setPending(state.pending().size()).addAllOutputs(HoldRows.outputs(tenure, name, holds)).addAllHolds(holds)
                 .build();
     }
 
@@ -119,7 +123,8 @@ public final class Inspector {
     private long unchangedUs(String device) {
         Notes.Change change = tenure.state().notes().lastChange(device);
         long steadyUs = Math.max(tenure.state().device(device).diagnosedUs(), change == null ? 0 : change.steadyUs());
-        long changedUs =
+        steadyUs = Math.max(steadyUs, HoldRows.lastEndedUs(tenure.state().device(device), tenure.steadyUs()));
+long changedUs =
                 Math.max(tenure.wallUs(steadyUs), tenure.trace().usage(device).sampleLoggedUs());
         return Math.min(tenure.trace().countedUs(), tenure.loop().wallUs() - changedUs);
     }
@@ -129,7 +134,17 @@ public final class Inspector {
         return fitness == null ? "unknown" : fitness.toString();
     }
 
-    private Stream<RuleRow> rules(Inspect request, Search search) {
+    private Stream<HoldRow> holds(Inspect request, Search search) {
+Page<List<HoldRow>> page = new Page<>(Comparator.comparing(rows -> rows.get(0).getDevice()), request.getLimit());
+for (String device : tenure.plan().devices().keySet()) {
+List<HoldRow> rows = HoldRows.of(tenure, device).stream()
+.filter(row -> search.fits(() -> String.join(" ", device, row.getPoint(), row.getPriority(), row.getOwner()))).toList();
+if (!rows.isEmpty() && device.compareTo(request.getAfter()) > 0) { page.offer(rows); }
+}
+return page.rows().flatMap(List::stream);
+}
+
+private Stream<RuleRow> rules(Inspect request, Search search) {
         Set<String> throttled = firings.throttled().keySet();
         Function<Rule, String> state = rule -> tenure.state().notes().disabled(rule.name(), tenure.steadyUs()) != null
                 ? "disabled"

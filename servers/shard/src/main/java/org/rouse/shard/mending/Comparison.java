@@ -65,7 +65,9 @@ final class Comparison {
         this.cells = cells;
         for (DeviceSpec device : tenure.plan().devices().values()) {
             ArrayDeque<DeviceOp> questions = questions(device);
-            if (!questions.isEmpty()) {
+            if (!tenure.state().device(device.getName()).fits()) {
+findings.add(Finding.newBuilder().setDevice(device.getName()).setKind(Finding.Kind.REFUSES).build());
+} else if (!questions.isEmpty()) {
                 waiting++;
                 queuedByCell
                         .computeIfAbsent(device.getCell(), any -> new ArrayDeque<>())
@@ -175,7 +177,7 @@ final class Comparison {
                 .setFloor(inquiry.number)
                 .setPrepare(Prepare.newBuilder()
                         .setNumber(inquiry.number)
-                        .addOps(inquiry.questions.element())
+                        .addOps(tenure.state().device(inquiry.device.getName()).onDevice(inquiry.questions.element()))
                         .setEffort(Effort.newBuilder()
                                 .setTransaction(tenure.uniqueId())
                                 .setWidth(1)));

@@ -40,7 +40,8 @@ public final class Devices implements Cells.Listener {
     private final Reach reach;
     private final Ballots ballots;
     private final Offers offers;
-    private final Consumer<TxnId> onApplied;
+    private final Nameplates nameplates;
+private final Consumer<TxnId> onApplied;
     private final Map<String, Map<Long, Sample>> earlySamples = new HashMap<>();
     private final SampleFilter filter = new SampleFilter();
     /** The devices that have events which can expire, and a time before which none does. */
@@ -52,8 +53,8 @@ public final class Devices implements Cells.Listener {
             Orders orders,
             Reach reach,
             Ballots ballots,
-            Offers offers,
-            Consumer<TxnId> onApplied) {
+            Offers offers, Nameplates nameplates, Consumer<TxnId> onApplied) {
+this.nameplates = nameplates;
         this.offers = offers;
         this.tenure = tenure;
         this.holds = holds;
@@ -61,7 +62,12 @@ public final class Devices implements Cells.Listener {
         this.reach = reach;
         this.ballots = ballots;
         this.onApplied = onApplied;
-        for (String name : tenure.plan().devices().keySet()) {
+followPlan();
+}
+
+/** Finds the events that can expire, some of which may now be under other names. */
+public void followPlan() {
+for (String name : tenure.plan().devices().keySet()) {
             if (!tenure.state().device(name).expiries().isEmpty()) {
                 withEvents.put(name, Long.MIN_VALUE);
             }
@@ -115,7 +121,8 @@ public final class Devices implements Cells.Listener {
             return;
         }
         reach.heard(device);
-        if (item.hasJoin()) {
+nameplates.heard(device, state, item);
+if (item.hasJoin()) {
             join(device, state, item.getJoin());
         } else if (item.hasReachableMs()) {
             reach.reachable(device, item.getReachableMs());
@@ -148,9 +155,7 @@ public final class Devices implements Cells.Listener {
     private void join(DeviceSpec device, DeviceState state, long nonce) {
         if (state.incarnation() == 0 || state.mustJoin() || state.nonce() != nonce) {
             ballots.wiped(device);
-            if (!holds.on(device.getName()).isEmpty()) {
-                return;
-            }
+            if (!holds.on(device.getName()).isEmpty() || !state.fits()) { return; }
             earlySamples.remove(device.getName());
             for (Entry entry : tenure.state().shelves().entries(device.getName())) {
                 if (tenure.plan().role(device.getName(), entry.tuple()) == PointSpec.Role.EVENT) {
@@ -164,7 +169,7 @@ public final class Devices implements Cells.Listener {
                                     .setNonce(nonce)));
             tenure.wakeups().signal(device.getName());
         }
-        orders.welcome(device);
+        if (state.fits()) { orders.welcome(device); }
     }
 
     private void sample(DeviceSpec device, DeviceState state, Sample sample) {
@@ -178,7 +183,7 @@ public final class Devices implements Cells.Listener {
         }
         Map<Long, Sample> early = earlySamples.get(device.getName());
         for (Sample next = sample; next != null && next.getNumber() == state.loggedSample() + 1; ) {
-            log(device, state, next);
+            log(device, state, Nameplates.inPlan(state, next));
             next = early == null ? null : early.remove(state.loggedSample() + 1);
         }
         if (early != null && early.isEmpty()) {

@@ -1,5 +1,7 @@
 package org.rouse.shard.participant;
 
+import org.rouse.shard.state.ActuatorHolds;
+import org.rouse.shard.proto.Holding;
 import java.util.Set;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Commit;
@@ -49,7 +51,8 @@ final class Orders {
         tenure.trace().called(hold.branch.txn, hold.bag, hold.number);
         Prepare.Builder prepare =
                 Prepare.newBuilder().setNumber(hold.number).setAsk(hold.asked).setEffort(effort(hold.branch));
-        hold.toVoteOn().forEach(effect -> prepare.addOps(DeviceLines.op(device, effect, hold.branch.urgency)));
+        DeviceState state = tenure.state().device(device.getName());
+hold.toVoteOn().forEach(effect -> prepare.addOps(state.onDevice(DeviceLines.op(device, effect, hold.branch.urgency))));
         afterCommit(device, ShardItem.newBuilder().setPrepare(prepare));
     }
 
@@ -86,7 +89,7 @@ final class Orders {
                         .setLogged(tenure.state().device(device.getName()).loggedSample()));
     }
 
-    /** No part can commit until the device has accepted this, so every repeat of it says the same. */
+    /** No part can commit until the device has accepted this, so every repeat of it has the same tuples. */
     void welcome(DeviceSpec device) {
         DeviceState state = tenure.state().device(device.getName());
         Welcome.Builder welcome = Welcome.newBuilder().setNonce(state.nonce()).setIncarnation(state.incarnation());
@@ -95,20 +98,22 @@ final class Orders {
             PointSpec.Role role = device.getPoints(point).getRole();
             if (role == PointSpec.Role.ACTUATOR || role == PointSpec.Role.SLOT) {
                 welcome.addTuples(Welcome.Held.newBuilder()
-                        .setPoint(point)
+                        .setPoint(state.indexOnDevice(point))
                         .setId(entry.id())
                         .setValue(Protos.data(entry.tuple().get(1))));
             }
         }
-        for (Op hold : state.holds()) {
-            TupleData tuple = hold.getEntry().getTuple();
-            welcome.addTuples(Welcome.Held.newBuilder()
-                    .setPoint(Plan.pointIndex(device, Protos.value(tuple.getFields(0))))
-                    .setId(hold.getEntry().getId())
-                    .setValue(tuple.getFields(1))
-                    .setLevel(DeviceLines.level(hold.getPriority()))
-                    .setOwner(HoldTerms.digest(hold.getOwner())));
-        }
+for (Holding hold : state.holds()) {
+long leftMs = (ActuatorHolds.endsUs(hold) - tenure.steadyUs()) / 1000;
+if (!ActuatorHolds.isTimed(hold) || leftMs > 0) {
+Op op = hold.getOp();
+TupleData tuple = op.getEntry().getTuple();
+welcome.addTuples(Welcome.Held.newBuilder()
+.setPoint(state.indexOnDevice(Plan.pointIndex(device, Protos.value(tuple.getFields(0)))))
+.setId(op.getEntry().getId()).setValue(tuple.getFields(1)).setLevel(DeviceLines.level(op.getPriority()))
+.setOwner(HoldTerms.digest(op.getOwner())).setLastsMs(ActuatorHolds.isTimed(hold) ? (int) leftMs : 0));
+}
+}
         afterCommit(device, ShardItem.newBuilder().setWelcome(welcome));
     }
 

@@ -1,5 +1,6 @@
 package org.rouse.shard.state;
 
+import org.rouse.shard.proto.Holding;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,7 +81,8 @@ public final class BuildingImages {
                         .setCell(spec.getCell())
                         .setAddress(spec.getAddress()))
                 .setIncarnation(state.device(name).incarnation)
-                .addAllHolds(state.device(name).holds);
+                .addAllHolds(state.device(name).holds().stream().filter(hold -> !ActuatorHolds.isTimed(hold)).map(Holding::getOp).toList());
+if (state.device(name).fitting.hasNameplate()) { device.setNameplate(state.device(name).fitting.getNameplate()); }
         for (Entry entry : state.shelves.entries(name)) {
             if (state.plan.role(name, entry.tuple()) != PointSpec.Role.EVENT) {
                 device.addEntries(Protos.data(entry));

@@ -1,5 +1,6 @@
 package org.rouse.shard.state;
 
+import org.rouse.shard.proto.Fitting;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashSet;
@@ -37,7 +38,8 @@ final class DeviceFacts {
         device.loggedSample = 0;
         device.condition = Sample.Kind.FIT;
         settleAll(state, name);
-        restMomentary(state, name);
+interruptHolds(state, name);
+restMomentary(state, name);
         for (Entry entry : state.shelves.entries(name)) {
             if (state.plan.role(name, entry.tuple()) == PointSpec.Role.EVENT) {
                 state.take(name, entry.id());
@@ -51,8 +53,7 @@ final class DeviceFacts {
             if (point.getMomentary()) {
                 Tuple rest = Tuple.point(point.getName(), Protos.value(point.getInitial()));
                 DeviceState device = state.device(name);
-                device.holds.removeIf(
-                        hold -> Protos.tuple(hold.getEntry().getTuple()).get(0).equals(rest.get(0)));
+                device.holds = device.holds.without(hold -> ActuatorHolds.point(hold).equals(point.getName()));
                 if (state.shelves.entries(name).stream()
                         .noneMatch(entry -> entry.tuple().equals(rest))) {
                     state.shelves.replace(name, new Entry(DeviceTupleIds.put(device.nextNumber++, 0), rest));
@@ -73,6 +74,7 @@ final class DeviceFacts {
         }
         device.sampledUs = sampled.getTakenSteadyUs() - (sample.hasAfterPreviousMs() ? unseenUs : 0);
         state.staged.sweep(sampled.getDevice());
+if (sample.getKind() == Sample.Kind.BOOT) { interruptHolds(state, sampled.getDevice()); }
         switch (sample.getKind()) {
             case READING -> read(state, sampled.getDevice(), device, sample);
             case BOOT -> device.condition = Sample.Kind.FIT;
@@ -101,13 +103,29 @@ final class DeviceFacts {
         }
     }
 
-    static void claim(ShardState state, Op op) {
+    private static void interruptHolds(ShardState state, String name) {
+DeviceState device = state.device(name);
+if (!device.holds.all().isEmpty()) {
+device.holds = device.holds.interrupted(device.pending::containsKey);
+state.shelves.touch(name);
+}
+}
+
+/** The site no longer has the device. */
+static void forget(ShardState state, String name) {
+settleAll(state, name);
+HealthFacts.forget(state, name);
+DeviceState device = state.device(name);
+device.expiries.clear();
+device.holds = ActuatorHolds.NONE;
+device.fitting = Fitting.getDefaultInstance();
+}
+
+static void claim(ShardState state, Op op, long steadyUs) {
         if (state.plan.role(op.getBag(), Protos.tuple(op.getEntry().getTuple())) == PointSpec.Role.ACTUATOR) {
-            List<Op> holds = state.device(op.getBag()).holds;
-            holds.removeIf(hold -> Ops.replaces(op, hold));
-            if (op.getVerb() == Verb.HOLD && op.getLastsMs() == 0) {
-                holds.add(op);
-            }
+            DeviceState device = state.device(op.getBag());
+device.holds = device.holds.after(op, steadyUs);
+state.shelves.touch(op.getBag());
         }
     }
 
@@ -145,6 +163,7 @@ final class DeviceFacts {
         if (byUs > 0) {
             for (DeviceState device : state.devices.values()) {
                 device.outageUs += byUs;
+device.holds = device.holds.olderBy(byUs);
             }
         }
     }

@@ -1,5 +1,8 @@
 package org.rouse.shard.state;
 
+import org.rouse.messages.proto.DeviceOp;
+import org.rouse.shard.proto.Fitting;
+import org.rouse.shard.proto.Holding;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -36,8 +39,8 @@ public final class DeviceState {
     /** When each event that can expire does so, by its id. */
     final TreeMap<Long, Long> expiries = new TreeMap<>();
 
-    /** The holds on its outputs, for its snapshot. Only the device knows when a timed one ends, so those are left out. */
-    final List<Op> holds = new ArrayList<>(0);
+    ActuatorHolds holds = ActuatorHolds.NONE;
+Fitting fitting = Fitting.getDefaultInstance();
 
     private DeviceState() {}
 
@@ -62,9 +65,8 @@ public final class DeviceState {
         knowsShown = other.knowsShown;
         pending.putAll(other.pending);
         expiries.putAll(other.expiries);
-        if (!other.holds.isEmpty()) {
-            holds.addAll(other.holds);
-        }
+        holds = other.holds;
+fitting = other.fitting;
     }
 
     DeviceState(DeviceImage image) {
@@ -79,7 +81,9 @@ public final class DeviceState {
         overflows = image.getOverflows();
         outageUs = image.getOutageUs();
         nextNumber = image.getNextNumber();
-        holds.addAll(image.getHoldsList());
+        holds = new ActuatorHolds(image.getHoldingsList());
+for (Op hold : image.getHoldsList()) { holds = holds.after(hold, 0); }
+fitting = image.getFitting();
         image.getPendingList().forEach(part -> pending.put(part.getNumber(), part));
         image.getEventsList().forEach(event -> expiries.put(event.getId(), event.getExpiresSteadyUs()));
     }
@@ -97,7 +101,7 @@ public final class DeviceState {
                 .setOverflows(overflows)
                 .setOutageUs(outageUs)
                 .setNextNumber(nextNumber)
-                .addAllHolds(holds)
+                .addAllHoldings(holds.all()).setFitting(fitting)
                 .addAllPending(pending.values());
         expiries.forEach((id, atUs) ->
                 image.addEvents(DeviceImage.Event.newBuilder().setId(id).setExpiresSteadyUs(atUs)));
@@ -171,9 +175,33 @@ public final class DeviceState {
         return Collections.unmodifiableNavigableMap(pending);
     }
 
-    public List<Op> holds() {
-        return Collections.unmodifiableList(holds);
-    }
+    /** Among them are timed ones that have run out. */
+public List<Holding> holds() { return holds.all(); }
+
+/** Whether the device has the hold at this time, or will have once its part is applied. */
+public boolean keeps(Holding hold, long steadyUs) {
+return steadyUs < ActuatorHolds.endsUs(hold) || hold.getInterrupted() || pending.containsKey(hold.getOp().getNumber());
+}
+
+public Fitting fitting() { return fitting; }
+
+/** Whether its points are the site's, as far as it has told. */
+public boolean fits() { return !fitting.getOtherPoints(); }
+
+/** The index by which the device knows the point that has this one in the plan. */
+public int indexOnDevice(int point) {
+return fitting.getPlacesCount() == 0 ? point : fitting.getPlacesList().indexOf(point);
+}
+
+public DeviceOp onDevice(DeviceOp op) {
+return fitting.getPlacesCount() == 0 ? op : op.toBuilder().setPoint(indexOnDevice(op.getPoint())).build();
+}
+
+/** The plan's index for one of the device's, or -1 for a point that the plan has no place for. */
+public int indexInPlan(int onDevice) {
+if (!fits() || fitting.getPlacesCount() == 0) { return fits() ? onDevice : -1; }
+return onDevice >= 0 && onDevice < fitting.getPlacesCount() ? fitting.getPlaces(onDevice) : -1;
+}
 
     public Map<Long, Long> expiries() {
         return Collections.unmodifiableMap(expiries);

@@ -18,7 +18,7 @@ final class Installation {
     private Installation() {}
 
     static void install(ShardState state, Plan plan) {
-        Plan old = state.plan;
+        Plan old = Renames.carryOut(state, state.plan, plan);
         state.plan = plan;
         state.roll = null;
         state.shelves.exported = plan.exported();
@@ -46,58 +46,12 @@ final class Installation {
         }
         for (String name : old.devices().keySet()) {
             if (!plan.devices().containsKey(name)) {
-                DeviceFacts.settleAll(state, name);
-                HealthFacts.forget(state, name);
-                state.device(name).expiries.clear();
-                state.device(name).holds.clear();
+                DeviceFacts.forget(state, name);
             }
         }
-        plan.devices().values().forEach(device -> install(state, old, device));
+        plan.devices().values().forEach(device -> DeviceInstallation.install(state, old, device));
         plan.exported().stream().filter(bag -> !old.exported().contains(bag)).forEach(state.shelves::feedWhole);
         state.staged.followPlan();
-    }
-
-    private static void install(ShardState state, Plan old, DeviceSpec device) {
-        String name = device.getName();
-        DeviceSpec before = old.devices().get(name);
-        if (before != null && before.getReplacements() != device.getReplacements()) {
-            MendingFacts.fence(state, name, 0);
-        }
-        if (before != null && before.getPointsList().equals(device.getPointsList())) {
-            return;
-        }
-        state.devices.computeIfAbsent(name, any -> DeviceState.unheard());
-        state.device(name).nextNumber = Math.max(state.device(name).nextNumber, state.epoch.leastPartNumber());
-        state.shelves.bags.putIfAbsent(name, new Bag());
-        state.device(name)
-                .holds
-                .removeIf(hold ->
-                        state.plan.role(name, Protos.tuple(hold.getEntry().getTuple())) != PointSpec.Role.ACTUATOR);
-        for (Entry entry : state.shelves.entries(name)) {
-            if (old.role(name, entry.tuple()) != state.plan.role(name, entry.tuple())) {
-                state.take(name, entry.id());
-            }
-        }
-        for (int index = 0; index < device.getPointsCount(); index++) {
-            PointSpec point = device.getPoints(index);
-            boolean commanded = point.getRole() == PointSpec.Role.ACTUATOR || point.getRole() == PointSpec.Role.SLOT;
-            if (commanded && point.hasInitial()) {
-                Tuple tuple = Tuple.point(point.getName(), Protos.value(point.getInitial()));
-                if (old.role(name, tuple) != point.getRole()) {
-                    state.shelves.add(name, new Entry(unusedId(state, name, index), tuple));
-                }
-            }
-        }
-    }
-
-    /** Points that an edit has moved may still hold the tuple of this index. */
-    private static long unusedId(ShardState state, String device, int point) {
-        Bag bag = requireNonNull(state.shelves.bag(device));
-        int index = point;
-        while (bag.get(DeviceTupleIds.initial(index)) != null) {
-            index++;
-        }
-        return DeviceTupleIds.initial(index);
     }
 
     /** Negative, so as not to meet a leader's ids, and different if the bag is dropped and made again. */

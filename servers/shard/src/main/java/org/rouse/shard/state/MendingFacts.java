@@ -1,5 +1,6 @@
 package org.rouse.shard.state;
 
+import org.rouse.shard.proto.Fitted;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.EntryData;
@@ -81,7 +82,7 @@ final class MendingFacts {
     private static void load(ShardState state, BuildingImage image, long steadyUs) {
         for (BuildingImage.Device device : image.getDevicesList()) {
             if (state.plan.devices().containsKey(device.getUnit().getDevice())) {
-                load(state, device.getUnit().getDevice(), device);
+                load(state, device.getUnit().getDevice(), device, steadyUs);
             }
         }
         state.devices.values().forEach(device -> device.knowsShown = false);
@@ -100,12 +101,15 @@ final class MendingFacts {
         }
     }
 
-    private static void load(ShardState state, String name, BuildingImage.Device image) {
+    private static void load(ShardState state, String name, BuildingImage.Device image, long steadyUs) {
         DeviceState device = state.device(name);
         device.incarnation = Math.max(device.incarnation, image.getIncarnation());
         device.expiries.clear();
-        device.holds.clear();
-        image.getHoldsList().forEach(hold -> DeviceFacts.claim(state, hold));
+        device.holds = ActuatorHolds.NONE;
+if (image.hasNameplate() && !device.fitting.hasNameplate()) {
+Fittings.fit(state, Fitted.newBuilder().setDevice(name).setNameplate(image.getNameplate()).build());
+}
+        image.getHoldsList().forEach(hold -> DeviceFacts.claim(state, hold, steadyUs));
         state.shelves.reset(name);
         for (EntryData entry : image.getEntriesList()) {
             PointSpec.Role role = state.plan.role(name, Protos.tuple(entry.getTuple()));

@@ -78,7 +78,8 @@ public final class ShardState {
             case INSTALLED -> Installation.install(this, new Plan(fact.getInstalled(), plan.rules()));
             case SERVED -> cells.put(fact.getServed().getCell(), fact.getServed());
             case JOINED -> DeviceFacts.join(this, fact.getJoined());
-            case SAMPLED -> DeviceFacts.sample(this, fact.getSampled());
+            case FITTED -> Fittings.fit(this, fact.getFitted());
+case SAMPLED -> DeviceFacts.sample(this, fact.getSampled());
             case EXPIRED ->
                 take(fact.getExpired().getDevice(), fact.getExpired().getId());
             case TICKED ->

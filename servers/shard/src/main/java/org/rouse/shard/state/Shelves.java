@@ -149,7 +149,10 @@ public final class Shelves implements Bags {
         feed.add(name, whole(name).setWhole(true));
     }
 
-    /** Ends a fact, and names the bags that it changed. */
+    /** Something has changed about the bag that is none of its tuples. */
+void touch(String name) { changed.add(name); }
+
+/** Ends a fact, and names the bags that it changed. */
     void endFact(Consumer<String> onChange) {
         feed.endFact();
         changed.forEach(onChange);

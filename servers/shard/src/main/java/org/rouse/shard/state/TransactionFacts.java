@@ -143,7 +143,7 @@ final class TransactionFacts {
                     state.shelves.add(put.bag(), put.entry());
                 }
             } else {
-                DeviceFacts.claim(state, op);
+                DeviceFacts.claim(state, op, steadyUs);
             }
             if (op.getNumber() > 0 && state.plan.devices().containsKey(op.getBag())) {
                 DeviceFacts.pend(state, op.getBag(), pending(op, txn, urgency, steadyUs));

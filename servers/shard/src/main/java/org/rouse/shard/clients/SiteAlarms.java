@@ -1,0 +1,54 @@
+package org.rouse.shard.clients;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.Op;
+import org.rouse.rules.Owners;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Holding;
+import org.rouse.shard.state.ActuatorHolds;
+import org.rouse.shard.state.DeviceState;
+
+/** The alarms about devices that an edit of the site has left behind, though they work on. */
+final class SiteAlarms {
+    private SiteAlarms() {}
+
+    static List<Alarm> list(Tenure tenure, DeviceAlarms maker) {
+        List<Alarm> alarms = new ArrayList<>();
+        List<DeviceState> roll = tenure.state().roll();
+        for (int index = 0; index < roll.size(); index++) {
+            DeviceState state = roll.get(index);
+            DeviceSpec device = tenure.plan().source().getDevices(index);
+            if (state.fits() && state.fitting().getOtherSettings()) {
+                alarms.add(maker.alarm(
+                        "settings",
+                        device.getName(),
+                        "it goes by another wake period, receiver, allowance or deadband than the site's; install it again",
+                        state.diagnosedUs()));
+            }
+            state.holds().stream()
+                    .filter(hold -> isOrphan(hold, device))
+                    .findFirst()
+                    .ifPresent(hold -> alarms.add(maker.alarm(
+                            "orphan",
+                            device.getName(),
+                            hold.getOp().getOwner() + " holds its " + ActuatorHolds.point(hold)
+                                    + ", and the site no longer has that owner; see 'rouse holds'",
+                            hold.getSinceSteadyUs())));
+        }
+        return alarms;
+    }
+
+    private static boolean isOrphan(Holding hold, DeviceSpec device) {
+        Op op = hold.getOp();
+        return !ActuatorHolds.isTimed(hold)
+                && !op.getOwner().isEmpty()
+                && !Owners.isClient(op.getOwner())
+                && device.getClaimsList().stream()
+                        .noneMatch(claim -> claim.getOwner().equals(op.getOwner())
+                                && claim.getPriority() == op.getPriority()
+                                && claim.getPoint().equals(ActuatorHolds.point(hold)));
+    }
+}

@@ -1,0 +1,110 @@
+package org.rouse.shard.home;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Op;
+import org.rouse.rules.Expression;
+import org.rouse.rules.Limits;
+import org.rouse.rules.Line;
+import org.rouse.rules.Owners;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Decided;
+import org.rouse.shard.proto.Holding;
+import org.rouse.shard.state.ActuatorHolds;
+import org.rouse.shard.state.DeviceState;
+import org.rouse.tuples.Value;
+
+/**
+ * Releases each long hold when its time is up. Its device has mostly done so already, but one that lost power, or was late
+ * to get the hold, has not. The release is an ordinary transaction, and is tried until it commits or the hold is replaced.
+ */
+public final class HoldEndings {
+    private static final long LOOK_EVERY_US = 500_000;
+    private static final int MOST_DOUBLINGS = 9;
+
+    private final Tenure tenure;
+    private final Home home;
+    private final Map<Op, Ending> endings = new HashMap<>();
+    private long lookedUs;
+
+    public HoldEndings(Tenure tenure, Home home) {
+        this.tenure = tenure;
+        this.home = home;
+    }
+
+    public void tick() {
+        long nowUs = tenure.steadyUs();
+        if (nowUs - lookedUs < LOOK_EVERY_US || tenure.halted() != null) {
+            return;
+        }
+        lookedUs = nowUs;
+        Set<Op> due = new HashSet<>();
+        for (DeviceState device : tenure.state().roll()) {
+            for (Holding hold : device.holds()) {
+                if (!ActuatorHolds.isBrief(hold) && ActuatorHolds.endsUs(hold) <= nowUs) {
+                    due.add(hold.getOp());
+                    endings.computeIfAbsent(hold.getOp(), op -> new Ending(op, ActuatorHolds.point(hold)))
+                            .tryIfDue(device);
+                }
+            }
+        }
+        endings.keySet().retainAll(due);
+    }
+
+    private final class Ending implements Work.Owner {
+        private final Op hold;
+        private final String point;
+        private boolean running;
+        private int failures;
+        private long notBeforeUs = Long.MIN_VALUE;
+        private long sampleAtLastTry;
+
+        Ending(Op hold, String point) {
+            this.hold = hold;
+            this.point = point;
+        }
+
+        /** News from the device, such as a boot or the end of an override, cuts the pause short. */
+        void tryIfDue(DeviceState device) {
+            if (running || (tenure.steadyUs() < notBeforeUs && device.loggedSample() == sampleAtLastTry)) {
+                return;
+            }
+            running = true;
+            sampleAtLastTry = device.loggedSample();
+            List<Expression> fields = List.of(new Expression.Literal(Value.of(point)));
+            Line release = new Line.Put(Line.Write.RELEASE, hold.getBag(), fields, Duration.ZERO, 0, hold.getOwner());
+            Decided cause = Decided.newBuilder()
+                    .setDecision(Decision.newBuilder().setRule(Owners.TIME_IS_UP))
+                    .build();
+            home.begin(
+                    new Work(
+                            new Program(List.of(), List.of(release)),
+                            Map.of(),
+                            hold.getPriority(),
+                            Limits.DEADLINE,
+                            tenure.loop().wallUs(),
+                            cause,
+                            this),
+                    null);
+        }
+
+        /** The owner may have held the output afresh meanwhile. */
+        @Override
+        public boolean stillWants() {
+            return tenure.state().device(hold.getBag()).holds().stream()
+                    .anyMatch(now -> now.getOp().equals(hold));
+        }
+
+        @Override
+        public void ended(Transaction transaction, @Nullable Decision decision) {
+            running = false;
+            notBeforeUs = tenure.steadyUs() + (LOOK_EVERY_US << Math.min(failures++, MOST_DOUBLINGS));
+        }
+    }
+}

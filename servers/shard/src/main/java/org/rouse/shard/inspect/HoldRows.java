@@ -1,0 +1,77 @@
+package org.rouse.shard.inspect;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.HoldRow;
+import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.TupleData;
+import org.rouse.rules.Priority;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Holding;
+import org.rouse.shard.state.ActuatorHolds;
+import org.rouse.shard.state.DeviceState;
+
+/** A device's holds and outputs, as people are shown them. */
+public final class HoldRows {
+    private static final Comparator<Holding> MOST_URGENT_FIRST = Comparator.<Holding, Priority>comparing(
+                    hold -> Priority.valueOf(hold.getOp().getPriority().name()))
+            .thenComparingLong(hold -> -hold.getOp().getEntry().getId());
+
+    private HoldRows() {}
+
+    /** The most urgent first. A bag that is no device's has none. */
+    public static List<HoldRow> of(Tenure tenure, String bag) {
+        DeviceState device = tenure.plan().devices().containsKey(bag) ? tenure.state().device(bag) : null;
+        if (device == null || device.holds().isEmpty()) {
+            return List.of();
+        }
+        List<HoldRow> rows = new ArrayList<>();
+        Set<String> points = new HashSet<>();
+        for (Holding hold : device.holds().stream().sorted(MOST_URGENT_FIRST).toList()) {
+            if (device.keeps(hold, tenure.steadyUs())) {
+                Op op = hold.getOp();
+                rows.add(HoldRow.newBuilder()
+                        .setDevice(bag)
+                        .setPoint(ActuatorHolds.point(hold))
+                        .setValue(op.getEntry().getTuple().getFields(1))
+                        .setPriority(op.getPriority().name().toLowerCase(Locale.ROOT))
+                        .setOwner(op.getOwner())
+                        .setInForce(points.add(ActuatorHolds.point(hold)))
+                        .setSinceUs(hold.getSinceSteadyUs() <= 0 ? 0 : tenure.wallUs(hold.getSinceSteadyUs()))
+                        .setUntilUs(ActuatorHolds.isTimed(hold) ? tenure.wallUs(ActuatorHolds.endsUs(hold)) : 0)
+                        .build());
+            }
+        }
+        return rows;
+    }
+
+    static List<TupleData> outputs(Tenure tenure, String device, List<HoldRow> holds) {
+        return tenure.state().shelves().entries(device).stream()
+                .filter(entry -> tenure.plan().role(device, entry.tuple()) == PointSpec.Role.ACTUATOR)
+                .map(entry -> inForce(Protos.data(entry.tuple()), holds))
+                .toList();
+    }
+
+    /** When a timed hold of the device last ran out, on the steady clock, or zero. No fact marks that moment. */
+    static long lastEndedUs(DeviceState device, long nowUs) {
+        return device.holds().stream()
+                .mapToLong(ActuatorHolds::endsUs)
+                .filter(endsUs -> endsUs <= nowUs)
+                .max()
+                .orElse(0);
+    }
+
+    private static TupleData inForce(TupleData base, List<HoldRow> holds) {
+        return holds.stream()
+                .filter(hold -> hold.getPoint().equals(base.getFields(0).getText()))
+                .findFirst()
+                .map(hold -> base.toBuilder().setFields(1, hold.getValue()).build())
+                .orElse(base);
+    }
+}

@@ -1,0 +1,115 @@
+package org.rouse.shard.state;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.PointSpec;
+import org.rouse.shard.proto.Fitting;
+import org.rouse.tuples.Bag;
+import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.Entry;
+import org.rouse.tuples.Tuple;
+import org.rouse.tuples.Value;
+
+/**
+ * Moves one device to a new version of the site. Wherever that leaves the device's memory at odds with the shard's, the
+ * device must join again, and so takes the shard's.
+ */
+final class DeviceInstallation {
+    private final ShardState state;
+    private final @Nullable DeviceSpec before;
+    private final DeviceSpec spec;
+    private final String name;
+
+    private DeviceInstallation(ShardState state, @Nullable DeviceSpec before, DeviceSpec spec) {
+        this.state = state;
+        this.before = before;
+        this.spec = spec;
+        this.name = spec.getName();
+    }
+
+    static void install(ShardState state, Plan old, DeviceSpec spec) {
+        DeviceSpec before = old.devices().get(spec.getName());
+        if (!spec.equals(before)) {
+            new DeviceInstallation(state, before, spec).install();
+        }
+    }
+
+    private void install() {
+        DeviceState device = state.devices.computeIfAbsent(name, any -> DeviceState.unheard());
+        if (before == null ? spec.getReturning() : isElsewhere(before)) {
+            MendingFacts.fence(state, name, 0);
+            device.fitting = Fitting.getDefaultInstance();
+        }
+        if (before == null || !before.getPointsList().equals(spec.getPointsList())) {
+            device.nextNumber = Math.max(device.nextNumber, state.epoch.leastPartNumber());
+            state.shelves.bags.putIfAbsent(name, new Bag());
+            device.holds = device.holds.without(hold -> !stays(Value.of(ActuatorHolds.point(hold))));
+            for (Entry entry : state.shelves.entries(name)) {
+                if (!stays(entry.tuple().get(0))) {
+                    state.take(name, entry.id());
+                }
+            }
+            for (int index = 0; index < spec.getPointsCount(); index++) {
+                giveFirstTuple(index);
+            }
+        }
+        Fittings.followPlan(state, spec);
+    }
+
+    private boolean isElsewhere(DeviceSpec earlier) {
+        return earlier.getReplacements() != spec.getReplacements()
+                || (!isFirstFormat() && !earlier.getCell().equals(spec.getCell()));
+    }
+
+    /** Whether the point still holds what it held. */
+    private boolean stays(Value point) {
+        PointSpec was = named(before, point);
+        PointSpec is = named(spec, point);
+        return was != null
+                && is != null
+                && was.getRole() == is.getRole()
+                && (isFirstFormat() || was.getType() == is.getType());
+    }
+
+    private void giveFirstTuple(int index) {
+        PointSpec point = spec.getPoints(index);
+        boolean isActuator = point.getRole() == PointSpec.Role.ACTUATOR;
+        if (!point.hasInitial() || (!isActuator && point.getRole() != PointSpec.Role.SLOT)) {
+            return;
+        }
+        Tuple tuple = Tuple.point(point.getName(), Protos.value(point.getInitial()));
+        if (!stays(tuple.get(0))) {
+            state.shelves.add(name, new Entry(unusedId(index), tuple));
+        } else if (isActuator
+                && !isFirstFormat()
+                && state.shelves.entries(name).stream()
+                        .noneMatch(entry -> entry.tuple().get(0).equals(tuple.get(0)))) {
+            // The site has only now given it an initial value, and a device takes no hold without one.
+            state.shelves.add(name, new Entry(unusedId(index), tuple));
+            MendingFacts.fence(state, name, 0);
+        }
+    }
+
+    /** A log of version 0.1.0 must lead to the state that it led to then. */
+    private boolean isFirstFormat() {
+        return spec.getSettings() == 0;
+    }
+
+    /** Points that an edit has moved may still hold the tuple of this index. */
+    private long unusedId(int point) {
+        Bag bag = requireNonNull(state.shelves.bag(name));
+        int index = point;
+        while (bag.get(DeviceTupleIds.initial(index)) != null) {
+            index++;
+        }
+        return DeviceTupleIds.initial(index);
+    }
+
+    private static @Nullable PointSpec named(@Nullable DeviceSpec device, Value point) {
+        int index = device == null ? -1 : Plan.pointIndex(device, point);
+        return device == null || index < 0 ? null : device.getPoints(index);
+    }
+}

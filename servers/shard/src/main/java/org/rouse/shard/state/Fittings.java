@@ -1,0 +1,75 @@
+package org.rouse.shard.state;
+
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.ValueData;
+import org.rouse.shard.proto.Fitted;
+import org.rouse.shard.proto.Fitting;
+import org.rouse.tuples.Nameplate;
+import org.rouse.tuples.Value;
+
+/**
+ * Compares what a device was installed with and what the site says of it. A point is known by its name, so the order in
+ * which either has them means nothing. A device that comes to fit again must join again, since the shard has passed over
+ * its samples meanwhile, and may have changed its bag.
+ */
+final class Fittings {
+    private Fittings() {}
+
+    static void fit(ShardState state, Fitted fitted) {
+        DeviceState device = state.device(fitted.getDevice());
+        DeviceSpec spec = state.plan.devices().get(fitted.getDevice());
+        if (spec != null) {
+            Fitting before = device.fitting;
+            device.fitting = compare(spec, fitted.getNameplate());
+            if (fitted.getJoined() && device.fits() && !before.getPlacesList().equals(device.fitting.getPlacesList())) {
+                MendingFacts.fence(state, spec.getName(), 0);
+            }
+        }
+    }
+
+    static void followPlan(ShardState state, DeviceSpec spec) {
+        DeviceState device = state.device(spec.getName());
+        if (device.fitting.hasNameplate()) {
+            boolean fitted = device.fits();
+            device.fitting = compare(spec, device.fitting.getNameplate());
+            if (!fitted && device.fits()) {
+                MendingFacts.fence(state, spec.getName(), 0);
+            }
+        }
+    }
+
+    static Fitting compare(DeviceSpec spec, ValueData told) {
+        Nameplate nameplate = Nameplate.of(Protos.value(told));
+        List<Nameplate.Rating> points = spec.getPointsList().stream().map(Fittings::rating).toList();
+        Fitting.Builder fitting = Fitting.newBuilder()
+                .setNameplate(told)
+                .setOtherPoints(nameplate.points() != Nameplate.of(points, 0).points())
+                .setOtherSettings(spec.getSettings() != 0 && spec.getSettings() != nameplate.settings());
+        int[] places = nameplate.placesIn(points.stream().map(Nameplate.Rating::name).toList());
+        if (!fitting.getOtherPoints() && !Arrays.equals(places, IntStream.range(0, places.length).toArray())) {
+            Arrays.stream(places).forEach(fitting::addPlaces);
+        }
+        return fitting.build();
+    }
+
+    private static Nameplate.Rating rating(PointSpec point) {
+        return new Nameplate.Rating(
+                point.getName(),
+                point.getRole().name(),
+                point.getType().name(),
+                point.hasMin() ? number(point.getMin()) : null,
+                point.hasMax() ? number(point.getMax()) : null,
+                point.getExpiresMs());
+    }
+
+    private static @Nullable BigDecimal number(ValueData value) {
+        return Protos.value(value) instanceof Value.Decimal decimal ? decimal.number() : null;
+    }
+}

@@ -1,0 +1,74 @@
+package org.rouse.shard.state;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.tuples.Bag;
+
+/** Devices that a new plan calls by other names. An address in a cell only ever belongs to one piece of hardware. */
+public final class Renames {
+    private Renames() {}
+
+    /** The new names, by the old. */
+    public static Map<String, String> between(BuildingPlan old, BuildingPlan plan) {
+        Map<List<?>, String> oldNames = new HashMap<>();
+        old.getDevicesList().forEach(device -> oldNames.put(place(device), device.getName()));
+        Map<String, String> renames = new LinkedHashMap<>();
+        for (DeviceSpec device : plan.getDevicesList()) {
+            String oldName = oldNames.get(place(device));
+            if (oldName != null && !oldName.equals(device.getName())) {
+                renames.put(oldName, device.getName().intern());
+            }
+        }
+        return renames;
+    }
+
+    /**
+     * Moves all that the shard knows of those devices, and gives the old plan as it would have been with their new names. A
+     * device that had one of those names and has no other is gone.
+     */
+    static Plan carryOut(ShardState state, Plan old, Plan plan) {
+        Map<String, String> renames = between(old.source(), plan.source());
+        if (renames.isEmpty()) {
+            return old;
+        }
+        BuildingPlan.Builder renamed = old.source().toBuilder().clearDevices();
+        for (DeviceSpec device : old.devices().values()) {
+            String name = device.getName();
+            if (renames.containsKey(name) || !renames.containsValue(name)) {
+                renamed.addDevices(device.toBuilder().setName(renames.getOrDefault(name, name)));
+            } else {
+                DeviceFacts.forget(state, name);
+            }
+        }
+        Map<String, DeviceState> devices = new LinkedHashMap<>();
+        Map<String, Bag> bags = new LinkedHashMap<>();
+        renames.forEach((from, to) -> {
+            HealthFacts.forget(state, from);
+            DeviceState left = state.device(from);
+            devices.put(to, new DeviceState(left));
+            bags.put(to, state.shelves.bags.remove(from));
+            left.pending.clear();
+            left.expiries.clear();
+            left.holds = ActuatorHolds.NONE;
+        });
+        devices.forEach((name, device) -> device.holds = device.holds.on(name));
+        state.devices.putAll(devices);
+        state.shelves.bags.putAll(bags);
+        bags.keySet().stream().filter(old.exported()::contains).forEach(state.shelves::feedWhole);
+        state.pending.values().forEach(waiting -> {
+            List<String> names = waiting.stream().map(name -> renames.getOrDefault(name, name)).toList();
+            waiting.clear();
+            waiting.addAll(names);
+        });
+        state.staged.rename(renames);
+        return new Plan(renamed.build(), old.rules());
+    }
+
+    private static List<?> place(DeviceSpec device) {
+        return List.of(device.getCell(), device.getAddress());
+    }
+}
