@@ -71,7 +71,8 @@ final class FakeCoordinator implements Coordinator {
     }
 
     @Override
-    public CompletableFuture<AppliedSite> apply(SiteFiles files, String who, String why, long base, List<Unit> units) {
+    public CompletableFuture<AppliedSite> apply(
+            SiteFiles files, String who, String why, long base, List<Unit> units, boolean abandonsHolds) {
         if (files.files().isEmpty()) {
             return failedFuture(new MistakeException(List.of("devices.csv: missing", "points.csv: missing")));
         }

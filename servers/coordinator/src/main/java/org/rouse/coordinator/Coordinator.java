@@ -36,11 +36,15 @@ public interface Coordinator {
 
     /** The same, but a mistake if {@code base} is not zero and another version is in force. */
     default CompletableFuture<AppliedSite> apply(SiteFiles files, String who, String why, long base) {
-        return apply(files, who, why, base, List.of());
+        return apply(files, who, why, base, List.of(), false);
     }
 
-    /** The same, and each of these units becomes its device unless the cluster knows that one or a later. */
-    CompletableFuture<AppliedSite> apply(SiteFiles files, String who, String why, long base, List<Unit> units);
+    /**
+     * The same, and each of these units becomes its device unless the cluster knows that one or a later. A change that would
+     * leave a hold with no rule to end it is a mistake, unless it {@code abandonsHolds}.
+     */
+    CompletableFuture<AppliedSite> apply(
+            SiteFiles files, String who, String why, long base, List<Unit> units, boolean abandonsHolds);
 
     /** The versions of the site that the catalog still keeps, oldest first. */
     CompletableFuture<List<SiteVersion>> versions();

@@ -115,7 +115,8 @@ public final class CoordinatorNode implements Coordinator {
     }
 
     @Override
-    public CompletableFuture<AppliedSite> apply(SiteFiles files, String who, String why, long base, List<Unit> units) {
+    public CompletableFuture<AppliedSite> apply(
+            SiteFiles files, String who, String why, long base, List<Unit> units, boolean abandonsHolds) {
         if (who.length() > MOST_NOTE_CHARS || why.length() > MOST_NOTE_CHARS) {
             return CompletableFuture.failedFuture(
                     new MistakeException("who and why have at most " + MOST_NOTE_CHARS + " characters each"));
@@ -127,6 +128,7 @@ public final class CoordinatorNode implements Coordinator {
                     .setWhy(why)
                     .setBase(base)
                     .addAllUnits(units)
+                    .setAbandonHolds(abandonsHolds)
                     .setSource(Packing.pack(files));
             ask(CatalogRequest.newBuilder().setApply(site), done, reply -> done.complete(applied(reply.getApplied())));
         });

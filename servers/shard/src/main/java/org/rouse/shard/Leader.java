@@ -1,7 +1,5 @@
 package org.rouse.shard;
 
-import org.rouse.shard.home.HoldEndings;
-import org.rouse.shard.state.Renames;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -26,6 +24,7 @@ import org.rouse.shard.firing.Feeds;
 import org.rouse.shard.firing.Firings;
 import org.rouse.shard.firing.HealthBag;
 import org.rouse.shard.home.FollowUps;
+import org.rouse.shard.home.HoldEndings;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.inspect.Inspector;
 import org.rouse.shard.leading.Peers;
@@ -39,6 +38,7 @@ import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.PeerBatch;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.TookOver;
+import org.rouse.shard.state.Renames;
 import org.rouse.shard.state.ShardState;
 
 /**
@@ -59,7 +59,7 @@ final class Leader {
     private final Participant participant;
     private final Home home;
     private final FollowUps followUps;
-private final HoldEndings holdEndings;
+    private final HoldEndings holdEndings;
     private final Firings firings;
     private final Feeds feeds;
     private final ClockBag clock;
@@ -95,7 +95,7 @@ private final HoldEndings holdEndings;
         firings = new Firings(tenure, home, random);
         followUps = new FollowUps(tenure, home, firings::followedUp);
         holdEndings = new HoldEndings(tenure, home);
-feeds = new Feeds(tenure, peers, firings);
+        feeds = new Feeds(tenure, peers, firings);
         clock = new ClockBag(tenure, participant, firings);
         healthBag = new HealthBag(tenure, cells, participant);
         mender = new Mender(tenure, cells, healthBag, participant::hasForeignBranches);
@@ -150,15 +150,19 @@ feeds = new Feeds(tenure, peers, firings);
     }
 
     /** A transaction that has a device under its old name must end first, or its commit would not find the device. */
-void install(BuildingPlan plan) {
+    void install(BuildingPlan plan) {
         tenure.agenda().run(() -> {
-            if (plan.getVersion() <= tenure.plan().source().getVersion()) { return; }
-if (participant.sweeps().vacate(Renames.between(tenure.plan().source(), plan).keySet())) {
-tenure.log().record(Fact.newBuilder().setInstalled(plan));
-followPlan();
-} else {
-tenure.agenda().after(TICK_US, () -> install(plan));
-}
+            if (plan.getVersion() <= tenure.plan().source().getVersion()) {
+                return;
+            }
+            if (participant
+                    .sweeps()
+                    .vacate(Renames.between(tenure.plan().source(), plan).keySet())) {
+                tenure.log().record(Fact.newBuilder().setInstalled(plan));
+                followPlan();
+            } else {
+                tenure.agenda().after(TICK_US, () -> install(plan));
+            }
         });
     }
 
@@ -243,7 +247,7 @@ tenure.agenda().after(TICK_US, () -> install(plan));
     private void followPlan() {
         cells.followPlan();
         participant.sweeps().followPlan();
-participant.devices().followPlan();
+        participant.devices().followPlan();
         clock.followPlan();
         healthBag.followPlan();
         firings.followPlan();
@@ -258,7 +262,7 @@ participant.devices().followPlan();
         participant.tick();
         home.tick();
         followUps.tick();
-holdEndings.tick();
+        holdEndings.tick();
         feeds.tick();
         mender.tick();
         tenure.log().keepTime();

@@ -28,7 +28,7 @@ final class DebugPort implements DeviceLog {
     private static final long NO_STAMP = Long.MIN_VALUE;
 
     private final Agenda agenda;
-    private final Provisioning device;
+    private Provisioning device;
     private final Bench bench;
     private final LongConsumer unavoidable;
     private final Map<Long, Integer> rows = new LinkedHashMap<>();
@@ -168,6 +168,10 @@ final class DebugPort implements DeviceLog {
         bench.recorder()
                 .write(DeviceLine.sample(
                         agenda.wallUs(), device.name(), reading.mark(), tuple(reading.point(), reading.value())));
+    }
+
+    void reinstalled(Provisioning now) {
+        device = now;
     }
 
     void wiped() {

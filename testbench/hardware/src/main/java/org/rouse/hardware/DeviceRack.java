@@ -47,6 +47,12 @@ public final class DeviceRack {
         return station;
     }
 
+    /** Does an installer's job on a device that is here already. */
+    public void reinstall(DeviceSetup setup) {
+        SimulatedDevice device = named(setup.provisioning().name());
+        agenda.input(() -> device.reinstall(setup));
+    }
+
     public Set<String> names() {
         return devices.keySet();
     }

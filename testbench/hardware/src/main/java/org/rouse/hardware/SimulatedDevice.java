@@ -21,7 +21,7 @@ import org.rouse.wire.WakeAddress;
 /** What lasts of a device across power cuts: its room, outputs, flash, crystal and meter. The rest is its board. */
 final class SimulatedDevice implements Station {
     private final Agenda agenda;
-    private final Provisioning provisioning;
+    private Provisioning provisioning;
     private final Bench bench;
     private final FrameFormat format;
     private final Antenna antenna;
@@ -29,8 +29,8 @@ final class SimulatedDevice implements Station {
     private final DebugPort log;
     private final long driftPpb;
     private final long phaseUs;
-    private final @Nullable Reading[] room;
-    private final @Nullable Value[] outputs;
+    private @Nullable Reading[] room = {};
+    private @Nullable Value[] outputs = {};
     private Meter meter = new Meter();
     private @Nullable PoweredBoard board;
     private int powerCuts = 1;
@@ -51,9 +51,34 @@ final class SimulatedDevice implements Station {
         }
         this.driftPpb = bench.random().nextLong(-Physics.MAX_DRIFT_PPB, Physics.MAX_DRIFT_PPB + 1);
         this.phaseUs = bench.random().nextLong(provisioning.wakePeriodUs());
+        connect(setup);
+    }
+
+    /** Burns other settings in, with the power off. Its flash stays, and so do the room and the outputs that it still has. */
+    void reinstall(DeviceSetup setup) {
+        cutPower(false);
+        List<String> names = provisioning.points().stream().map(Point::name).toList();
+        @Nullable Reading[] oldRoom = room;
+        @Nullable Value[] oldOutputs = outputs;
+        if (provisioning.flashDigest() != setup.provisioning().flashDigest()) {
+            log.wiped();
+        }
+        provisioning = setup.provisioning();
+        log.reinstalled(provisioning);
+        connect(setup);
+        for (int point = 0; point < room.length; point++) {
+            int old = names.indexOf(provisioning.points().get(point).name());
+            Reading reading = old < 0 ? null : oldRoom[old];
+            room[point] = reading == null ? room[point] : new Reading(point, reading.value(), reading.mark());
+            outputs[point] = old < 0 ? outputs[point] : oldOutputs[old];
+        }
+        restorePower();
+    }
+
+    private void connect(DeviceSetup setup) {
         List<Point> points = provisioning.points();
-        this.room = new Reading[points.size()];
-        this.outputs = new Value[points.size()];
+        room = new Reading[points.size()];
+        outputs = new Value[points.size()];
         setup.firstSamples().forEach(sample -> room[sample.point()] = sample);
         for (int point = 0; point < points.size(); point++) {
             if (points.get(point).role() == Point.Role.ACTUATOR) {

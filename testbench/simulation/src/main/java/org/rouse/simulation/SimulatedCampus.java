@@ -220,6 +220,13 @@ public final class SimulatedCampus implements Cluster {
         cellOf(name).replace(DeviceSetup.of(device, unit, scenario.link(name), secret(device.cell())));
     }
 
+    /** Installs a device again, as some version of the site describes it. It keeps its flash. */
+    public void reinstall(Device device) {
+        cellOf(device.name())
+                .devices()
+                .reinstall(DeviceSetup.of(device, scenario.link(device.name()), secret(device.cell())));
+    }
+
     public void jumpWallClock(String coordinator, long byUs) {
         named(coordinators, coordinator).process().jumpWallClock(byUs);
     }

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.record.Answer;
+import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
+import org.rouse.record.Op;
 import org.rouse.record.Outcome;
 
 class HoldTest {
@@ -43,6 +48,14 @@ class HoldTest {
             end
             """;
 
+    private static final String LONG = RULES.replace("for 20s", "for 3m");
+    private static final String SHARED = """
+        rule smoke; priority safety; when; rd b1/ward/smoke-1 ("smoke", > 5); do; hold b1/ward/fan-1 ("speed", 100); end
+        rule clear; priority safety; when; rd b1/ward/smoke-1 ("smoke", 1); do; release b1/ward/fan-1 ("speed") as smoke; end
+        rule frost; priority safety; when; rd b1/ward/temp ("celsius", < 5); do; hold b1/ward/fan-1 ("speed", 5); end
+        rule thaw; priority safety; when; rd b1/ward/temp ("celsius", > 5); do; release b1/ward/fan-1 ("speed") as frost; end
+        """;
+
     @TempDir
     Path folder;
 
@@ -67,6 +80,99 @@ class HoldTest {
         assertThat(ward.violationsWithout(
                         line -> line.number() == 0 && line.device().equals(FAN) && line.atUs() > 0))
                 .containsExactly("priority-array");
+    }
+
+    @Test
+    void aReleaseEndsOnlyItsOwnersHoldAndTheNewestOfAPriorityWins() throws IOException {
+        Ward ward = new Ward(folder, SHARED, """
+        1000,b1/ward/smoke-1,smoke,9
+        4000,b1/ward/temp,celsius,1
+        10000,b1/ward/temp,celsius,20
+        16000,b1/ward/smoke-1,smoke,1
+        """, """
+        duration: 20s
+        faults:
+          - {at: 6s, do: wipe, target: device b1/ward/fan-1, for: 1s}
+        """, """
+        {"at_ms": 13000, "key": "stranger", "priority": "safety", "ops": "release b1/ward/fan-1 (\\"speed\\")"}
+        """, campus -> {});
+
+        assertThat(ward.violations()).isEmpty();
+        assertThat(ward.moves(FAN)).containsExactly("100 at 1", "5 at 4", "100 at 10", "0 at 16");
+        assertThat(ward.violationsIf(folder, "site/rules/ward.rules", "as frost", "as smoke"))
+                .contains("whole-transaction");
+        List<Attempt> disowned = ward.record.transactions().stream()
+                .map(attempt -> "clear".equals(attempt.rule()) ? madeBy("frost", attempt) : attempt)
+                .toList();
+        assertThat(ward.violationsWith(disowned, ward.record.bags())).contains("priority-array");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{at: 50s, do: kill, target: device b1/ward/fan-1, for: 40s}",
+                "{at: 50s, do: wipe, target: device b1/ward/fan-1, for: 1s}",
+                "{at: 50s, do: kill, target: leader b1, for: 9s}, {at: 170s, do: kill, target: device b1/ward/fan-1, for: 1s}"
+            })
+    void aLongHoldOutlastsAPowerCutAndStillEndsOnTime(String faults) throws IOException {
+        Ward ward =
+                new Ward(folder, LONG, "1000,b1/ward/reader,badge,60\n", "duration: 240s\nfaults: [" + faults + "]\n");
+
+        assertThat(ward.moves(FAN)).hasSize(2).startsWith("60 at 1").last().isIn("0 at 181", "0 at 182");
+    }
+
+    @Test
+    void withoutItsShardALongHoldGoesOnForWhatFlashSaysIsLeft() throws IOException {
+        Ward ward = new Ward(folder, LONG, "1000,b1/ward/reader,badge,60\n", """
+        duration: 240s
+        faults:
+          - {at: 5s, do: kill, target: gateway b1/gw}
+          - {at: 95s, do: kill, target: device b1/ward/fan-1, for: 5s}
+        """);
+
+        // The last note before the cut was at 91 s, with just under 90 s left.
+        assertThat(ward.moves(FAN)).containsExactly("60 at 1", "0 at 189");
+    }
+
+    @Test
+    void theEndOfALongHoldSparesTheOneThatReplacedIt() throws IOException {
+        Ward ward = new Ward(folder, LONG, """
+        1000,b1/ward/reader,badge,60
+        189000,b1/ward/reader,badge,70
+        """, """
+        duration: 240s
+        faults:
+          - {at: 170s, do: kill, target: device b1/ward/fan-1, for: 20s}
+        """);
+
+        assertThat(ward.moves(FAN).get(ward.moves(FAN).size() - 1)).startsWith("70 at");
+    }
+
+    private static Attempt madeBy(String owner, Attempt attempt) {
+        List<Op> ops = attempt.ops().stream()
+                .map(op -> op.claim() == null
+                        ? op
+                        : new Op(
+                                op.verb(),
+                                op.bag(),
+                                op.tuple(),
+                                op.id(),
+                                null,
+                                op.number(),
+                                new Op.Claim("safety", owner, 0),
+                                0))
+                .toList();
+        return new Attempt(
+                attempt.txn(),
+                attempt.rule(),
+                null,
+                attempt.begunUs(),
+                attempt.decidedUs(),
+                attempt.outcome(),
+                attempt.reason(),
+                attempt.bag(),
+                ops,
+                null);
     }
 
     @Test

@@ -9,7 +9,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -25,6 +29,7 @@ import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BackupPiece;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Finding;
+import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.Mended;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ReadBag;
@@ -44,6 +49,7 @@ import org.rouse.scenario.ScenarioFolder;
 import org.rouse.scenario.Stimulus;
 import org.rouse.simulation.play.Play;
 import org.rouse.site.SiteFiles;
+import org.rouse.site.SiteLoader;
 import org.rouse.tuples.Value;
 
 /** Two buildings on lossy radio that a test drives step by step, as an operator would. */
@@ -123,6 +129,59 @@ final class Workshop {
 
     SiteFiles files() {
         return scenario.siteFiles();
+    }
+
+    /** The first site, with texts of its files replaced: each pair is a text and what stands in its place. */
+    SiteFiles edited(String... pairs) {
+        SortedMap<String, String> texts = new TreeMap<>(files().files());
+        for (int index = 0; index < pairs.length; index += 2) {
+            String text = pairs[index];
+            String replacement = pairs[index + 1];
+            assertThat(texts.values()).anyMatch(file -> file.contains(text));
+            texts.replaceAll((name, file) -> file.replace(text, replacement));
+        }
+        return new SiteFiles(texts);
+    }
+
+    void apply(SiteFiles files) {
+        apply(files, false);
+    }
+
+    void apply(SiteFiles files, boolean abandonsHolds) {
+        await(node().apply(files, "ann", "an edit", 0, List.of(), abandonsHolds));
+        pass(20);
+    }
+
+    void reinstall(SiteFiles files, String device) {
+        campus.reinstall(requireNonNull(SiteLoader.load(files).device(device)));
+        pass(20);
+    }
+
+    /** As "device point value owner", with a star if it is in force. */
+    List<String> holds() {
+        Inspect.Builder all = Inspect.newBuilder().setView(Inspect.View.HOLDS).setLimit(100);
+        return await(campus.request(
+                        "b1", ShardRequest.newBuilder().setInspect(all).build()))
+                .getInspection()
+                .getHoldsList()
+                .stream()
+                .map(hold -> String.join(
+                                " ",
+                                hold.getDevice(),
+                                hold.getPoint(),
+                                Protos.value(hold.getValue()).toString(),
+                                hold.getOwner())
+                        + (hold.getInForce() ? " *" : ""))
+                .toList();
+    }
+
+    /** Where each output that has ever moved stands, as "device (point, value)". */
+    Collection<String> outputs() {
+        Map<String, String> outputs = new TreeMap<>();
+        lines(DeviceLine.Event.ACT)
+                .forEach(act -> outputs.put(
+                        act.device() + requireNonNull(act.tuple()).get(0), act.device() + " " + act.tuple()));
+        return outputs.values();
     }
 
     Repairs repairs() {

@@ -17,8 +17,8 @@ public enum Fitness {
     /** Nothing can be told of it, because its cell has been without a gateway or a leader. */
     UNREACHABLE,
     OUT_OF_SERVICE,
-/** It is installed with other points than the site's. */
-MISMATCH;
+    /** It is installed with other points than the site's. */
+    MISMATCH;
 
     private final Value word = Value.of(name().toLowerCase(Locale.ROOT).replace('_', '-'));
 

@@ -58,7 +58,7 @@ final class CatalogLeader {
         this.loop = loop;
         this.host = host;
         installer = new Installer(state, host);
-        editor = new SiteEditor(state, this, loop, background);
+        editor = new SiteEditor(state, this, host, loop, background);
     }
 
     void start() {

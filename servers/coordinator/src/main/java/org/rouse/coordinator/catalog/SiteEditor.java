@@ -13,6 +13,7 @@ import org.rouse.coordinator.plans.CompiledSite;
 import org.rouse.coordinator.plans.Packing;
 import org.rouse.coordinator.plans.PlanCompiler;
 import org.rouse.coordinator.plans.Refit;
+import org.rouse.coordinator.plans.Strandings;
 import org.rouse.coordinator.proto.CatalogReply;
 import org.rouse.coordinator.proto.CellEntry;
 import org.rouse.coordinator.proto.Directory;
@@ -31,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Turns a site's files into its next version: queued, compiled off the loop, logged, installed, answered. One site is
+ * Turns a site's files into its next version: queued, compiled off the loop, checked for holds, logged, installed, answered. One site is
  * compiled at a time, and the next only once it has been logged, because each starts from the last one's addresses.
  */
 final class SiteEditor {
@@ -41,13 +42,15 @@ final class SiteEditor {
 
     private final CatalogState state;
     private final CatalogLeader leader;
+    private final CatalogHost host;
     private final Loop loop;
     private final Executor background;
     private final Deque<Edit> queue = new ArrayDeque<>();
     private int installing;
     private boolean stopped;
 
-    SiteEditor(CatalogState state, CatalogLeader leader, Loop loop, Executor background) {
+    SiteEditor(CatalogState state, CatalogLeader leader, CatalogHost host, Loop loop, Executor background) {
+        this.host = host;
         this.state = state;
         this.leader = leader;
         this.loop = loop;
@@ -84,6 +87,7 @@ final class SiteEditor {
         background.execute(() -> {
             Runnable next = compile(
                     edit,
+                    plans,
                     () -> onlyUnits
                             ? refitted(edit, directory, plans, book)
                             : compiled(edit, stored, version, plans, book));
@@ -96,10 +100,12 @@ final class SiteEditor {
     }
 
     // This runs in the background, and gives back what is to be done on the loop.
-    private Runnable compile(Edit edit, Supplier<Draft> work) {
+    private Runnable compile(Edit edit, List<StoredPlan> plans, Supplier<Draft> work) {
         try {
             Draft draft = work.get();
-            return () -> log(edit, draft);
+            Strandings strandings =
+                    new Strandings(plans, edit.site.getAbandonHolds() ? List.of() : draft.compiled.changedPlans());
+            return new HoldSurvey(host, strandings, () -> log(edit, draft), why -> refuse(edit, why))::askNext;
         } catch (SiteMistakes mistakes) {
             return () -> refuse(edit, CatalogLeader.mistakes(texts(mistakes.mistakes())));
         } catch (RuntimeException e) {
@@ -154,6 +160,9 @@ final class SiteEditor {
     }
 
     private void log(Edit edit, Draft draft) {
+        if (stopped) {
+            return;
+        }
         long version = draft.version;
         CompiledSite compiled = draft.compiled;
         SiteSummary.Builder summary = draft.summary.setBuildings(draft.buildings.size());
@@ -170,7 +179,11 @@ final class SiteEditor {
             return;
         }
         SiteChange change = SiteChange.newBuilder()
-                .setSite(edit.site.toBuilder().clearUnits().setVersion(version).setAtUs(loop.wallUs()))
+                .setSite(edit.site.toBuilder()
+                        .clearUnits()
+                        .clearAbandonHolds()
+                        .setVersion(version)
+                        .setAtUs(loop.wallUs()))
                 .addAllPlans(compiled.changedPlans())
                 .addAllCells(compiled.book())
                 .build();

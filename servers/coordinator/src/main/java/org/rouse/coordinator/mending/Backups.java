@@ -90,7 +90,7 @@ public final class Backups {
         return makeShards(buildings, who)
                 .thenCompose(made -> new Repairs(coordinator).pause(buildings, who, why))
                 .thenCompose(paused -> coordinator
-                        .apply(SiteFiles.of(backup.getFilesMap()), who, why, 0, units)
+                        .apply(SiteFiles.of(backup.getFilesMap()), who, why, 0, units, true)
                         .thenCompose(applied -> loadPages(pieces, paused))
                         .thenCompose(loaded -> Shards.all(
                                 buildings,

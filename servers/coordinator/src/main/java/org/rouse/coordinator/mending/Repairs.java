@@ -64,8 +64,8 @@ public final class Repairs {
                     long version = versions.get(versions.size() - 1).version();
                     return coordinator
                             .source(version)
-                            .thenCompose(files ->
-                                    coordinator.apply(files, who, device + " is now unit " + unit, version, units));
+                            .thenCompose(files -> coordinator.apply(
+                                    files, who, device + " is now unit " + unit, version, units, false));
                 });
     }
 

@@ -1,21 +1,22 @@
 package org.rouse.coordinator.plans;
 
-import org.rouse.rules.Names;
-import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.CellEntry;
 import org.rouse.messages.Units;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.DeviceSpecOrBuilder;
 import org.rouse.messages.proto.Unit;
+import org.rouse.rules.Names;
 
 /**
  * Device addresses and cell keepers, carried from one version of the site to the next. An address is only ever given to one
@@ -26,10 +27,10 @@ final class AddressBook {
     private static final int SKIPPED_AFTER_A_RESTORE = 1_024;
 
     private final SortedMap<String, CellEntry.Builder> cells = new TreeMap<>();
-    private final Map<String, DeviceSpec> known = new HashMap<>();
+    private final Map<String, DeviceSpec> known = new LinkedHashMap<>();
     private final Map<Long, DeviceSpec> knownHardware = new HashMap<>();
-private final Set<Map.Entry<String, Integer>> fitted = new HashSet<>();
-private final Map<String, Unit> named = new HashMap<>();
+    private final Set<Map.Entry<String, Integer>> fitted = new HashSet<>();
+    private final Map<String, Unit> named = new HashMap<>();
     private final Set<Map.Entry<String, Integer>> inUse = new HashSet<>();
 
     AddressBook(List<CellEntry> entries, Collection<BuildingPlan> earlier, List<Unit> units) {
@@ -37,7 +38,7 @@ private final Map<String, Unit> named = new HashMap<>();
         entries.forEach(entry -> cells.put(entry.getCell(), entry.toBuilder()));
         earlier.forEach(plan -> plan.getDevicesList().forEach(spec -> known.put(spec.getName(), spec)));
         known.values().forEach(spec -> knownHardware.put(Units.hardwareId(spec), spec));
-known.values().forEach(spec -> inUse.add(Map.entry(spec.getCell(), spec.getAddress())));
+        known.values().forEach(spec -> inUse.add(Map.entry(spec.getCell(), spec.getAddress())));
     }
 
     /** Opens the cell's entry if it has none. The first keeper is the building with the most devices in the cell. */
@@ -64,51 +65,59 @@ known.values().forEach(spec -> inUse.add(Map.entry(spec.getCell(), spec.getAddre
                 named.getOrDefault(device.getName(), Unit.getDefaultInstance()).getReplacements());
         device.setReplacements(replacements);
         DeviceSpec before = known.get(device.getName());
-DeviceSpec same = earlier(device);
-if (same != null && !same.getName().equals(device.getName())) {
-device.setReplacements(device.getHardwareId() == 0 ? replacements : same.getReplacements());
-} else if (before != null && before.getReplacements() == replacements
+        DeviceSpec same = earlier(device);
+        if (same != null && !same.getName().equals(device.getName())) {
+            device.setReplacements(device.getHardwareId() == 0 ? replacements : same.getReplacements());
+        } else if (before != null
+                && before.getReplacements() == replacements
                 && Units.hardwareId(before) != Units.hardwareId(device)) {
             device.setReplacements(replacements + 1);
         }
         device.setAddress(address(device));
-fitted.add(Map.entry(device.getCell(), device.getAddress()));
-}
+        fitted.add(Map.entry(device.getCell(), device.getAddress()));
+    }
 
-/** The same hardware in the last version, under whatever name. */
-@Nullable DeviceSpec earlier(DeviceSpecOrBuilder device) { return knownHardware.get(Units.hardwareId(device)); }
+    /** The same hardware in the last version, under whatever name. */
+    @Nullable
+    DeviceSpec earlier(DeviceSpecOrBuilder device) {
+        return knownHardware.get(Units.hardwareId(device));
+    }
 
-/** Once every device of a site has been fitted, keeps the addresses of the others for their return. */
-void keepTheRest() {
-knownHardware.forEach((id, device) -> {
-CellEntry.Builder cell = cells.get(device.getCell());
-if (cell != null && !fitted.contains(Map.entry(device.getCell(), device.getAddress()))) {
-cell.putLeft(id, device.getAddress());
-}
-});
-}
+    /** Once every device of a site has been fitted, keeps the addresses of the others for their return. */
+    void keepTheRest() {
+        known.values().stream()
+                .filter(device -> !fitted.contains(Map.entry(device.getCell(), device.getAddress())))
+                .forEach(this::keep);
+    }
+
+    void keep(DeviceSpec gone) {
+        CellEntry.Builder cell = cells.get(gone.getCell());
+        if (cell != null) {
+            cell.putLeft(Units.hardwareId(gone), gone.getAddress());
+        }
+    }
 
     /** A new unit gets a new address, or the old one would go on obeying. A backup's unit keeps the one in its flash. */
     private int address(DeviceSpec.Builder device) {
-DeviceSpec before = earlier(device);
-device.clearReturning();
-        if (before != null
-                && before.getCell().equals(device.getCell())) {
-            device.setReturning(before.getReturning() || !Names.building(before.getName()).equals(Names.building(device.getName())));
-return before.getAddress();
+        DeviceSpec before = earlier(device);
+        device.clearReturning();
+        if (before != null && before.getCell().equals(device.getCell())) {
+            device.setReturning(before.getReturning()
+                    || !Names.building(before.getName()).equals(Names.building(device.getName())));
+            return before.getAddress();
         }
         CellEntry.Builder cell = cells.get(device.getCell());
         if (cell == null) {
             throw new IllegalStateException("the cell " + device.getCell() + " has no keeper yet");
         }
         int left = cell.getLeftOrDefault(Units.hardwareId(device), 0);
-if (left != 0) {
-cell.removeLeft(Units.hardwareId(device));
-device.setReturning(true);
-return left;
-}
-Unit unit = named.getOrDefault(device.getName(), Unit.getDefaultInstance());
-if (unit.getCell().equals(device.getCell())
+        if (left != 0) {
+            cell.removeLeft(Units.hardwareId(device));
+            device.setReturning(true);
+            return left;
+        }
+        Unit unit = named.getOrDefault(device.getName(), Unit.getDefaultInstance());
+        if (unit.getCell().equals(device.getCell())
                 && unit.getReplacements() == device.getReplacements()
                 && inUse.add(Map.entry(device.getCell(), unit.getAddress()))) {
             cell.setLastAddress(Math.max(cell.getLastAddress(), unit.getAddress() + SKIPPED_AFTER_A_RESTORE));

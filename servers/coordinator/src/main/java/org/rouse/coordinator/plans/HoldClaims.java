@@ -38,7 +38,8 @@ final class HoldClaims {
 
     List<HoldClaim> on(String device) {
         return byDevice.getOrDefault(device, Map.of()).entrySet().stream()
-                .map(claim -> claim.getKey().toBuilder().setReleased(claim.getValue()).build())
+                .map(claim ->
+                        claim.getKey().toBuilder().setReleased(claim.getValue()).build())
                 .toList();
     }
 }

@@ -1,9 +1,7 @@
 package org.rouse.coordinator.plans;
 
-import org.rouse.tuples.Nameplate;
-import org.jspecify.annotations.Nullable;
-import java.util.Comparator;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +10,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.CellEntry;
 import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.messages.Protos;
@@ -35,6 +34,7 @@ import org.rouse.site.Site;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteMistakes;
 import org.rouse.site.StoreBag;
+import org.rouse.tuples.Nameplate;
 import org.rouse.tuples.Value;
 
 /** Splits a checked site into one plan for each building. It takes seconds for a large site, so keep it off loops. */
@@ -55,7 +55,7 @@ public final class PlanCompiler {
         PlanCompiler compiler = new PlanCompiler(site, earlierPlans, earlierBook, units);
         List<GatewayDirectory.Cell> cells = compiler.addCells();
         compiler.addDevices();
-compiler.book.keepTheRest();
+        compiler.book.keepTheRest();
         compiler.addBags();
         compiler.addRules();
         return new CompiledSite(compiler.changedPlans(version), compiler.book.entries(), cells);
@@ -98,7 +98,7 @@ compiler.book.keepTheRest();
 
     private void addDevices() {
         Company company = new Company(site);
-HoldClaims claims = new HoldClaims(site);
+        HoldClaims claims = new HoldClaims(site);
         Map<Long, String> namesByHardwareId = new HashMap<>();
         for (Device device : site.devices()) {
             DeviceSpec.Builder spec = DeviceSpec.newBuilder()
@@ -109,7 +109,9 @@ HoldClaims claims = new HoldClaims(site);
                     .setAllowanceUa(device.allowanceUa())
                     .addAllGroups(company.wakeGroups(device))
                     .setWidestRule(company.widestRule(device))
-                    .putAllLabels(device.labels()).setSettings(settings(device)).addAllClaims(claims.on(device.name()))
+                    .putAllLabels(device.labels())
+                    .setSettings(settings(device))
+                    .addAllClaims(claims.on(device.name()))
                     .setHardwareId(Objects.requireNonNullElse(device.hardwareId(), 0L))
                     .setOutOfService(device.outOfService());
             book.fit(spec);
@@ -132,18 +134,26 @@ HoldClaims claims = new HoldClaims(site);
     }
 
     /** So sorting the rows of points.csv changes no plan. New points go last. */
-private static List<Point> inEarlierOrder(List<Point> points, @Nullable DeviceSpec earlier) {
-if (earlier == null || points.size() == 1) { return points; }
-List<String> names = earlier.getPointsList().stream().map(PointSpec::getName).toList();
-return points.stream().sorted(Comparator.comparingInt(point -> names.contains(point.name()) ? names.indexOf(point.name()) : names.size())).toList();
-}
+    private static List<Point> inEarlierOrder(List<Point> points, @Nullable DeviceSpec earlier) {
+        if (earlier == null || points.size() == 1) {
+            return points;
+        }
+        List<String> names =
+                earlier.getPointsList().stream().map(PointSpec::getName).toList();
+        return points.stream()
+                .sorted(Comparator.comparingInt(
+                        point -> names.contains(point.name()) ? names.indexOf(point.name()) : names.size()))
+                .toList();
+    }
 
-private static int settings(Device device) {
-List<String> deadbands = device.points().stream().map(point -> Nameplate.deadband(point.name(), point.deadband())).toList();
-return Nameplate.settings(device.wakePeriod().toMillis(), device.onDemand(), device.allowanceUa(), deadbands);
-}
+    private static int settings(Device device) {
+        List<String> deadbands = device.points().stream()
+                .map(point -> Nameplate.deadband(point.name(), point.deadband()))
+                .toList();
+        return Nameplate.settings(device.wakePeriod().toMillis(), device.onDemand(), device.allowanceUa(), deadbands);
+    }
 
-private static PointSpec spec(Point point) {
+    private static PointSpec spec(Point point) {
         PointSpec.Builder spec = PointSpec.newBuilder()
                 .setName(point.name())
                 .setRole(PointSpec.Role.valueOf(point.role().name()))

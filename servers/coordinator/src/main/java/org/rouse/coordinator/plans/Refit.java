@@ -21,6 +21,7 @@ public record Refit(List<StoredPlan> changedPlans, List<CellEntry> book, int dev
                 if (book.hasNewUnit(device)) {
                     DeviceSpec.Builder spec = device.toBuilder();
                     book.fit(spec);
+                    book.keep(device);
                     plan.setVersion(version).setDevices(index, spec);
                 }
             }

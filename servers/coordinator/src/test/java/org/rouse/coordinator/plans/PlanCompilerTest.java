@@ -27,14 +27,14 @@ class PlanCompilerTest {
     private long version;
 
     @Test
-    void anAddressStaysWithItsDeviceAndIsNeverGivenAgain() {
+    void anAddressStaysWithItsDeviceAndIsNeverGivenToAnother() {
         compile("", "a/x", "a/y", "a/z");
         compile("", "a/y", "a/x");
         compile("", "a/new", "a/x", "a/z");
 
         assertThat(plan("a").getDevicesList())
                 .extracting(DeviceSpec::getAddress)
-                .containsExactly(4, 1, 5);
+                .containsExactly(4, 1, 3);
     }
 
     @Test

@@ -136,8 +136,9 @@ final class DeviceAlarms {
                     case SILENT -> "the device does not answer";
                     case FAULT -> "the device reports a fault";
                     case OVERRIDE -> "the device is in manual override";
-                    case MISMATCH -> "it is installed with other points than the site's, and takes no part; install it again, or put its rows in points.csv back";
-case LOW_BATTERY -> "its battery is low";
+                    case MISMATCH ->
+                        "it is installed with other points than the site's, and takes no part; install it again, or put its rows in points.csv back";
+                    case LOW_BATTERY -> "its battery is low";
                     case OUT_OF_SERVICE -> "the site marks the device out of service, so globs leave it out";
                     case OK, UNREACHABLE -> null;
                 };

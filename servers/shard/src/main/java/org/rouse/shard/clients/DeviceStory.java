@@ -1,27 +1,21 @@
 package org.rouse.shard.clients;
 
-import org.rouse.tuples.Tuple;
-import org.rouse.messages.proto.HoldRow;
-import org.rouse.shard.inspect.HoldRows;
-import static org.rouse.messages.Protos.word;
 import static org.rouse.shard.clients.Explainer.seconds;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.rouse.messages.Protos;
-import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.DeviceSpec;
-import org.rouse.messages.proto.Op;
-import org.rouse.messages.proto.Verb;
+import org.rouse.messages.proto.HoldRow;
 import org.rouse.rules.Fitness;
+import org.rouse.shard.inspect.HoldRows;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
-import org.rouse.shard.state.Ops;
+import org.rouse.tuples.Tuple;
 
 /** What a person needs to know of a device besides its bag, which shows neither its health nor its holds. */
 final class DeviceStory {
-    
 
     private DeviceStory() {}
 
@@ -36,7 +30,8 @@ final class DeviceStory {
         if (fitness != null) {
             facts.add("Its health is " + fitness + ".");
         }
-        HoldRows.of(tenure, device.getName()).forEach(hold -> facts.add(held(hold, tenure.loop().wallUs())));
+        HoldRows.of(tenure, device.getName())
+                .forEach(hold -> facts.add(held(hold, tenure.loop().wallUs())));
         state.pending()
                 .values()
                 .forEach(part -> facts.add("Its part of " + Protos.text(part.getTxn()) + " has been pending for "
@@ -44,10 +39,15 @@ final class DeviceStory {
         return facts;
     }
 
-private static String held(HoldRow hold, long nowUs) {
-return Tuple.point(hold.getPoint(), Protos.value(hold.getValue())) + " is held" + (hold.getOwner().isEmpty() ? "" : " by " + hold.getOwner())
-+ " at the priority " + hold.getPriority()
-+ (hold.getUntilUs() == 0 ? " until a release" : hold.getUntilUs() > nowUs ? " for another " + seconds(hold.getUntilUs() - nowUs) : " past its time, until the device can be told")
-+ (hold.getInForce() ? ", whatever its bag shows." : ", below another hold.");
-}
+    private static String held(HoldRow hold, long nowUs) {
+        return Tuple.point(hold.getPoint(), Protos.value(hold.getValue())) + " is held"
+                + (hold.getOwner().isEmpty() ? "" : " by " + hold.getOwner())
+                + " at the priority " + hold.getPriority()
+                + (hold.getUntilUs() == 0
+                        ? " until a release"
+                        : hold.getUntilUs() > nowUs
+                                ? " for another " + seconds(hold.getUntilUs() - nowUs)
+                                : " past its time, until the device can be told")
+                + (hold.getInForce() ? ", whatever its bag shows." : ", below another hold.");
+    }
 }

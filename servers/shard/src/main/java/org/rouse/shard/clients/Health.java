@@ -85,7 +85,8 @@ public final class Health {
                         dueUs));
             }
         }
-        return status.addAllAlarms(deviceAlarms.list()).addAllAlarms(SiteAlarms.list(tenure, deviceAlarms))
+        return status.addAllAlarms(deviceAlarms.list())
+                .addAllAlarms(SiteAlarms.list(tenure, deviceAlarms))
                 .addAllAlarms(tenure.state().alarms().all());
     }
 

@@ -1,6 +1,5 @@
 package org.rouse.shard.clients;
 
-import org.rouse.shard.inspect.HoldRows;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.rules.Names;
+import org.rouse.shard.inspect.HoldRows;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.RaisedAlarms;
@@ -58,7 +58,7 @@ public final class Reads {
         int limit = read.getLimit() <= 0 ? DEFAULT_LIMIT : Math.min(read.getLimit(), HIGHEST_LIMIT);
         Parcel contents = new Parcel(READ_MIB, mostBytes);
         contents.add(name, bag, found, limit);
-contents.contents.getBagsBuilder(0).addAllHolds(HoldRows.of(tenure, name));
+        contents.contents.getBagsBuilder(0).addAllHolds(HoldRows.of(tenure, name));
         answer(contents.reply("lower the limit or narrow the pattern"), reply);
     }
 

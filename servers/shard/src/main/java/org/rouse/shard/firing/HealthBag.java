@@ -144,8 +144,10 @@ public final class HealthBag implements Cells.Listener {
         }
         long nowUs = tenure.steadyUs();
         DeviceState state = tenure.state().device(device.getName());
-        if (!state.fits()) { return Fitness.MISMATCH; }
-Service service = services.getOrDefault(device.getCell(), new Service(false, nowUs));
+        if (!state.fits()) {
+            return Fitness.MISMATCH;
+        }
+        Service service = services.getOrDefault(device.getCell(), new Service(false, nowUs));
         long heardUs = state.heardUs();
         if (devices.silentSince().containsKey(device.getName())
                 || (shown == Fitness.SILENT && (heardUs == 0 || heardUs < state.diagnosedUs()))) {

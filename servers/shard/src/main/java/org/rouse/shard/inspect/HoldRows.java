@@ -27,7 +27,8 @@ public final class HoldRows {
 
     /** The most urgent first. A bag that is no device's has none. */
     public static List<HoldRow> of(Tenure tenure, String bag) {
-        DeviceState device = tenure.plan().devices().containsKey(bag) ? tenure.state().device(bag) : null;
+        DeviceState device =
+                tenure.plan().devices().containsKey(bag) ? tenure.state().device(bag) : null;
         if (device == null || device.holds().isEmpty()) {
             return List.of();
         }

@@ -1,8 +1,7 @@
 package org.rouse.shard.inspect;
 
-import org.rouse.messages.proto.HoldRow;
-import java.util.List;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -13,6 +12,7 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BatteryRow;
 import org.rouse.messages.proto.DeviceRow;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.HoldRow;
 import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.Inspection;
 import org.rouse.messages.proto.LockRow;
@@ -65,7 +65,7 @@ public final class Inspector {
             case DEVICES -> devices(request, search).forEach(found::addDevices);
             case RULES -> rules(request, search).forEach(found::addRules);
             case HOLDS -> holds(request, search).forEach(found::addHolds);
-case LOCKS -> locks(request, search).forEach(found::addLocks);
+            case LOCKS -> locks(request, search).forEach(found::addLocks);
             case BATTERIES -> batteries(request, search).forEach(found::addBatteries);
             case TIMELINES -> timelines(request, search).forEach(timeline -> found.addTimelines(timeline.summary()));
             case TIMELINE ->
@@ -104,8 +104,8 @@ case LOCKS -> locks(request, search).forEach(found::addLocks);
     private DeviceRow row(DeviceSpec device) {
         String name = device.getName();
         DeviceState state = tenure.state().device(name);
-List<HoldRow> holds = HoldRows.of(tenure, name);
-return DeviceRow.newBuilder()
+        List<HoldRow> holds = HoldRows.of(tenure, name);
+        return DeviceRow.newBuilder()
                 .setName(name)
                 .setCell(device.getCell())
                 .setHealth(health(name))
@@ -115,7 +115,9 @@ return DeviceRow.newBuilder()
                         .toList())
                 .setSampledUs(state.loggedSample() == 0 ? 0 : tenure.wallUs(state.sampledUs()))
                 .setLocks(participant.holders(name).size())
-                .setPending(state.pending().size()).addAllOutputs(HoldRows.outputs(tenure, name, holds)).addAllHolds(holds)
+                .setPending(state.pending().size())
+                .addAllOutputs(HoldRows.outputs(tenure, name, holds))
+                .addAllHolds(holds)
                 .build();
     }
 
@@ -124,7 +126,7 @@ return DeviceRow.newBuilder()
         Notes.Change change = tenure.state().notes().lastChange(device);
         long steadyUs = Math.max(tenure.state().device(device).diagnosedUs(), change == null ? 0 : change.steadyUs());
         steadyUs = Math.max(steadyUs, HoldRows.lastEndedUs(tenure.state().device(device), tenure.steadyUs()));
-long changedUs =
+        long changedUs =
                 Math.max(tenure.wallUs(steadyUs), tenure.trace().usage(device).sampleLoggedUs());
         return Math.min(tenure.trace().countedUs(), tenure.loop().wallUs() - changedUs);
     }
@@ -135,16 +137,21 @@ long changedUs =
     }
 
     private Stream<HoldRow> holds(Inspect request, Search search) {
-Page<List<HoldRow>> page = new Page<>(Comparator.comparing(rows -> rows.get(0).getDevice()), request.getLimit());
-for (String device : tenure.plan().devices().keySet()) {
-List<HoldRow> rows = HoldRows.of(tenure, device).stream()
-.filter(row -> search.fits(() -> String.join(" ", device, row.getPoint(), row.getPriority(), row.getOwner()))).toList();
-if (!rows.isEmpty() && device.compareTo(request.getAfter()) > 0) { page.offer(rows); }
-}
-return page.rows().flatMap(List::stream);
-}
+        Page<List<HoldRow>> page =
+                new Page<>(Comparator.comparing(rows -> rows.get(0).getDevice()), request.getLimit());
+        for (String device : tenure.plan().devices().keySet()) {
+            List<HoldRow> rows = HoldRows.of(tenure, device).stream()
+                    .filter(row -> search.fits(
+                            () -> String.join(" ", device, row.getPoint(), row.getPriority(), row.getOwner())))
+                    .toList();
+            if (!rows.isEmpty() && device.compareTo(request.getAfter()) > 0) {
+                page.offer(rows);
+            }
+        }
+        return page.rows().flatMap(List::stream);
+    }
 
-private Stream<RuleRow> rules(Inspect request, Search search) {
+    private Stream<RuleRow> rules(Inspect request, Search search) {
         Set<String> throttled = firings.throttled().keySet();
         Function<Rule, String> state = rule -> tenure.state().notes().disabled(rule.name(), tenure.steadyUs()) != null
                 ? "disabled"

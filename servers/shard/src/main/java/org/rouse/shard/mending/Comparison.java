@@ -66,8 +66,11 @@ final class Comparison {
         for (DeviceSpec device : tenure.plan().devices().values()) {
             ArrayDeque<DeviceOp> questions = questions(device);
             if (!tenure.state().device(device.getName()).fits()) {
-findings.add(Finding.newBuilder().setDevice(device.getName()).setKind(Finding.Kind.REFUSES).build());
-} else if (!questions.isEmpty()) {
+                findings.add(Finding.newBuilder()
+                        .setDevice(device.getName())
+                        .setKind(Finding.Kind.REFUSES)
+                        .build());
+            } else if (!questions.isEmpty()) {
                 waiting++;
                 queuedByCell
                         .computeIfAbsent(device.getCell(), any -> new ArrayDeque<>())

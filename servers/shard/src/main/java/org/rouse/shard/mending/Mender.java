@@ -182,7 +182,9 @@ public final class Mender implements Cells.Listener {
 
     /** Any answer, in an old incarnation, has the gateway tell the device to join again. */
     private void seek(DeviceSpec device) {
-if (!tenure.state().device(device.getName()).fits()) { return; }
+        if (!tenure.state().device(device.getName()).fits()) {
+            return;
+        }
         ShardItem.Builder probe =
                 ShardItem.newBuilder().setProbe(Effort.newBuilder().setWidth(1));
         tenure.log().afterCommit(() -> cells.send(device, probe));

@@ -123,10 +123,11 @@ final class Binder {
                 return objection;
             }
             if (device != null) {
-if (!tenure.state().device(effect.bag()).fits()) {
-return branch.failed(Reason.NOK, effect.bag(), "the device is installed with other points than the site's");
-}
-if (branch.urgency != Urgency.SAFETY && reach.isBroke(device)) {
+                if (!tenure.state().device(effect.bag()).fits()) {
+                    return branch.failed(
+                            Reason.NOK, effect.bag(), "the device is installed with other points than the site's");
+                }
+                if (branch.urgency != Urgency.SAFETY && reach.isBroke(device)) {
                     return branch.failed(Reason.BUDGET, effect.bag(), "the device has spent its battery allowance");
                 }
                 devices.put(effect.bag(), device);

@@ -41,7 +41,7 @@ public final class Devices implements Cells.Listener {
     private final Ballots ballots;
     private final Offers offers;
     private final Nameplates nameplates;
-private final Consumer<TxnId> onApplied;
+    private final Consumer<TxnId> onApplied;
     private final Map<String, Map<Long, Sample>> earlySamples = new HashMap<>();
     private final SampleFilter filter = new SampleFilter();
     /** The devices that have events which can expire, and a time before which none does. */
@@ -53,8 +53,10 @@ private final Consumer<TxnId> onApplied;
             Orders orders,
             Reach reach,
             Ballots ballots,
-            Offers offers, Nameplates nameplates, Consumer<TxnId> onApplied) {
-this.nameplates = nameplates;
+            Offers offers,
+            Nameplates nameplates,
+            Consumer<TxnId> onApplied) {
+        this.nameplates = nameplates;
         this.offers = offers;
         this.tenure = tenure;
         this.holds = holds;
@@ -62,12 +64,12 @@ this.nameplates = nameplates;
         this.reach = reach;
         this.ballots = ballots;
         this.onApplied = onApplied;
-followPlan();
-}
+        followPlan();
+    }
 
-/** Finds the events that can expire, some of which may now be under other names. */
-public void followPlan() {
-for (String name : tenure.plan().devices().keySet()) {
+    /** Finds the events that can expire, some of which may now be under other names. */
+    public void followPlan() {
+        for (String name : tenure.plan().devices().keySet()) {
             if (!tenure.state().device(name).expiries().isEmpty()) {
                 withEvents.put(name, Long.MIN_VALUE);
             }
@@ -121,8 +123,8 @@ for (String name : tenure.plan().devices().keySet()) {
             return;
         }
         reach.heard(device);
-nameplates.heard(device, state, item);
-if (item.hasJoin()) {
+        nameplates.heard(device, state, item);
+        if (item.hasJoin()) {
             join(device, state, item.getJoin());
         } else if (item.hasReachableMs()) {
             reach.reachable(device, item.getReachableMs());
@@ -155,7 +157,9 @@ if (item.hasJoin()) {
     private void join(DeviceSpec device, DeviceState state, long nonce) {
         if (state.incarnation() == 0 || state.mustJoin() || state.nonce() != nonce) {
             ballots.wiped(device);
-            if (!holds.on(device.getName()).isEmpty() || !state.fits()) { return; }
+            if (!holds.on(device.getName()).isEmpty() || !state.fits()) {
+                return;
+            }
             earlySamples.remove(device.getName());
             for (Entry entry : tenure.state().shelves().entries(device.getName())) {
                 if (tenure.plan().role(device.getName(), entry.tuple()) == PointSpec.Role.EVENT) {
@@ -169,7 +173,9 @@ if (item.hasJoin()) {
                                     .setNonce(nonce)));
             tenure.wakeups().signal(device.getName());
         }
-        if (state.fits()) { orders.welcome(device); }
+        if (state.fits()) {
+            orders.welcome(device);
+        }
     }
 
     private void sample(DeviceSpec device, DeviceState state, Sample sample) {

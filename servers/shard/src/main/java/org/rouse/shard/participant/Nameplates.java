@@ -59,6 +59,8 @@ final class Nameplates {
             return sample.toBuilder().clearValue().build();
         }
         int point = state.indexInPlan(sample.getPoint());
-        return point == sample.getPoint() ? sample : sample.toBuilder().setPoint(point).build();
+        return point == sample.getPoint()
+                ? sample
+                : sample.toBuilder().setPoint(point).build();
     }
 }

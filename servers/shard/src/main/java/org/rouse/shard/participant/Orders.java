@@ -1,7 +1,5 @@
 package org.rouse.shard.participant;
 
-import org.rouse.shard.state.ActuatorHolds;
-import org.rouse.shard.proto.Holding;
 import java.util.Set;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Commit;
@@ -17,7 +15,9 @@ import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Welcome;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Holding;
 import org.rouse.shard.proto.PendingPart;
+import org.rouse.shard.state.ActuatorHolds;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.Plan;
 import org.rouse.tuples.Entry;
@@ -52,7 +52,8 @@ final class Orders {
         Prepare.Builder prepare =
                 Prepare.newBuilder().setNumber(hold.number).setAsk(hold.asked).setEffort(effort(hold.branch));
         DeviceState state = tenure.state().device(device.getName());
-hold.toVoteOn().forEach(effect -> prepare.addOps(state.onDevice(DeviceLines.op(device, effect, hold.branch.urgency))));
+        hold.toVoteOn()
+                .forEach(effect -> prepare.addOps(state.onDevice(DeviceLines.op(device, effect, hold.branch.urgency))));
         afterCommit(device, ShardItem.newBuilder().setPrepare(prepare));
     }
 
@@ -103,17 +104,20 @@ hold.toVoteOn().forEach(effect -> prepare.addOps(state.onDevice(DeviceLines.op(d
                         .setValue(Protos.data(entry.tuple().get(1))));
             }
         }
-for (Holding hold : state.holds()) {
-long leftMs = (ActuatorHolds.endsUs(hold) - tenure.steadyUs()) / 1000;
-if (!ActuatorHolds.isTimed(hold) || leftMs > 0) {
-Op op = hold.getOp();
-TupleData tuple = op.getEntry().getTuple();
-welcome.addTuples(Welcome.Held.newBuilder()
-.setPoint(state.indexOnDevice(Plan.pointIndex(device, Protos.value(tuple.getFields(0)))))
-.setId(op.getEntry().getId()).setValue(tuple.getFields(1)).setLevel(DeviceLines.level(op.getPriority()))
-.setOwner(HoldTerms.digest(op.getOwner())).setLastsMs(ActuatorHolds.isTimed(hold) ? (int) leftMs : 0));
-}
-}
+        for (Holding hold : state.holds()) {
+            long leftMs = (ActuatorHolds.endsUs(hold) - tenure.steadyUs()) / 1000;
+            if (!ActuatorHolds.isTimed(hold) || leftMs > 0) {
+                Op op = hold.getOp();
+                TupleData tuple = op.getEntry().getTuple();
+                welcome.addTuples(Welcome.Held.newBuilder()
+                        .setPoint(state.indexOnDevice(Plan.pointIndex(device, Protos.value(tuple.getFields(0)))))
+                        .setId(op.getEntry().getId())
+                        .setValue(tuple.getFields(1))
+                        .setLevel(DeviceLines.level(op.getPriority()))
+                        .setOwner(HoldTerms.digest(op.getOwner()))
+                        .setLastsMs(ActuatorHolds.isTimed(hold) ? (int) leftMs : 0));
+            }
+        }
         afterCommit(device, ShardItem.newBuilder().setWelcome(welcome));
     }
 

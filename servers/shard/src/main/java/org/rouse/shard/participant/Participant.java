@@ -77,7 +77,8 @@ public final class Participant {
                 this::stop);
         Ballots ballots = new Ballots(tenure, holds, orders, reach, this::voted, this::stop);
         offers = new Offers(tenure, holds, ballots);
-        devices = new Devices(tenure, holds, orders, reach, ballots, offers, new Nameplates(tenure, cells), this::reportSettled);
+        devices = new Devices(
+                tenure, holds, orders, reach, ballots, offers, new Nameplates(tenure, cells), this::reportSettled);
         sweeps = new Sweeps(tenure, peers, cells, holds, branches.values(), this::stop);
     }
 

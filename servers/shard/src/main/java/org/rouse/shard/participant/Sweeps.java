@@ -72,16 +72,16 @@ public final class Sweeps {
     }
 
     /** Stops the branches that hold any of these bags. False if one is left, which is prepared and waits for its home. */
-public boolean vacate(Collection<String> bags) {
-for (String bag : bags) {
-for (Hold hold : List.copyOf(holds.on(bag))) {
-stop.accept(hold.branch, hold.branch.lost(bag, "the site is changing"));
-}
-}
-return bags.stream().allMatch(bag -> holds.on(bag).isEmpty());
-}
+    public boolean vacate(Collection<String> bags) {
+        for (String bag : bags) {
+            for (Hold hold : List.copyOf(holds.on(bag))) {
+                stop.accept(hold.branch, hold.branch.lost(bag, "the site is changing"));
+            }
+        }
+        return bags.stream().allMatch(bag -> holds.on(bag).isEmpty());
+    }
 
-/** Stops the branches that hold a bag which the new version of the site has changed or dropped. */
+    /** Stops the branches that hold a bag which the new version of the site has changed or dropped. */
     public void followPlan() {
         for (Branch branch : List.copyOf(branches)) {
             for (Hold hold : branch.holds.values()) {

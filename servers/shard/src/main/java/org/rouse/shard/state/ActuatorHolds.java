@@ -42,7 +42,8 @@ public record ActuatorHolds(List<Holding> all) {
         List<Holding> next = new ArrayList<>(all);
         next.removeIf(hold -> Ops.replaces(claim, hold.getOp()) || (isBrief(hold) && endsUs(hold) <= steadyUs));
         if (claim.getVerb() == Verb.HOLD) {
-            next.add(Holding.newBuilder().setOp(claim).setSinceSteadyUs(steadyUs).build());
+            next.add(
+                    Holding.newBuilder().setOp(claim).setSinceSteadyUs(steadyUs).build());
         }
         return new ActuatorHolds(next);
     }
@@ -55,15 +56,20 @@ public record ActuatorHolds(List<Holding> all) {
 
     /** After time that the steady clock has missed. */
     ActuatorHolds olderBy(long missedUs) {
-        return with(hold -> hold.toBuilder().setSinceSteadyUs(hold.getSinceSteadyUs() - missedUs).build());
+        return with(hold -> hold.toBuilder()
+                .setSinceSteadyUs(hold.getSinceSteadyUs() - missedUs)
+                .build());
     }
 
     ActuatorHolds on(String device) {
-        return with(hold -> hold.toBuilder().setOp(hold.getOp().toBuilder().setBag(device)).build());
+        return with(hold ->
+                hold.toBuilder().setOp(hold.getOp().toBuilder().setBag(device)).build());
     }
 
     ActuatorHolds without(Predicate<Holding> gone) {
-        return all.isEmpty() ? this : new ActuatorHolds(all.stream().filter(gone.negate()).toList());
+        return all.isEmpty()
+                ? this
+                : new ActuatorHolds(all.stream().filter(gone.negate()).toList());
     }
 
     private ActuatorHolds with(UnaryOperator<Holding> change) {

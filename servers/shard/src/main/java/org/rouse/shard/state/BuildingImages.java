@@ -1,6 +1,5 @@
 package org.rouse.shard.state;
 
-import org.rouse.shard.proto.Holding;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +14,7 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.messages.proto.Unit;
 import org.rouse.messages.proto.Verb;
+import org.rouse.shard.proto.Holding;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.StagedPart;
 import org.rouse.tuples.DeviceTupleIds;
@@ -81,8 +81,13 @@ public final class BuildingImages {
                         .setCell(spec.getCell())
                         .setAddress(spec.getAddress()))
                 .setIncarnation(state.device(name).incarnation)
-                .addAllHolds(state.device(name).holds().stream().filter(hold -> !ActuatorHolds.isTimed(hold)).map(Holding::getOp).toList());
-if (state.device(name).fitting.hasNameplate()) { device.setNameplate(state.device(name).fitting.getNameplate()); }
+                .addAllHolds(state.device(name).holds().stream()
+                        .filter(hold -> !ActuatorHolds.isTimed(hold))
+                        .map(Holding::getOp)
+                        .toList());
+        if (state.device(name).fitting.hasNameplate()) {
+            device.setNameplate(state.device(name).fitting.getNameplate());
+        }
         for (Entry entry : state.shelves.entries(name)) {
             if (state.plan.role(name, entry.tuple()) != PointSpec.Role.EVENT) {
                 device.addEntries(Protos.data(entry));

@@ -1,6 +1,5 @@
 package org.rouse.shard.state;
 
-import org.rouse.shard.proto.Fitting;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashSet;
@@ -12,7 +11,7 @@ import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
-import org.rouse.messages.proto.Verb;
+import org.rouse.shard.proto.Fitting;
 import org.rouse.shard.proto.Joined;
 import org.rouse.shard.proto.Numbered;
 import org.rouse.shard.proto.PendingPart;
@@ -38,8 +37,8 @@ final class DeviceFacts {
         device.loggedSample = 0;
         device.condition = Sample.Kind.FIT;
         settleAll(state, name);
-interruptHolds(state, name);
-restMomentary(state, name);
+        interruptHolds(state, name);
+        restMomentary(state, name);
         for (Entry entry : state.shelves.entries(name)) {
             if (state.plan.role(name, entry.tuple()) == PointSpec.Role.EVENT) {
                 state.take(name, entry.id());
@@ -53,7 +52,8 @@ restMomentary(state, name);
             if (point.getMomentary()) {
                 Tuple rest = Tuple.point(point.getName(), Protos.value(point.getInitial()));
                 DeviceState device = state.device(name);
-                device.holds = device.holds.without(hold -> ActuatorHolds.point(hold).equals(point.getName()));
+                device.holds =
+                        device.holds.without(hold -> ActuatorHolds.point(hold).equals(point.getName()));
                 if (state.shelves.entries(name).stream()
                         .noneMatch(entry -> entry.tuple().equals(rest))) {
                     state.shelves.replace(name, new Entry(DeviceTupleIds.put(device.nextNumber++, 0), rest));
@@ -74,7 +74,9 @@ restMomentary(state, name);
         }
         device.sampledUs = sampled.getTakenSteadyUs() - (sample.hasAfterPreviousMs() ? unseenUs : 0);
         state.staged.sweep(sampled.getDevice());
-if (sample.getKind() == Sample.Kind.BOOT) { interruptHolds(state, sampled.getDevice()); }
+        if (sample.getKind() == Sample.Kind.BOOT) {
+            interruptHolds(state, sampled.getDevice());
+        }
         switch (sample.getKind()) {
             case READING -> read(state, sampled.getDevice(), device, sample);
             case BOOT -> device.condition = Sample.Kind.FIT;
@@ -104,28 +106,28 @@ if (sample.getKind() == Sample.Kind.BOOT) { interruptHolds(state, sampled.getDev
     }
 
     private static void interruptHolds(ShardState state, String name) {
-DeviceState device = state.device(name);
-if (!device.holds.all().isEmpty()) {
-device.holds = device.holds.interrupted(device.pending::containsKey);
-state.shelves.touch(name);
-}
-}
+        DeviceState device = state.device(name);
+        if (!device.holds.all().isEmpty()) {
+            device.holds = device.holds.interrupted(device.pending::containsKey);
+            state.shelves.touch(name);
+        }
+    }
 
-/** The site no longer has the device. */
-static void forget(ShardState state, String name) {
-settleAll(state, name);
-HealthFacts.forget(state, name);
-DeviceState device = state.device(name);
-device.expiries.clear();
-device.holds = ActuatorHolds.NONE;
-device.fitting = Fitting.getDefaultInstance();
-}
+    /** The site no longer has the device. */
+    static void forget(ShardState state, String name) {
+        settleAll(state, name);
+        HealthFacts.forget(state, name);
+        DeviceState device = state.device(name);
+        device.expiries.clear();
+        device.holds = ActuatorHolds.NONE;
+        device.fitting = Fitting.getDefaultInstance();
+    }
 
-static void claim(ShardState state, Op op, long steadyUs) {
+    static void claim(ShardState state, Op op, long steadyUs) {
         if (state.plan.role(op.getBag(), Protos.tuple(op.getEntry().getTuple())) == PointSpec.Role.ACTUATOR) {
             DeviceState device = state.device(op.getBag());
-device.holds = device.holds.after(op, steadyUs);
-state.shelves.touch(op.getBag());
+            device.holds = device.holds.after(op, steadyUs);
+            state.shelves.touch(op.getBag());
         }
     }
 
@@ -163,7 +165,7 @@ state.shelves.touch(op.getBag());
         if (byUs > 0) {
             for (DeviceState device : state.devices.values()) {
                 device.outageUs += byUs;
-device.holds = device.holds.olderBy(byUs);
+                device.holds = device.holds.olderBy(byUs);
             }
         }
     }

@@ -1,19 +1,18 @@
 package org.rouse.shard.state;
 
-import org.rouse.messages.proto.DeviceOp;
-import org.rouse.shard.proto.Fitting;
-import org.rouse.shard.proto.Holding;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Sample;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.proto.DeviceImage;
+import org.rouse.shard.proto.Fitting;
+import org.rouse.shard.proto.Holding;
 import org.rouse.shard.proto.PendingPart;
 
 /** What the log knows of one device, apart from its bag. It is kept when a site drops the device: numbers never repeat. */
@@ -40,7 +39,7 @@ public final class DeviceState {
     final TreeMap<Long, Long> expiries = new TreeMap<>();
 
     ActuatorHolds holds = ActuatorHolds.NONE;
-Fitting fitting = Fitting.getDefaultInstance();
+    Fitting fitting = Fitting.getDefaultInstance();
 
     private DeviceState() {}
 
@@ -66,7 +65,7 @@ Fitting fitting = Fitting.getDefaultInstance();
         pending.putAll(other.pending);
         expiries.putAll(other.expiries);
         holds = other.holds;
-fitting = other.fitting;
+        fitting = other.fitting;
     }
 
     DeviceState(DeviceImage image) {
@@ -82,8 +81,10 @@ fitting = other.fitting;
         outageUs = image.getOutageUs();
         nextNumber = image.getNextNumber();
         holds = new ActuatorHolds(image.getHoldingsList());
-for (Op hold : image.getHoldsList()) { holds = holds.after(hold, 0); }
-fitting = image.getFitting();
+        for (Op hold : image.getHoldsList()) {
+            holds = holds.after(hold, 0);
+        }
+        fitting = image.getFitting();
         image.getPendingList().forEach(part -> pending.put(part.getNumber(), part));
         image.getEventsList().forEach(event -> expiries.put(event.getId(), event.getExpiresSteadyUs()));
     }
@@ -101,7 +102,8 @@ fitting = image.getFitting();
                 .setOverflows(overflows)
                 .setOutageUs(outageUs)
                 .setNextNumber(nextNumber)
-                .addAllHoldings(holds.all()).setFitting(fitting)
+                .addAllHoldings(holds.all())
+                .setFitting(fitting)
                 .addAllPending(pending.values());
         expiries.forEach((id, atUs) ->
                 image.addEvents(DeviceImage.Event.newBuilder().setId(id).setExpiresSteadyUs(atUs)));
@@ -176,32 +178,44 @@ fitting = image.getFitting();
     }
 
     /** Among them are timed ones that have run out. */
-public List<Holding> holds() { return holds.all(); }
+    public List<Holding> holds() {
+        return holds.all();
+    }
 
-/** Whether the device has the hold at this time, or will have once its part is applied. */
-public boolean keeps(Holding hold, long steadyUs) {
-return steadyUs < ActuatorHolds.endsUs(hold) || hold.getInterrupted() || pending.containsKey(hold.getOp().getNumber());
-}
+    /** Whether the device has the hold at this time, or will have once its part is applied. */
+    public boolean keeps(Holding hold, long steadyUs) {
+        return steadyUs < ActuatorHolds.endsUs(hold)
+                || hold.getInterrupted()
+                || pending.containsKey(hold.getOp().getNumber());
+    }
 
-public Fitting fitting() { return fitting; }
+    public Fitting fitting() {
+        return fitting;
+    }
 
-/** Whether its points are the site's, as far as it has told. */
-public boolean fits() { return !fitting.getOtherPoints(); }
+    /** Whether its points are the site's, as far as it has told. */
+    public boolean fits() {
+        return !fitting.getOtherPoints();
+    }
 
-/** The index by which the device knows the point that has this one in the plan. */
-public int indexOnDevice(int point) {
-return fitting.getPlacesCount() == 0 ? point : fitting.getPlacesList().indexOf(point);
-}
+    /** The index by which the device knows the point that has this one in the plan. */
+    public int indexOnDevice(int point) {
+        return fitting.getPlacesCount() == 0 ? point : fitting.getPlacesList().indexOf(point);
+    }
 
-public DeviceOp onDevice(DeviceOp op) {
-return fitting.getPlacesCount() == 0 ? op : op.toBuilder().setPoint(indexOnDevice(op.getPoint())).build();
-}
+    public DeviceOp onDevice(DeviceOp op) {
+        return fitting.getPlacesCount() == 0
+                ? op
+                : op.toBuilder().setPoint(indexOnDevice(op.getPoint())).build();
+    }
 
-/** The plan's index for one of the device's, or -1 for a point that the plan has no place for. */
-public int indexInPlan(int onDevice) {
-if (!fits() || fitting.getPlacesCount() == 0) { return fits() ? onDevice : -1; }
-return onDevice >= 0 && onDevice < fitting.getPlacesCount() ? fitting.getPlaces(onDevice) : -1;
-}
+    /** The plan's index for one of the device's, or -1 for a point that the plan has no place for. */
+    public int indexInPlan(int onDevice) {
+        if (!fits() || fitting.getPlacesCount() == 0) {
+            return fits() ? onDevice : -1;
+        }
+        return onDevice >= 0 && onDevice < fitting.getPlacesCount() ? fitting.getPlaces(onDevice) : -1;
+    }
 
     public Map<Long, Long> expiries() {
         return Collections.unmodifiableMap(expiries);

@@ -47,13 +47,16 @@ final class Fittings {
 
     static Fitting compare(DeviceSpec spec, ValueData told) {
         Nameplate nameplate = Nameplate.of(Protos.value(told));
-        List<Nameplate.Rating> points = spec.getPointsList().stream().map(Fittings::rating).toList();
+        List<Nameplate.Rating> points =
+                spec.getPointsList().stream().map(Fittings::rating).toList();
         Fitting.Builder fitting = Fitting.newBuilder()
                 .setNameplate(told)
                 .setOtherPoints(nameplate.points() != Nameplate.of(points, 0).points())
                 .setOtherSettings(spec.getSettings() != 0 && spec.getSettings() != nameplate.settings());
-        int[] places = nameplate.placesIn(points.stream().map(Nameplate.Rating::name).toList());
-        if (!fitting.getOtherPoints() && !Arrays.equals(places, IntStream.range(0, places.length).toArray())) {
+        int[] places =
+                nameplate.placesIn(points.stream().map(Nameplate.Rating::name).toList());
+        if (!fitting.getOtherPoints()
+                && !Arrays.equals(places, IntStream.range(0, places.length).toArray())) {
             Arrays.stream(places).forEach(fitting::addPlaces);
         }
         return fitting.build();

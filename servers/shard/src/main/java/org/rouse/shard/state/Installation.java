@@ -1,17 +1,11 @@
 package org.rouse.shard.state;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
 import org.rouse.messages.Protos;
-import org.rouse.messages.proto.DeviceSpec;
-import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.rules.Names;
 import org.rouse.tuples.Bag;
-import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
-import org.rouse.tuples.Tuple;
 
 /** Moves a shard to a new version of the site. Bags, devices and rules that stay keep their state. */
 final class Installation {

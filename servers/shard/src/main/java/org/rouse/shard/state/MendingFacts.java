@@ -1,12 +1,12 @@
 package org.rouse.shard.state;
 
-import org.rouse.shard.proto.Fitted;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.EntryData;
 import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.StorePage;
+import org.rouse.shard.proto.Fitted;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.Mending;
 
@@ -106,9 +106,14 @@ final class MendingFacts {
         device.incarnation = Math.max(device.incarnation, image.getIncarnation());
         device.expiries.clear();
         device.holds = ActuatorHolds.NONE;
-if (image.hasNameplate() && !device.fitting.hasNameplate()) {
-Fittings.fit(state, Fitted.newBuilder().setDevice(name).setNameplate(image.getNameplate()).build());
-}
+        if (image.hasNameplate() && !device.fitting.hasNameplate()) {
+            Fittings.fit(
+                    state,
+                    Fitted.newBuilder()
+                            .setDevice(name)
+                            .setNameplate(image.getNameplate())
+                            .build());
+        }
         image.getHoldsList().forEach(hold -> DeviceFacts.claim(state, hold, steadyUs));
         state.shelves.reset(name);
         for (EntryData entry : image.getEntriesList()) {

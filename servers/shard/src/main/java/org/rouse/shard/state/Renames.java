@@ -60,7 +60,9 @@ public final class Renames {
         state.shelves.bags.putAll(bags);
         bags.keySet().stream().filter(old.exported()::contains).forEach(state.shelves::feedWhole);
         state.pending.values().forEach(waiting -> {
-            List<String> names = waiting.stream().map(name -> renames.getOrDefault(name, name)).toList();
+            List<String> names = waiting.stream()
+                    .map(name -> renames.getOrDefault(name, name))
+                    .toList();
             waiting.clear();
             waiting.addAll(names);
         });

@@ -79,7 +79,7 @@ public final class ShardState {
             case SERVED -> cells.put(fact.getServed().getCell(), fact.getServed());
             case JOINED -> DeviceFacts.join(this, fact.getJoined());
             case FITTED -> Fittings.fit(this, fact.getFitted());
-case SAMPLED -> DeviceFacts.sample(this, fact.getSampled());
+            case SAMPLED -> DeviceFacts.sample(this, fact.getSampled());
             case EXPIRED ->
                 take(fact.getExpired().getDevice(), fact.getExpired().getId());
             case TICKED ->

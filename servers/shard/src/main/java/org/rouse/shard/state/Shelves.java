@@ -150,9 +150,11 @@ public final class Shelves implements Bags {
     }
 
     /** Something has changed about the bag that is none of its tuples. */
-void touch(String name) { changed.add(name); }
+    void touch(String name) {
+        changed.add(name);
+    }
 
-/** Ends a fact, and names the bags that it changed. */
+    /** Ends a fact, and names the bags that it changed. */
     void endFact(Consumer<String> onChange) {
         feed.endFact();
         changed.forEach(onChange);

@@ -187,17 +187,17 @@ public final class StagedParts {
     }
 
     void rename(Map<String, String> renames) {
-List<StagedPart> parts = all();
-forgetAll();
-for (StagedPart part : parts) {
-String bag = renames.getOrDefault(part.getBag(), part.getBag());
-StagedPart.Builder moved = part.toBuilder().setBag(bag);
-moved.getOpsBuilderList().forEach(op -> op.setBag(bag));
-add(moved.build());
-}
-}
+        List<StagedPart> parts = all();
+        forgetAll();
+        for (StagedPart part : parts) {
+            String bag = renames.getOrDefault(part.getBag(), part.getBag());
+            StagedPart.Builder moved = part.toBuilder().setBag(bag);
+            moved.getOpsBuilderList().forEach(op -> op.setBag(bag));
+            add(moved.build());
+        }
+    }
 
-void forgetAll() {
+    void forgetAll() {
         changed.addAll(bagsByTxn.keySet());
         byBag.clear();
         bagsByTxn.clear();
