@@ -13,6 +13,8 @@ import static org.rouse.device.Rig.release;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.rouse.device.memory.Backlog;
+import org.rouse.device.memory.Room;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Downlink;
@@ -201,7 +203,9 @@ class SamplesTest {
             rig.logAll();
         }
         assertThat(rig.last(Sample.class).value()).isEqualTo(Value.of(400));
-        assertThat(rig.last(Sample.class).number()).isLessThan(128);
+        assertThat(rig.last(Sample.class).number())
+                .as("of 301")
+                .isLessThan(Room.BACKLOG_BYTES / Backlog.bytesFor(Value.of(1201)) + 4);
         assertThat(rig.bag()).contains("ppm=400");
     }
 

@@ -44,7 +44,9 @@ final class Checker {
         if (hasRoomFor(ops)) {
             return Answer.OK;
         }
-        return memory.locks().isEmpty() && memory.hasRoomForNumber() ? Answer.REFUSED : Answer.RETRY;
+        return memory.locks().isEmpty() && memory.hasRoomForNumber() && !memory.isRetaining()
+                ? Answer.REFUSED
+                : Answer.RETRY;
     }
 
     /** Whether every tuple that the lock takes is there. */
@@ -89,6 +91,7 @@ final class Checker {
         int bytes = Lock.bytesFor(ops);
         return memory.poolBytes() + bytes <= Room.POOL_FOR_LOCKS_BYTES
                 || (memory.locks().isEmpty()
+                        && memory.poolBytes() + bytes <= Room.POOL_BYTES
                         && bytes <= Room.SMALL_PART_BYTES
                         && ops.stream().noneMatch(op -> op instanceof Op.Put || op instanceof Op.Hold));
     }

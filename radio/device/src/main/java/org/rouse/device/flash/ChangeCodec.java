@@ -14,7 +14,12 @@ import org.rouse.wire.OpCodec;
 import org.rouse.wire.Uplink.Sample.Kind;
 import org.rouse.wire.ValueCodec;
 
-/** The bytes of changes in flash. They are few, since each 32 cost a transaction a millisecond. */
+/**
+ * The bytes of changes in flash. They are few, since each 32 cost a transaction a millisecond.
+ *
+ * <p>A kind that has been released keeps its number, its bytes and its meaning, and what is new gets a new kind. So older
+ * flash is read whole, and the next checkpoint migrates it. A kind from later firmware stops the boot, and is never skipped.
+ */
 final class ChangeCodec {
     private static final int JOINED = 1;
     private static final int SAMPLED = 2;
@@ -36,7 +41,6 @@ final class ChangeCodec {
     private static final int READIED = 18;
     private static final int NARROWED = 19;
     private static final int RENEWED = 20;
-    private static final int REACHED = 22;
     private static final int UNREADABLE = 21;
     private static final int OFFERED = 30;
     private static final int RETRACTED = 31;
@@ -86,8 +90,7 @@ final class ChangeCodec {
             out.u8(RENEWED).varint(renewed.number());
         } else if (change instanceof Change.Unreadable unreadable) {
             out.u8(UNREADABLE).varint(unreadable.point());
-        } else if (change instanceof Change.Reached reached) {
-            out.u8(REACHED).varint(reached.number());
+
         } else if (change instanceof Change.Applied applied) {
             out.u8(APPLIED).varint(applied.number());
         } else if (change instanceof Change.Released released) {
@@ -161,7 +164,6 @@ final class ChangeCodec {
             case WITHDREW -> new Change.Withdrew(in.number());
             case RENEWED -> new Change.Renewed(in.number());
             case UNREADABLE -> new Change.Unreadable(in.natural());
-            case REACHED -> new Change.Reached(in.number());
             case APPLIED -> new Change.Applied(in.number());
             case RELEASED -> new Change.Released(in.number());
             case FLOOR -> new Change.Floor(in.number());
@@ -181,7 +183,9 @@ final class ChangeCodec {
                 new Change.Kept(in.natural(), new Stored(in.signed(), ValueCodec.read(in), in.number()), kind == HELD);
             case COUNTED -> new Change.Counted(in.number(), in.number(), in.choice(FITNESSES, in.u8()));
             case UNLOGGED -> new Change.Unlogged(readSample(in));
-            default -> throw in.malformed("a change's kind is unknown");
+            default ->
+                throw in.malformed("flash holds a change of kind " + kind
+                        + ", which later firmware wrote; install that firmware again");
         };
     }
 

@@ -12,8 +12,11 @@ import org.rouse.wire.ByteWriter;
  * checkpoint:  position (6)  length (2)   changes  checksum (4)
  * </pre>
  *
- * A position counts every byte that the ring has ever been given. Checksums cover it and the format's version, so what
- * an earlier lap or another format left behind reads as the end of the journal.
+ * A position counts every byte that the ring has ever been given. Checksums cover it, so what an earlier lap left behind
+ * reads as the end of the journal.
+ *
+ * <p>This layout is the same in every release, so no firmware takes an older one's flash for blank. The format grows only by
+ * new kinds of change: see {@link ChangeCodec}.
  */
 public final class FlashLayout {
     static final int SLOT_BYTES = 8 * 1024;
@@ -22,7 +25,8 @@ public final class FlashLayout {
     static final int CHECKSUM_BYTES = 4;
     static final int CHECKPOINT_HEAD_BYTES = 8;
 
-    private static final int VERSION = 1;
+    /** Changing it would make all flash that has been written read as blank. */
+    private static final int CHECKSUM_SEED = 1;
 
     private FlashLayout() {}
 
@@ -44,7 +48,7 @@ public final class FlashLayout {
 
     static long checksum(long position, byte[] changes) {
         CRC32 crc = new CRC32();
-        crc.update(new ByteWriter().u8(VERSION).fixed(position, 6).toArray());
+        crc.update(new ByteWriter().u8(CHECKSUM_SEED).fixed(position, 6).toArray());
         crc.update(changes);
         return crc.getValue();
     }

@@ -16,6 +16,7 @@ import org.rouse.device.memory.Change;
 import org.rouse.device.memory.ChangeLog;
 import org.rouse.device.memory.Effect;
 import org.rouse.device.memory.Memory;
+import org.rouse.device.memory.Room;
 import org.rouse.device.memory.Stored;
 import org.rouse.tuples.Value;
 import org.rouse.wire.ByteWriter;
@@ -39,8 +40,6 @@ public final class Journal implements ChangeLog {
     private static final int PIECE_BYTES = 32;
     /** Changes that can wait get a write of their own rather than make an urgent one much longer. */
     private static final int WAITING_BYTES = 16;
-
-    private static final int BUSY_BYTES = 1024;
 
     @SuppressWarnings("ArrayRecordComponent") // Private, and never compared or changed.
     private record Sealed(long position, byte[] bytes, long stamp, List<Effect> effects, List<Runnable> afterwards) {
@@ -132,12 +131,12 @@ public final class Journal implements ChangeLog {
 
     /** So much waits for flash that no more work should be taken on. */
     public boolean isBusy() {
-        return sealedEnd - writtenEnd + open.size() > BUSY_BYTES;
+        return sealedEnd - writtenEnd + open.size() > Room.UNWRITTEN_BYTES;
     }
 
     /** Ends a turn. The changes of turns that pass during one write share the next. */
     public void flush() {
-        if (urgent && (sealed.isEmpty() || open.size() > BUSY_BYTES)) {
+        if (urgent && (sealed.isEmpty() || open.size() > Room.UNWRITTEN_BYTES)) {
             seal();
         }
         if (whenWritten != null) {
@@ -182,6 +181,7 @@ public final class Journal implements ChangeLog {
             memory.checkpoint().forEach(change -> ChangeCodec.write(changes, change));
             checkpoints.add(new Checkpoint(sealedEnd, FlashLayout.checkpoint(sealedEnd, changes.toArray())));
             lastCheckpointTaken = sealedEnd;
+            memory.setCheckpointing(true);
         }
     }
 
@@ -208,6 +208,7 @@ public final class Journal implements ChangeLog {
             checkpointBytesWritten = to;
             if (to == checkpoint.bytes.length) {
                 checkpoints.remove();
+                memory.setCheckpointing(!checkpoints.isEmpty());
                 checkpointBytesWritten = 0;
                 slotInUse = 1 - slotInUse;
                 ringFreeTo = checkpoint.position;

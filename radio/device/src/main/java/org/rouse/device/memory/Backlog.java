@@ -10,8 +10,10 @@ import org.rouse.wire.ValueCodec;
 
 /** The samples that the log does not have yet, in order. */
 public final class Backlog {
-    private static final int OVERHEAD_BYTES = 12;
-    private static final int REPORT_BYTES = 200;
+    /** A kind, a point and a time. */
+    private static final int OVERHEAD_BYTES = 6;
+
+    private static final int REPORT_BYTES = 120;
 
     private final ArrayDeque<Change.Sampled> samples = new ArrayDeque<>(2);
     private long logged;
@@ -91,7 +93,7 @@ public final class Backlog {
         return report;
     }
 
-    private static int bytesFor(@Nullable Value value) {
+    public static int bytesFor(@Nullable Value value) {
         return OVERHEAD_BYTES + (value == null ? 0 : ValueCodec.sizeOf(value));
     }
 }

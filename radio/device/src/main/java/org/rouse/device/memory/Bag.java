@@ -46,7 +46,7 @@ public final class Bag {
         int bytes = 0;
         for (List<Stored> ofPoint : tuples) {
             for (Stored tuple : ofPoint) {
-                bytes += Stored.bytesFor(tuple.value());
+                bytes += tuple.bytes();
             }
         }
         return bytes;

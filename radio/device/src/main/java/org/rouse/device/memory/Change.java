@@ -80,9 +80,6 @@ public sealed interface Change {
     /** In a checkpoint: a sensor whose newest sample says that it has no reading. */
     record Unreadable(int point) implements Change {}
 
-    /** In a checkpoint: the highest number that has been locked or finished. */
-    record Reached(long number) implements Change {}
-
     /** In a checkpoint: a hold that is in force. */
     record Holding(long id, Op.Hold op) implements Change {
         public Stored tuple() {

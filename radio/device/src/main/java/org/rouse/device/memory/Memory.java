@@ -41,7 +41,8 @@ public final class Memory {
     private int address;
     private int incarnation;
     private long floor;
-    private long reached;
+    private int checkpointedBytes;
+    private int retainedBytes;
 
     private Fitness fitness = Fitness.OK;
     private long spentMs;
@@ -54,6 +55,15 @@ public final class Memory {
 
     /** Adds to {@code effects} what is to happen once the change is in flash. */
     public void apply(Change change, List<Effect> effects) {
+        boolean retains = retainedBytes < checkpointedBytes;
+        int beforeBytes = retains ? liveBytes() : 0;
+        alter(change, effects);
+        if (retains) {
+            retainedBytes = Math.min(checkpointedBytes, retainedBytes + Math.max(0, beforeBytes - liveBytes()));
+        }
+    }
+
+    private void alter(Change change, List<Effect> effects) {
         if (change instanceof Change.Joined joined) {
             join(joined, effects);
         } else if (change instanceof Change.Sampled sampled) {
@@ -134,7 +144,6 @@ public final class Memory {
         if (installed != null) {
             changes.add(0, installed);
         }
-        changes.add(new Change.Reached(reached));
         unreadable.forEach(point -> changes.add(new Change.Unreadable(point)));
         return changes;
     }
@@ -185,11 +194,6 @@ public final class Memory {
                 floor, 1 + Math.max(finished.isEmpty() ? 0 : finished.last(), locks.isEmpty() ? 0 : locks.lastKey()));
     }
 
-    /** The highest number that this incarnation has locked or finished, or left below its floor. It never falls. */
-    public long highestNumber() {
-        return Math.max(reached, nextNumber() - 1);
-    }
-
     public boolean hasRoomForNumber() {
         return finished.size() + locks.size() < Room.NUMBERS;
     }
@@ -237,13 +241,30 @@ public final class Memory {
                         kept.tuple().value()));
     }
 
+    /**
+     * A checkpoint of this memory is being written, or no longer is. It is written from the records as they stood, so the
+     * room of those that end meanwhile comes free only afterwards.
+     */
+    public void setCheckpointing(boolean checkpointing) {
+        checkpointedBytes = checkpointing ? liveBytes() : 0;
+        retainedBytes = 0;
+    }
+
+    public boolean isRetaining() {
+        return retainedBytes > 0;
+    }
+
     public int poolBytes() {
+        return liveBytes() + retainedBytes;
+    }
+
+    private int liveBytes() {
         int bytes = plant.bag.bytes() + plant.holds.bytes();
         for (Lock lock : locks.values()) {
             bytes += Lock.bytesFor(lock.ops()) + (lock.basis() instanceof Lock.Ready ? Room.FOR_READY_VALUE_BYTES : 0);
         }
         for (Change.Kept kept : held) {
-            bytes += Stored.bytesFor(kept.tuple().value());
+            bytes += kept.tuple().bytes();
         }
         return bytes;
     }
@@ -288,8 +309,7 @@ public final class Memory {
             installed = stamp;
         } else if (change instanceof Change.Unreadable sensor) {
             unreadable.add(sensor.point());
-        } else if (change instanceof Change.Reached highest) {
-            reached = highest.number();
+
         } else if (change instanceof Change.Spent spent) {
             spentMs = spent.ms();
         } else if (change instanceof Change.Kept kept) {
@@ -317,7 +337,6 @@ public final class Memory {
         address = joined.address();
         incarnation = joined.incarnation();
         floor = joined.floor();
-        reached = 0;
         fitness = Fitness.OK;
         link.joined();
         if (!isBlank()) {
@@ -357,7 +376,6 @@ public final class Memory {
     }
 
     private void unlock(long number, List<Effect> effects) {
-        reached = Math.max(reached, number);
         if (locks.remove(number) != null) {
             effects.add(new Effect.Unlocked(number));
             publishUnblocked(effects);

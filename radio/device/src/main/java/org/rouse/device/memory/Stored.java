@@ -9,10 +9,17 @@ import org.rouse.wire.ValueCodec;
  * @param atMs when an event occurred, in powered time; zero for other tuples
  */
 public record Stored(long id, Value value, long atMs) {
-    private static final int OVERHEAD_BYTES = 20;
+    /** An id, a point and a length. */
+    private static final int OVERHEAD_BYTES = 11;
 
-    /** No less than a tuple with this value takes in RAM, or in a checkpoint. */
+    private static final int TIME_BYTES = 5;
+
+    /** What a tuple with this value takes in RAM, apart from an event's time. */
     public static int bytesFor(Value value) {
         return OVERHEAD_BYTES + ValueCodec.sizeOf(value);
+    }
+
+    int bytes() {
+        return bytesFor(value) + (atMs == 0 ? 0 : TIME_BYTES);
     }
 }

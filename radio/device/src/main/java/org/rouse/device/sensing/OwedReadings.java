@@ -1,32 +1,28 @@
 package org.rouse.device.sensing;
 
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Predicate;
-import org.rouse.device.Reading;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
 
-/** Each sensor's newest reading, for as long as there is no room to number it. */
+/** The sensors whose newest readings have found no room. The board still shows those, so a bit for each is enough. */
 public final class OwedReadings {
-    private final Map<Integer, Reading> byPoint = new TreeMap<>();
+    private final BitSet points = new BitSet();
 
     /** Whether the point's bag lags what was sensed. */
     public boolean has(int point) {
-        return byPoint.containsKey(point);
+        return points.get(point);
     }
 
-    void put(Reading reading) {
-        byPoint.put(reading.point(), reading);
+    void set(int point, boolean owed) {
+        points.set(point, owed);
     }
 
-    void remove(int point) {
-        byPoint.remove(point);
-    }
-
-    void removeIf(Predicate<Reading> isNumbered) {
-        byPoint.values().removeIf(isNumbered);
+    void removeIf(IntPredicate isSettled) {
+        for (int point = points.nextSetBit(0); point >= 0; point = points.nextSetBit(point + 1)) {
+            points.set(point, !isSettled.test(point));
+        }
     }
 
     void clear() {
-        byPoint.clear();
+        points.clear();
     }
 }

@@ -86,30 +86,11 @@ public final class Sampler {
     }
 
     public void sampled(Reading sensed) {
-        Reading reading = new Reading(sensed.point(), rounded(sensed.value()), sensed.mark());
-        Point.Role role = roleOf(reading.point());
-        if (memory.isBlank()) {
-            if (role == Point.Role.EVENT && earlyEvents.size() < EARLY_EVENTS) {
-                earlyEvents.add(new Sensed(reading, board.uptimeUs()));
-            }
-            return;
-        }
-        boolean broken = role == Point.Role.SENSOR && !isValid(reading);
-        if (memory.hasNoReadingAt(reading.point()) ? broken : !broken && isInDeadband(reading)) {
-            owedReadings.remove(reading.point());
-            return;
-        }
-        if (role == Point.Role.SENSOR) {
-            owedReadings.put(reading);
-            catchUp();
-        } else if (role == Point.Role.EVENT) {
-            catchUp();
-            numberEvent(reading, board.uptimeUs());
-        }
-        if (broken) {
-            voter.sensedNothing(reading.point());
-        } else {
-            voter.sensed(reading);
+        Reading reading = rounded(sensed);
+        if (roleOf(reading.point()) == Point.Role.EVENT) {
+            occurred(reading);
+        } else if (roleOf(reading.point()) == Point.Role.SENSOR && !memory.isBlank()) {
+            measured(reading);
         }
     }
 
@@ -160,6 +141,43 @@ public final class Sampler {
                         board.nextWindowUs() - dueUs, board.provisioning().wakePeriodUs());
     }
 
+    private void occurred(Reading event) {
+        if (!memory.isBlank()) {
+            catchUp();
+            numberEvent(event, board.uptimeUs());
+            voter.sensed(event);
+        } else if (earlyEvents.size() < EARLY_EVENTS
+                && Backlog.bytesFor(event.value()) <= Room.BACKLOG_BYTES / EARLY_EVENTS) {
+            earlyEvents.add(new Sensed(event, board.uptimeUs()));
+        }
+    }
+
+    private void measured(Reading reading) {
+        owedReadings.set(reading.point(), false);
+        if (!isNews(reading)) {
+            return;
+        }
+        catchUp();
+        owedReadings.set(reading.point(), owesBoot || !numberReading(reading));
+        if (isValid(reading)) {
+            voter.sensed(reading);
+        } else {
+            voter.sensedNothing(reading.point());
+        }
+    }
+
+    private boolean isNews(Reading reading) {
+        return memory.hasNoReadingAt(reading.point()) ? isValid(reading) : !isValid(reading) || !isInDeadband(reading);
+    }
+
+    private boolean numberReading(Reading reading) {
+        int point = reading.point();
+        return isValid(reading)
+                ? fits(reading, memory.heldAt(point), Room.POOL_FOR_READINGS_BYTES)
+                        && number(Kind.READING, point, reading, board.uptimeUs())
+                : number(Kind.NO_READING, point, null, board.uptimeUs());
+    }
+
     private boolean isInDeadband(Reading reading) {
         BigDecimal deadband = memory.points().get(reading.point()).deadband();
         Value last = deadband == null ? null : memory.newestAt(reading.point());
@@ -189,10 +207,11 @@ public final class Sampler {
         if (tellsFitness) {
             number(fitness.sample(), 0, null, nowUs);
         }
-        owedReadings.removeIf(reading -> isValid(reading)
-                ? fits(reading, memory.heldAt(reading.point()), Room.POOL_FOR_READINGS_BYTES)
-                        && number(Kind.READING, reading.point(), reading, nowUs)
-                : number(Kind.NO_READING, reading.point(), null, nowUs));
+        owedReadings.removeIf(point -> board.sense(point)
+                .map(Sampler::rounded)
+                .filter(this::isNews)
+                .map(this::numberReading)
+                .orElse(true));
         owedOverflows.removeIf(point -> number(Kind.OVERFLOW, point, null, nowUs));
     }
 
@@ -214,10 +233,14 @@ public final class Sampler {
         return ValueCodec.sizeOf(value) <= board.payloadLimitBytes() - Room.BESIDE_A_SAMPLES_VALUE_BYTES;
     }
 
-    private static Value rounded(Value value) {
-        return value instanceof Value.Decimal decimal && decimal.number().scale() > MOST_PLACES
-                ? Value.of(decimal.number().setScale(MOST_PLACES, RoundingMode.HALF_UP))
-                : value;
+    private static Reading rounded(Reading reading) {
+        return reading.value() instanceof Value.Decimal decimal
+                        && decimal.number().scale() > MOST_PLACES
+                ? new Reading(
+                        reading.point(),
+                        Value.of(decimal.number().setScale(MOST_PLACES, RoundingMode.HALF_UP)),
+                        reading.mark())
+                : reading;
     }
 
     private boolean fits(Reading reading, int tuples, int poolLimitBytes) {
