@@ -59,6 +59,17 @@ class Browser:
     def click(self, selector):
         self.act(selector, "click", {})
 
+    def mouse(self, selector, clicks=0, pause_ms=0):
+        """Moves the pointer to the element, and then clicks whatever is under it."""
+        (x, y) = self.evaluate("(box => [box.x + box.width / 2, box.y + box.height / 2].map(Math.round))"
+                               "(document.querySelector(arguments[0]).getBoundingClientRect())", selector)
+        click = [{"type": "pointerDown", "button": 0}, {"type": "pointerUp", "button": 0}, {"type": "pause", "duration": pause_ms}]
+        steps = [{"type": "pointerMove", "x": x, "y": y}, *click * clicks]
+        self.call("/actions", {"actions": [{"type": "pointer", "id": "mouse", "actions": steps}]})
+
+    def emulate(self, command, **parameters):
+        self.call("/goog/cdp/execute", {"cmd": "Emulation." + command, "params": parameters})
+
     def type(self, selector, text):
         self.act(selector, "value", {"text": text})
 

@@ -6,7 +6,7 @@ import signal
 from pathlib import Path
 
 from browser import Browser
-from campus import DemoCase, NeverCame
+from campus import DemoCase, NeverCame, until
 
 MARKUP = "<img src=x onerror=alert(1)><b>bold</b>"
 
@@ -51,6 +51,7 @@ class ConsoleTest(DemoCase):
         self.browser.await_text(".tiles", r"(?s)3 of 3.*\d m?s\s+median wait")
         self.assertTrue(self.browser.texts("#chart .median circle"))
         self.browser.await_text("h2", "A recent transaction")
+        self.browser.await_text(".stack", r"Busiest cells(.|\n)*its gateway\s+\d+\s+\d+%")
         self.picture("health")
 
     def terms(self):
@@ -75,12 +76,12 @@ class ConsoleTest(DemoCase):
         self.browser.await_text("tbody", re.escape(key))
         self.picture("transactions")
         self.browser.click(f"a[href='#timeline/{txn}']")
-        self.browser.await_text("#page", r"(lab-2/fan(\s+[\d,.]+ m?s){4}.*\s*\S*){2}")
+        self.browser.await_text("#page", r"(lab-2/fan(\s+[\d,.]+ m?s){5}.*\s*\S*){2}")
         self.assertEqual(self.browser.texts("td:first-child"), fans)
         for row in self.browser.texts("tbody tr"):
             steps = [float(number.replace(",", "")) * (1 if unit == "ms" else 1000)
                      for number, unit in re.findall(r"([\d,.]+) (m?s)", row)]
-            self.assertEqual(len(steps), 4)
+            self.assertEqual(len(steps), 5)
             self.assertEqual(steps, sorted(steps))
         self.picture("timeline")
 
@@ -125,8 +126,73 @@ class ConsoleTest(DemoCase):
         self.sign_in(self.token)
         self.visit("alarms")
         self.browser.click("[data-action=acknowledge]")
-        self.browser.await_text("#page", "No alarm is open")
+        self.browser.await_text(".acknowledged", r"admin\s.*" + re.escape(MARKUP))
+        self.assertEqual(self.browser.texts("#page img, #page b"), [])
         self.expect_errors("acknowledge .* 403")
+
+    def test_a_second_click_acknowledges_no_second_alarm_and_counts_are_shown(self):
+        for text in ("pair one", "pair two"):
+            self.rouse("txn", 'none b01/c01/lab-2/state ("x")', f'alarm "{text}"')
+        self.visit("alarms")
+        self.browser.type("#search", "pair")
+        self.browser.await_text(".alarms tbody", r"(?s)^[^\n]*pair one[^\n]*\t1\t.*pair two")
+        self.browser.mouse("[data-action=acknowledge]", clicks=3, pause_ms=700)
+        self.browser.await_text(".acknowledged", "pair one")
+        self.assertEqual(self.browser.texts(".alarms button"), ["Acknowledged", "Acknowledge"])
+        self.assertEqual(self.browser.evaluate("document.activeElement.textContent"), "Acknowledged")
+        (left,) = [alarm for alarm in self.rouse("alarms")["alarms"] if "pair" in alarm["text"]]
+        self.browser.mouse("#search", clicks=1)
+        self.browser.await_text(".alarms tbody", r"^[^\n]*pair two")
+        self.rouse("alarms", "--acknowledge", left["id"])
+
+    def test_a_device_leads_to_its_transactions_and_back_keeps_the_search(self):
+        fan = "b01/c02/lab-2/fan"
+        self.rouse("txn", "--wait", "--key", "by-device", f'put {fan} ("speed", 45)')
+        self.visit("devices")
+        self.browser.type("#search", fan)
+        self.browser.await_text("#total", "^1 of 1$")
+        self.browser.click("tbody a")
+        self.browser.click("a[href^='#transactions?']")
+        self.browser.await_text(".history", r"by-device\s+admin\s+committed")
+        self.picture("by-device")
+        self.browser.evaluate("history.go(-2)")
+        self.browser.await_text("#page:has(td.code) #total", "^1 of 1$")
+        self.assertEqual(self.browser.evaluate("document.querySelector('#search').value"), fan)
+
+    def test_times_are_in_the_sites_zone_wherever_the_browser_is(self):
+        self.browser.emulate("setTimezoneOverride", timezoneId="Asia/Kathmandu")
+        self.addCleanup(self.browser.emulate, "setTimezoneOverride", timezoneId="")
+        self.sign_in(self.token)
+        self.browser.await_text("#node", "times in UTC")
+        decided = self.rouse("txn", "--key", "zoned", 'put b01/c02/lab-2/fan ("speed", 46)')["decided"]
+        self.browser.open(self.console + "#transactions?search=b01/c02/lab-2/fan")
+        self.browser.await_text(".history", decided[11:19] + r"\s+zoned")
+
+    def test_no_page_is_wider_than_a_phone(self):
+        self.browser.emulate("setDeviceMetricsOverride", width=390, height=844, deviceScaleFactor=1, mobile=True)
+        self.addCleanup(self.browser.emulate, "clearDeviceMetricsOverride")
+        for page in ("transactions", "locks", "rules", "devices", "cells", "batteries", "alarms", "health"):
+            self.visit(page)
+            self.browser.await_text("#page section", r"\w")
+            self.picture("phone-" + page)
+            widths = self.browser.evaluate("[...document.querySelectorAll('html, section')].map(e => e.scrollWidth - e.clientWidth)")
+            self.assertEqual((page, max(widths), self.browser.evaluate("innerWidth")), (page, 0, 390))
+
+    def test_when_its_coordinator_is_frozen_the_console_links_to_the_others(self):
+        self.browser.await_text("#page a[href^='http']", r"(?s)coordinator-2.*coordinator-3")
+        frozen = int(self.told(r"coordinator-1 +pid (\d+)"))
+        os.kill(frozen, signal.SIGSTOP)
+        try:
+            self.browser.await_text("#trouble", "does not answer.* coordinator-2 coordinator-3")
+            self.picture("unanswered")
+            self.browser.click("#trouble a")
+            self.browser.type("#token", self.token + "\n")
+            self.browser.await_text("#node", "coordinator-2")
+            self.browser.await_text(".tiles", "2 of 3")
+        finally:
+            os.kill(frozen, signal.SIGCONT)
+        until("it to be back", lambda: all(node["up"] for node in self.rouse("status")["coordinators"]))
+        self.expect_errors("/v1/")
 
     def test_a_wrong_token_is_turned_away_and_a_token_file_signs_in(self):
         self.sign_in("wrong")

@@ -28,5 +28,9 @@ class GeneratedClientTest(DemoCase):
         self.assertEqual(self.rouse("rd", "b01/c01/lab-2/fan")["entries"][0]["tuple"], ["speed", 61.5])
         self.assertEqual(seen["listDevices"]["total"], 2)
         self.assertEqual(seen["createToken"]["role"], "operator")
+        self.assertEqual(seen["submit"]["by"], "admin")
+        self.assertEqual([(one["by"], one["action"]) for one in seen["actions"]["actions"][:2]],
+                         [("admin", "revoke-token"), ("admin", "create-token")])
+        self.assertIn("acknowledge", [one["action"] for one in seen["actions"]["actions"]])
         self.assertFalse(seen["applySite"]["changed"])
         self.assertEqual(seen["refusal"]["error"], "not_found")

@@ -51,6 +51,7 @@ public final class Tour {
         seen.put("listLocks", api.listLocks(null, null, null));
         seen.put("listBatteries", api.listBatteries(null, null, null));
         seen.put("listTimelines", api.listTimelines(null, null, null));
+        seen.put("listCells", api.listCells(null, null, null));
         seen.put("getWaits", api.getWaits(null));
         seen.put("dumpBags", api.dumpBags("b01"));
         seen.put("status", api.status());
@@ -66,6 +67,7 @@ public final class Tour {
         seen.put("revokeToken", api.revokeToken("tour"));
         seen.put("applySite", api.applySite(new Site().files(api.siteSource(1L).getFiles()).base(1L)));
         seen.put("siteVersions", api.siteVersions());
+        seen.put("actions", api.actions(null, null, null, null, null));
         seen.put("getUnit", api.getUnit(FAN));
         seen.put("compare", api.compare(new CompareRequest()));
         try {

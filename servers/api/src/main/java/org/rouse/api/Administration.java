@@ -49,8 +49,13 @@ final class Administration {
     }
 
     void source(Call call) {
+        long version = Fields.positive("version", call.path("version"), Long.MAX_VALUE);
+        call.withRoom(ApiLimits.SITE_BYTES, () -> sendSource(call, version));
+    }
+
+    private void sendSource(Call call, long version) {
         call.await(
-                coordinator.source(Fields.positive("version", call.path("version"), Long.MAX_VALUE)),
+                coordinator.source(version),
                 files -> call.reply(200, json -> {
                     json.writeObjectFieldStart("files");
                     for (Map.Entry<String, String> file : files.files().entrySet()) {

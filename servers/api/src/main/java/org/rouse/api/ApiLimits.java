@@ -6,9 +6,15 @@ package org.rouse.api;
  * @param requestsPerSecond for each token, which may save up one second's worth
  * @param waitingRequests those that have been read and not yet answered
  * @param streams of outcomes, open at once
+ * @param responseBytes of all responses that are being gathered or sent
  */
-public record ApiLimits(int requestsPerSecond, int waitingRequests, int streams, int connections) {
-    public static final ApiLimits DEFAULT = new ApiLimits(250_000, 20_000, 256, 16_384);
+public record ApiLimits(int requestsPerSecond, int waitingRequests, int streams, int connections, long responseBytes) {
+    public static final ApiLimits DEFAULT = new ApiLimits(
+            250_000,
+            20_000,
+            256,
+            16_384,
+            Math.min(512L << 20, Runtime.getRuntime().maxMemory() / 16));
 
     static final int BODY_BYTES = 1 << 20;
     /** What the bodies of waiting requests may take together, beyond the first {@link #FREE_BODY_BYTES} of each. */

@@ -75,6 +75,7 @@ public final class ApiServer implements AutoCloseable {
                 .setUseDaemonThread(true)
                 .setFileSystemOptions(
                         new FileSystemOptions().setFileCachingEnabled(false).setClassPathResolvingEnabled(false)));
+        vertx.setPeriodic(ResponseRoom.SWEEP_EVERY_MS, timer -> routes.sweep());
         AtomicInteger port = new AtomicInteger();
         AtomicInteger connections = new AtomicInteger();
         try {

@@ -1,17 +1,21 @@
 package org.rouse.api;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BagContents;
 import org.rouse.messages.proto.ReadBag;
+import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.rules.Names;
 import org.rouse.rules.RuleText;
 
 /** Reading bags, which takes no lock and wakes no device. */
 final class Bags {
+    private static final int FIRST_BYTES = 64 << 10;
+
     private final Coordinator coordinator;
 
     Bags(Coordinator coordinator) {
@@ -70,11 +74,12 @@ final class Bags {
     }
 
     private void ask(Call call, String building, ShardRequest.Builder request, Consumer<BagContents> then) {
-        coordinator.request(building, request.build(), call.resume(reply -> {
+        new Poll(coordinator, call, List.of(building), request, FIRST_BYTES).then(replies -> {
+            ShardReply reply = Objects.requireNonNull(replies.get(building));
             if (!reply.hasContents()) {
                 throw Rejection.of(reply);
             }
             then.accept(reply.getContents());
-        }));
+        });
     }
 }

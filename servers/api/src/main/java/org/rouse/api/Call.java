@@ -13,8 +13,8 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.rouse.api.Rejection.Kind;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,19 +27,22 @@ final class Call {
     private static final CharSequence NO_SNIFF = HttpHeaders.createOptimized("nosniff");
     private static final CharSequence NO_STORE = HttpHeaders.createOptimized("no-store");
     private static final int MOST_PARAMETERS = 32;
+    /** The connection's own buffer has room for a body up to this size, unless its client has stopped reading. */
+    private static final int UNCOUNTED_BYTES = 8 << 10;
+
     private static final long LINGER_MS = 1_000;
     private static final long KEEP_ALIVE_MS = 10_000;
 
     private final RoutingContext routing;
     private final Context thread;
     private final Metrics metrics;
-    private final Semaphore bodyBytes;
-    private Runnable onAnswer = () -> {};
+    private final ResponseRoom room;
+    private RequestRoom.@Nullable Place place;
+    private ResponseRoom.@Nullable Lease reserved;
     private boolean answered;
-    private int heldBytes;
 
-    Call(RoutingContext routing, Metrics metrics, Semaphore bodyBytes) {
-        this.bodyBytes = bodyBytes;
+    Call(RoutingContext routing, Metrics metrics, ResponseRoom room) {
+        this.room = room;
         this.routing = routing;
         this.metrics = metrics;
         thread = routing.vertx().getOrCreateContext();
@@ -66,9 +69,30 @@ final class Call {
         }
     }
 
-    /** Runs once, when the answer is given, whether or not the client is still there. */
-    void onAnswer(Runnable action) {
-        onAnswer = action;
+    /** It is left when the answer is given, whether or not the client is still there. */
+    void occupy(RequestRoom.Place waiting) {
+        place = waiting;
+    }
+
+    RequestRoom.Place place() {
+        return Objects.requireNonNull(place);
+    }
+
+    /** Goes on once there is room for an answer of this size, in place of any room that it had. */
+    void withRoom(long bytes, Runnable then) {
+        giveUpRoom();
+        room.reserve(
+                bytes,
+                lease -> thread.runOnContext(turn -> {
+                    reserved = lease;
+                    if (answered || routing.response().closed()) {
+                        giveUpRoom();
+                        reject(noRoom());
+                    } else {
+                        attempt(then);
+                    }
+                }),
+                () -> thread.runOnContext(turn -> reject(noRoom())));
     }
 
     /** Refuses a body that is declared too large, and otherwise invites it. */
@@ -93,7 +117,7 @@ final class Call {
             }
             // A site alone is larger than all the room, and only an admin may send one.
             if (mostBytes <= ApiLimits.BODY_BYTES) {
-                hold(body.length() + chunk.length() - ApiLimits.FREE_BODY_BYTES);
+                place().holdBody(body.length() + chunk.length() - ApiLimits.FREE_BODY_BYTES);
             }
             body.appendBuffer(chunk);
         }));
@@ -138,24 +162,35 @@ final class Call {
     }
 
     void reply(int status, Json.Content content) {
-        reply(status, JSON, Json.line(content));
+        reply(status, JSON, Json.line(new Body(), content));
     }
 
-    void reply(int status, CharSequence type, Buffer body) {
-        if (!answered) {
-            HttpServerResponse response = begin(status, type);
-            if (!response.closed()) {
-                response.end(body);
-            }
+    void reply(int status, CharSequence type, Body body) {
+        if (answered) {
+            return;
+        }
+        HttpServerResponse response = answer(status, type);
+        if (response.closed()) {
+            giveUpRoom();
+        } else if (body.length() <= UNCOUNTED_BYTES && !response.writeQueueFull()) {
+            giveUpRoom();
+            response.end(body.slices.isEmpty() ? Buffer.buffer() : body.slices.element());
+        } else {
+            response.putHeader(HttpHeaders.CONTENT_LENGTH, Long.toString(body.length()));
+            new Outflow(this, room).send(body, reserved, response::end);
         }
     }
 
     /** Counts as the answer, and leaves the body to the caller. */
     HttpServerResponse begin(int status, CharSequence type) {
+        giveUpRoom();
+        return answer(status, type);
+    }
+
+    private HttpServerResponse answer(int status, CharSequence type) {
         answered = true;
-        onAnswer.run();
-        if (heldBytes > 0) {
-            bodyBytes.release(heldBytes);
+        if (place != null) {
+            place.leave();
         }
         metrics.responded(status);
         return routing.response()
@@ -183,13 +218,15 @@ final class Call {
         hangUpOnUnreadBody();
     }
 
-    private void hold(int bytes) {
-        if (bytes > heldBytes) {
-            if (!bodyBytes.tryAcquire(bytes - heldBytes)) {
-                throw new Rejection(Kind.UNAVAILABLE, "too many large requests wait at this node; ask again");
-            }
-            heldBytes = bytes;
+    private void giveUpRoom() {
+        if (reserved != null) {
+            reserved.release();
+            reserved = null;
         }
+    }
+
+    private static Rejection noRoom() {
+        return new Rejection(Kind.UNAVAILABLE, "too many answers wait for their readers at this node; ask again");
     }
 
     /** Closing at once could reset the connection before the client has read why. */

@@ -1,6 +1,5 @@
 package org.rouse.api;
 
-import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
@@ -31,17 +30,20 @@ final class Console {
             "chart.js",
             "timeline.js",
             "why.js",
-            "alarms.js");
+            "alarms.js",
+            "coordinators.js",
+            "table.js",
+            "recalled.js");
     private static final Map<String, String> TYPES =
             Map.of("html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
 
-    private final Map<String, Buffer> files = new HashMap<>();
+    private final Map<String, byte[]> files = new HashMap<>();
 
     Console() throws IOException {
         for (String name : NAMES) {
             try (InputStream file =
                     Objects.requireNonNull(Console.class.getResourceAsStream("console/" + name), name)) {
-                files.put(name, Buffer.buffer(file.readAllBytes()));
+                files.put(name, file.readAllBytes());
             }
         }
     }
@@ -52,13 +54,14 @@ final class Console {
 
     void serve(Call call) {
         String name = call.path("file").isEmpty() ? FIRST : call.path("file");
-        Buffer file = files.get(name);
+        byte[] file = files.get(name);
         if (file == null) {
             throw new Rejection(Kind.NOT_FOUND, "the console has no such file; it starts at /console/");
         }
-        call.begin(200, TYPES.get(name.substring(name.indexOf('.') + 1)) + "; charset=utf-8")
+        call.request()
+                .response()
                 .putHeader("content-security-policy", POLICY)
-                .putHeader("referrer-policy", "no-referrer")
-                .end(file);
+                .putHeader("referrer-policy", "no-referrer");
+        call.reply(200, TYPES.get(name.substring(name.indexOf('.') + 1)) + "; charset=utf-8", Body.of(file));
     }
 }

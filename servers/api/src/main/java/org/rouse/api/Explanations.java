@@ -1,11 +1,9 @@
 package org.rouse.api;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.Token;
@@ -86,16 +84,8 @@ final class Explanations {
     }
 
     private void askAll(Call call, ShardRequest.Builder request, Consumer<List<ShardReply>> then) {
-        List<CompletableFuture<ShardReply>> replies = new ArrayList<>();
-        for (String building : Buildings.all(coordinator)) {
-            CompletableFuture<ShardReply> reply = new CompletableFuture<>();
-            coordinator.request(building, request.build(), reply::complete);
-            replies.add(reply);
-        }
-        call.await(
-                CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new)),
-                done -> then.accept(
-                        replies.stream().map(CompletableFuture::join).toList()));
+        new Poll(coordinator, call, Buildings.all(coordinator), request, Poll.USUAL_BYTES)
+                .then(replies -> then.accept(List.copyOf(replies.values())));
     }
 
     /** "Not found" is said only if every building has said it, in the words of the one with the most to add. */

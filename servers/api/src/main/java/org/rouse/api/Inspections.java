@@ -4,13 +4,11 @@ import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.api.Rejection.Kind;
@@ -34,11 +32,13 @@ final class Inspections {
     private static final int MOST_ROWS = 1_000;
     private static final int LONGEST_TEXT = 500;
     private static final long LONGEST_WITHIN_MS = Duration.ofDays(1).toMillis();
-    private static final long PATIENCE_MS = 800;
+    static final long PATIENCE_MS = 800;
+    static final int FIRST_BYTES = 48 << 10;
+    private static final int USUAL_ROW_BYTES = 192;
 
     private final Coordinator coordinator;
 
-    private record Gathered(Inspection all, List<String> missing) {}
+    private record Gathered(Inspection all, List<String> missing, Map<String, ShardReply> replies) {}
 
     Inspections(Coordinator coordinator) {
         this.coordinator = coordinator;
@@ -87,15 +87,46 @@ final class Inspections {
                                         Kind.UNAVAILABLE,
                                         "no leader answered for " + String.join(", ", gathered.missing));
                     }
-                    TimelineRow.Builder whole = TimelineRow.newBuilder();
-                    shares.forEach(whole::mergeFrom);
-                    whole.setPartCount(whole.getPartsCount())
-                            .setBegunUs(shares.stream()
-                                    .mapToLong(TimelineRow::getBegunUs)
-                                    .min()
-                                    .orElseThrow());
-                    reply(call, gathered, json -> Rows.write(json, whole.build()));
+                    reply(call, gathered, json -> Rows.write(json, whole(txn, gathered)));
                 });
+    }
+
+    void cells(Call call) {
+        list(call, View.CELLS, all -> CellRows.merged(all.getCellsList()), Figures.BUSIEST_FIRST);
+    }
+
+    /** Only the home knows the decision, and a new leader there has no timeline. A part that was told to act shows a commit. */
+    private static TimelineRow whole(String txn, Gathered gathered) {
+        List<TimelineRow> shares = gathered.all.getTimelinesList();
+        TimelineRow.Builder whole = TimelineRow.newBuilder();
+        shares.forEach(whole::mergeFrom);
+        List<TimelineRow.Part> parts = whole.getPartsList().stream()
+                .filter(part -> !part.getLaterStage())
+                .toList();
+        boolean homeKnows = gathered.replies.entrySet().stream()
+                .anyMatch(reply -> txn.matches(Pattern.quote(reply.getKey()) + "\\.\\d+\\.\\d+")
+                        && reply.getValue().getInspection().getTimelinesList().stream()
+                                .anyMatch(share -> share.getTxn().equals(txn)));
+        if (!homeKnows) {
+            whole.setOutcome(
+                    parts.stream().anyMatch(part -> part.getToldUs() != 0 && !part.getReleased())
+                            ? "committed"
+                            : "unknown");
+        }
+        boolean confirmed = whole.getOutcome().equals("committed")
+                && gathered.missing.isEmpty()
+                && parts.stream().allMatch(part -> part.getReleased() || part.getActedUs() != 0);
+        return whole.setDoneUs(
+                        confirmed
+                                ? parts.stream()
+                                        .mapToLong(part -> Math.max(part.getToldUs(), part.getActedUs()))
+                                        .max()
+                                        .orElse(0)
+                                : 0)
+                .setPartCount(whole.getPartsCount())
+                .setBegunUs(
+                        shares.stream().mapToLong(TimelineRow::getBegunUs).min().orElseThrow())
+                .build();
     }
 
     void waits(Call call) {
@@ -123,7 +154,7 @@ final class Inspections {
         gather(call, query, request, gathered -> {
             List<T> found = rows.apply(gathered.all);
             reply(call, gathered, json -> {
-                json.writeNumberField("total", gathered.all.getTotal());
+                json.writeNumberField("total", view == View.CELLS ? found.size() : gathered.all.getTotal());
                 json.writeBooleanField("more", found.size() > limit);
                 Json.objects(
                         json, "rows", found.stream().sorted(order).limit(limit).toList(), row -> Rows.write(json, row));
@@ -132,32 +163,27 @@ final class Inspections {
     }
 
     private void gather(Call call, Fields query, Inspect.Builder inspect, Consumer<Gathered> then) {
-        ShardRequest request = ShardRequest.newBuilder().setInspect(inspect).build();
-        Map<String, CompletableFuture<ShardReply>> replies = new LinkedHashMap<>();
-        for (String building : Buildings.chosen(coordinator, query.optionalText("building"))) {
-            CompletableFuture<ShardReply> reply = new CompletableFuture<>();
-            coordinator.request(building, request, reply::complete);
-            replies.put(
-                    building,
-                    reply.completeOnTimeout(ShardReply.getDefaultInstance(), PATIENCE_MS, TimeUnit.MILLISECONDS));
-        }
-        call.await(CompletableFuture.allOf(replies.values().toArray(CompletableFuture<?>[]::new)), done -> {
-            Inspection.Builder all = Inspection.newBuilder();
-            List<String> missing = new ArrayList<>();
-            replies.forEach((building, reply) -> {
-                Inspection share = reply.join().getInspection();
-                long total = all.getTotal() + share.getTotal();
-                long nowUs = Math.max(all.getNowUs(), share.getNowUs());
-                all.mergeFrom(share).setTotal(total).setNowUs(nowUs);
-                if (!reply.join().hasInspection()) {
-                    missing.add(building);
-                }
-            });
-            if (all.getNowUs() == 0) {
-                all.setNowUs(System.currentTimeMillis() * 1000);
-            }
-            then.accept(new Gathered(all.build(), missing));
-        });
+        List<String> buildings = Buildings.chosen(coordinator, query.optionalText("building"));
+        int firstBytes = FIRST_BYTES + inspect.getLimit() * USUAL_ROW_BYTES;
+        new Poll(coordinator, call, buildings, ShardRequest.newBuilder().setInspect(inspect), firstBytes)
+                .within(PATIENCE_MS)
+                .then(replies -> {
+                    Inspection.Builder all = Inspection.newBuilder();
+                    List<String> missing = new ArrayList<>();
+                    replies.forEach((building, reply) -> {
+                        Inspection share = reply.getInspection();
+                        long total = all.getTotal() + share.getTotal();
+                        long nowUs = Math.max(all.getNowUs(), share.getNowUs());
+                        all.mergeFrom(share).setTotal(total).setNowUs(nowUs);
+                        if (!reply.hasInspection()) {
+                            missing.add(building);
+                        }
+                    });
+                    if (all.getNowUs() == 0) {
+                        all.setNowUs(System.currentTimeMillis() * 1000);
+                    }
+                    then.accept(new Gathered(all.build(), missing, replies));
+                });
     }
 
     private static void reply(Call call, Gathered gathered, Json.Content content) {

@@ -4,8 +4,6 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
-import io.vertx.core.buffer.Buffer;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -21,9 +19,8 @@ final class Json {
 
     private Json() {}
 
-    /** One object, on one line. */
-    static Buffer line(Content content) {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream(512);
+    /** Adds one object, on one line. */
+    static Body line(Body bytes, Content content) {
         try (JsonGenerator json = FACTORY.createGenerator(bytes)) {
             json.writeStartObject();
             content.write(json);
@@ -32,7 +29,7 @@ final class Json {
             throw new UncheckedIOException(impossible);
         }
         bytes.write('\n');
-        return Buffer.buffer(bytes.toByteArray());
+        return bytes;
     }
 
     static <T> void objects(JsonGenerator json, String field, Iterable<T> items, Each<T> each) throws IOException {

@@ -1,8 +1,12 @@
 package org.rouse.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.vertx.core.Context;
 import io.vertx.core.Vertx;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,14 +26,20 @@ import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Watch;
 
 /**
- * Outcomes as server-sent events. A building is asked for more only while the client keeps up, so a slow reader costs
- * no memory here: it falls behind in the shard's own window, and is told how many it missed.
+ * Outcomes as server-sent events. A building is asked for more only once the client has taken its last page, so a slow reader falls behind in the shard's own window, and is told how many it missed.
  */
 final class OutcomeStream {
     private static final long TICK_MS = 250;
     private static final int TICKS_BETWEEN_COMMENTS = 4;
-    /** An event's id lists these: BUILDING=CURSOR, and after a new epoch @EPOCH. */
-    private static final Pattern PLACE = Pattern.compile("([^=]+)=([0-9]{1,18})(?:@([0-9]{1,18}))?");
+    /** A quiet building's question waits for a second with its room reserved, so it has little. A busy one's grows. */
+    private static final int FEW_BYTES = 4 << 10;
+
+    private static final int PAGE_BYTES = 1 << 20;
+    private static final int GROWTH = 4;
+
+    /** An event's id lists these: BUILDING=CURSOR, and after a new epoch @EPOCH. The name is percent-encoded, for a header. */
+    private static final Pattern PLACE =
+            Pattern.compile("((?:[^=%]|%\\p{XDigit}{2})++)=([0-9]{1,18})(?:@([0-9]{1,18}))?");
 
     private static final Watch FROM_THE_FIRST = Watch.newBuilder().setCursor(0).build();
 
@@ -39,22 +49,35 @@ final class OutcomeStream {
     private final HttpServerResponse response;
     private final @Nullable String only;
     private final Map<String, Watch> cursors;
-    private final List<String> atOpening;
-    private final Set<String> asked = new HashSet<>();
+    private final ResponseRoom room;
+    private final Outflow outflow;
+    /** A reader that resumes may have missed the beginning of any building that its id does not name. */
+    private final List<String> fromNow;
+    /** The buildings whose page is being asked for or sent. */
+    private final Set<String> underWay = new HashSet<>();
+
+    private boolean ending;
     private long ticks;
 
     private OutcomeStream(
-            Coordinator coordinator, Gate gate, Call call, @Nullable String only, Map<String, Watch> cursors) {
+            Coordinator coordinator,
+            Gate gate,
+            ResponseRoom room,
+            Call call,
+            @Nullable String only,
+            Map<String, Watch> cursors) {
         this.coordinator = coordinator;
         this.gate = gate;
         this.call = call;
         this.only = only;
         this.cursors = cursors;
-        atOpening = coordinator.buildings();
+        this.room = room;
+        outflow = new Outflow(call, room);
+        fromNow = cursors.isEmpty() ? coordinator.buildings() : List.of();
         response = call.begin(200, "text/event-stream").setChunked(true);
     }
 
-    static void open(Coordinator coordinator, Gate gate, Semaphore streams, Call call) {
+    static void open(Coordinator coordinator, Gate gate, Semaphore streams, ResponseRoom room, Call call) {
         String only = call.query(List.of("building")).optionalText("building");
         List<String> buildings = Buildings.chosen(coordinator, only);
         Map<String, Watch> cursors = cursors(call.request().getHeader("last-event-id"));
@@ -62,7 +85,7 @@ final class OutcomeStream {
         if (!streams.tryAcquire()) {
             throw new Rejection(Kind.UNAVAILABLE, "this node has all the streams that it allows; ask another");
         }
-        OutcomeStream stream = new OutcomeStream(coordinator, gate, call, only, cursors);
+        OutcomeStream stream = new OutcomeStream(coordinator, gate, room, call, only, cursors);
         Vertx vertx = call.thread().owner();
         vertx.setPeriodic(0, TICK_MS, timer -> {
             if (stream.isOver()) {
@@ -83,64 +106,91 @@ final class OutcomeStream {
                     throw Rejection.invalid("Last-Event-ID must be an id that this stream gave");
                 }
                 long epoch = place.group(3) == null ? 0 : Long.parseLong(place.group(3));
-                cursors.put(place.group(1), after(Long.parseLong(place.group(2)), epoch));
+                cursors.put(URLDecoder.decode(place.group(1), UTF_8), after(Long.parseLong(place.group(2)), epoch));
             }
         }
         return cursors;
     }
 
     private boolean isOver() {
-        return response.closed() || response.ended();
+        return ending || response.closed() || response.ended();
     }
 
-    /** Notices a revoked token, a new building, a leader that is back and a client that has caught up. */
+    /** Notices a revoked token, a new building, a leader that is back and room that has come free. */
     private void tick() {
         try {
             gate.identify(call.request());
         } catch (Rejection revoked) {
-            response.end(event(Buffer.buffer(), "error", revoked.content()));
+            ending = true;
+            outflow.send(event(new Body(), "error", revoked.content()), null, response::end);
             return;
         }
-        (only == null ? coordinator.buildings() : List.of(only)).forEach(this::ask);
-        if (ticks++ % TICKS_BETWEEN_COMMENTS == 0 && !response.writeQueueFull()) {
-            response.write(":\n\n");
+        (only == null ? coordinator.buildings() : List.of(only)).forEach(building -> ask(building, FEW_BYTES));
+        if (ticks++ % TICKS_BETWEEN_COMMENTS == 0 && outflow.isIdle()) {
+            outflow.send(new Body().add(":\n\n"), null, () -> {});
         }
     }
 
-    private void ask(String building) {
-        if (response.writeQueueFull() || !asked.add(building)) {
+    private void ask(String building, int mostBytes) {
+        if (isOver() || !underWay.add(building)) {
             return;
         }
         Watch watch = cursors.getOrDefault(
-                building, atOpening.contains(building) ? Watch.getDefaultInstance() : FROM_THE_FIRST);
-        coordinator.request(building, ShardRequest.newBuilder().setWatch(watch).build(), reply -> call.thread()
-                .runOnContext(turn -> answered(building, reply)));
+                building, fromNow.contains(building) ? Watch.getDefaultInstance() : FROM_THE_FIRST);
+        ShardRequest request = ShardRequest.newBuilder()
+                .setWatch(watch)
+                .setMostBytes(mostBytes)
+                .build();
+        Context thread = call.thread();
+        room.reserve(
+                mostBytes,
+                lease -> thread.runOnContext(granted -> {
+                    if (isOver()) {
+                        lease.release();
+                    } else {
+                        coordinator.request(
+                                building,
+                                request,
+                                reply -> thread.runOnContext(turn -> answered(building, reply, lease)));
+                    }
+                }),
+                () -> thread.runOnContext(refused -> underWay.remove(building)));
     }
 
-    private void answered(String building, ShardReply reply) {
-        asked.remove(building);
+    private void answered(String building, ShardReply reply, ResponseRoom.Lease lease) {
         if (isOver() || !reply.hasDecisions()) {
+            lease.release();
+            underWay.remove(building);
+            if (reply.hasNeedsBytes()) {
+                ask(building, reply.getNeedsBytes());
+            }
             return;
         }
-        Decisions decisions = reply.getDecisions();
-        Buffer events = Buffer.buffer();
+        int nextBytes = (int) Math.max(FEW_BYTES, Math.min(PAGE_BYTES, (long) GROWTH * reply.getSerializedSize()));
+        outflow.send(events(building, reply.getDecisions()), lease, () -> {
+            underWay.remove(building);
+            ask(building, nextBytes);
+        });
+    }
+
+    /** Every event has the id to go on from just after it, and data, since some clients forget an id that comes alone. */
+    private Body events(String building, Decisions decisions) {
+        Body events = new Body();
+        long cursor = decisions.getCursor() - decisions.getDecisionsCount();
+        boolean isFirst = cursors.put(building, after(cursor, decisions.getEpoch())) == null;
         if (decisions.getMissed() > 0) {
             event(events, "missed", json -> {
                 json.writeStringField("building", building);
                 json.writeNumberField("missed", decisions.getMissed());
             });
+        } else if (isFirst) {
+            event(events, "position", json -> json.writeStringField("building", building));
         }
         for (Decision decision : decisions.getDecisionsList()) {
+            cursors.put(building, after(++cursor, decisions.getEpoch()));
             event(events, "outcome", json -> Views.decision(json, building, decision));
         }
-        Watch before = cursors.put(building, after(decisions.getCursor(), decisions.getEpoch()));
-        if (before == null || events.length() > 0) {
-            String id = cursors.entrySet().stream()
-                    .map(cursor -> place(cursor.getKey(), cursor.getValue()))
-                    .collect(Collectors.joining(","));
-            response.write(events.appendString("id: " + id + "\n\n"));
-        }
-        ask(building);
+        return events;
     }
 
     private static Watch after(long cursor, long epoch) {
@@ -148,12 +198,14 @@ final class OutcomeStream {
     }
 
     private static String place(String building, Watch next) {
-        return building + "=" + next.getCursor() + (next.getEpoch() == 0 ? "" : "@" + next.getEpoch());
+        return URLEncoder.encode(building, UTF_8) + "=" + next.getCursor()
+                + (next.getEpoch() == 0 ? "" : "@" + next.getEpoch());
     }
 
-    private static Buffer event(Buffer events, String name, Json.Content content) {
-        return events.appendString("event: " + name + "\ndata: ")
-                .appendBuffer(Json.line(content))
-                .appendString("\n");
+    private Body event(Body events, String name, Json.Content content) {
+        String id = cursors.entrySet().stream()
+                .map(cursor -> place(cursor.getKey(), cursor.getValue()))
+                .collect(Collectors.joining(","));
+        return Json.line(events.add("event: " + name + "\ndata: "), content).add("id: " + id + "\n\n");
     }
 }

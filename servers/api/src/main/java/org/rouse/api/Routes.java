@@ -6,7 +6,6 @@ import static org.rouse.coordinator.Token.Role.VIEWER;
 
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.rouse.api.Rejection.Kind;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.Token;
@@ -22,24 +22,31 @@ import org.rouse.coordinator.Token;
 /** Every path of the API, and the role that it needs. */
 final class Routes {
     private final Coordinator coordinator;
-    private final Metrics metrics = new Metrics();
+    private final ResponseRoom responses;
+    private final Metrics metrics;
     private final Console console = new Console();
     private final Gate gate;
     private final Health health;
-    private final Semaphore waiting;
+    private final RequestRoom requests;
     private final Semaphore streams;
-    private final Semaphore bodyBytes = new Semaphore(ApiLimits.WAITING_BODY_BYTES);
-    private final Buffer description;
+
+    private final byte[] description;
 
     Routes(Coordinator coordinator, ApiLimits limits) throws IOException {
         this.coordinator = coordinator;
         gate = new Gate(coordinator, limits.requestsPerSecond());
+        responses = new ResponseRoom(limits.responseBytes(), System::nanoTime);
+        metrics = new Metrics(responses);
         health = new Health(coordinator, metrics);
-        waiting = new Semaphore(limits.waitingRequests());
+        requests = new RequestRoom(limits.waitingRequests());
         streams = new Semaphore(limits.streams());
         try (InputStream text = Objects.requireNonNull(Routes.class.getResourceAsStream("openapi.yaml"))) {
-            description = Buffer.buffer(text.readAllBytes());
+            description = text.readAllBytes();
         }
+    }
+
+    void sweep() {
+        responses.sweep();
     }
 
     Router router(Vertx vertx) {
@@ -53,19 +60,22 @@ final class Routes {
         BackupFiles backups = new BackupFiles(coordinator);
         Router router = Router.router(vertx);
 
-        router.post("/v1/transactions").handler(forRole(OPERATOR, transactions::submit));
+        router.post("/v1/transactions").handler(forRole(OPERATOR, Token::safety, transactions::submit));
         router.get("/v1/transactions").handler(forRole(VIEWER, (call, token) -> transactions.lookUp(call)));
         router.getWithRegex("/v1/bags/(?<bag>.+)").handler(forRole(VIEWER, (call, token) -> bags.read(call)));
         router.get("/v1/bags").handler(forRole(ADMIN, (call, token) -> bags.dump(call)));
         router.get("/v1/outcomes")
-                .handler(forRole(VIEWER, (call, token) -> OutcomeStream.open(coordinator, gate, streams, call)));
+                .handler(forRole(
+                        VIEWER, (call, token) -> OutcomeStream.open(coordinator, gate, streams, responses, call)));
         router.get("/v1/status").handler(forRole(VIEWER, (call, token) -> health.status(call)));
         router.get("/v1/history").handler(forRole(VIEWER, (call, token) -> history.page(call)));
+        router.get("/v1/actions").handler(forRole(VIEWER, (call, token) -> history.actions(call)));
         router.get("/v1/why").handler(forRole(VIEWER, (call, token) -> explanations.why(call)));
         router.get("/v1/devices").handler(forRole(VIEWER, (call, token) -> inspections.devices(call)));
         router.get("/v1/rules").handler(forRole(VIEWER, (call, token) -> inspections.rules(call)));
         router.get("/v1/locks").handler(forRole(VIEWER, (call, token) -> inspections.locks(call)));
         router.get("/v1/batteries").handler(forRole(VIEWER, (call, token) -> inspections.batteries(call)));
+        router.get("/v1/cells").handler(forRole(VIEWER, (call, token) -> inspections.cells(call)));
         router.get("/v1/timelines").handler(forRole(VIEWER, (call, token) -> inspections.timelines(call)));
         router.get("/v1/timelines/:txn").handler(forRole(VIEWER, (call, token) -> inspections.timeline(call)));
         router.get("/v1/waits").handler(forRole(VIEWER, (call, token) -> inspections.waits(call)));
@@ -89,7 +99,8 @@ final class Routes {
         router.get("/metrics").handler(forRole(VIEWER, (call, token) -> health.metrics(call)));
         router.get("/health/live").handler(forAnyone(health::live));
         router.get("/health/ready").handler(forAnyone(health::ready));
-        router.get("/openapi.yaml").handler(forAnyone(call -> call.reply(200, "application/yaml", description)));
+        router.get("/openapi.yaml")
+                .handler(forAnyone(call -> call.reply(200, "application/yaml", Body.of(description))));
         router.getWithRegex("/console/(?<file>.*)").handler(forAnyone(console::serve));
         router.getWithRegex("/(?:console)?").handler(forAnyone(console::redirect));
 
@@ -104,19 +115,21 @@ final class Routes {
     }
 
     private Handler<RoutingContext> forRole(Token.Role role, BiConsumer<Call, Token> endpoint) {
+        return forRole(role, token -> false, endpoint);
+    }
+
+    private Handler<RoutingContext> forRole(
+            Token.Role role, Predicate<Token> mayUseSpare, BiConsumer<Call, Token> endpoint) {
         return forAnyone(call -> {
             Token token = gate.admit(call.request(), role);
-            if (!waiting.tryAcquire()) {
-                throw new Rejection(Kind.UNAVAILABLE, "too many requests wait at this node; ask again");
-            }
-            call.onAnswer(waiting::release);
+            call.occupy(requests.enter(mayUseSpare.test(token)));
             endpoint.accept(call, token);
         });
     }
 
     private Handler<RoutingContext> forAnyone(Consumer<Call> endpoint) {
         return routing -> {
-            Call call = new Call(routing, metrics, bodyBytes);
+            Call call = new Call(routing, metrics, responses);
             call.attempt(() -> endpoint.accept(call));
         };
     }

@@ -52,16 +52,8 @@ final class Transactions {
         String named = query.optionalText("building");
         List<String> buildings = Buildings.all(coordinator);
         List<String> asked = named == null ? buildings : List.of(named);
-        ShardRequest request = ShardRequest.newBuilder().setLookUp(key).build();
-        SortedMap<String, ShardReply> replies = new TreeMap<>();
-        for (String building : asked) {
-            coordinator.request(building, request, call.resume(reply -> {
-                replies.put(building, reply);
-                if (replies.size() == asked.size()) {
-                    answerFromAny(call, key, replies);
-                }
-            }));
-        }
+        new Poll(coordinator, call, asked, ShardRequest.newBuilder().setLookUp(key), Poll.USUAL_BYTES)
+                .then(replies -> answerFromAny(call, key, new TreeMap<>(replies)));
     }
 
     private void submit(Call call, Token token, Fields fields, String lines) {
@@ -69,6 +61,9 @@ final class Transactions {
         Priority priority = fields.choice("priority", Priority.NORMAL);
         if (priority == Priority.SAFETY && !token.safety()) {
             throw new Rejection(Kind.FORBIDDEN, "the token " + token.name() + " may not use the priority safety");
+        }
+        if (priority != Priority.SAFETY) {
+            call.place().requireOrdinaryRoom();
         }
         long deadlineMs = fields.number("deadline_ms", Limits.DEFAULT_DEADLINE.toMillis(), Limits.DEADLINE.toMillis());
         Submit submit = Submit.newBuilder()

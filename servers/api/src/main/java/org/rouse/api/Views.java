@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Map;
 import org.rouse.coordinator.ClusterStatus;
 import org.rouse.coordinator.Token;
 import org.rouse.messages.Protos;
@@ -38,6 +39,9 @@ final class Views {
             json.writeStringField("follows", Protos.text(decision.getFollows().getTxn()));
         } else {
             json.writeStringField("key", decision.getKey());
+        }
+        if (!decision.getBy().isEmpty()) {
+            json.writeStringField("by", decision.getBy());
         }
         json.writeStringField("building", building);
         json.writeStringField("txn", decision.hasTxn() ? Protos.text(decision.getTxn()) : null);
@@ -80,6 +84,7 @@ final class Views {
             json.writeBooleanField("leaving", node.leaving());
             json.writeNumberField("replicas", node.replicas());
             json.writeNumberField("leads", node.leads());
+            Json.textOrNull(json, "url", node.apiUrl());
         });
         Json.objects(json, "buildings", status.buildings(), building -> {
             json.writeStringField("name", building.name());
@@ -99,12 +104,19 @@ final class Views {
         for (ShardFigure figure : ShardFigure.values()) {
             json.writeNumberField(Protos.word(figure), figure.of(shard));
         }
+        json.writeStringField("time_zone", shard.getTimeZone().isEmpty() ? "UTC" : shard.getTimeZone());
+        json.writeObjectFieldStart("health");
+        for (Map.Entry<String, Integer> state : shard.getHealthMap().entrySet()) {
+            json.writeNumberField(state.getKey(), state.getValue());
+        }
+        json.writeEndObject();
         Json.objects(json, "alarms", shard.getAlarmsList(), alarm -> {
             json.writeStringField("kind", alarm.getKind());
             json.writeStringField("subject", alarm.getSubject());
             json.writeStringField("text", alarm.getText());
             time(json, "since", alarm.getSinceUs());
             json.writeStringField("id", alarm.getId() == 0 ? null : Long.toString(alarm.getId()));
+            json.writeNumberField("count", Math.max(1, alarm.getCount()));
         });
     }
 

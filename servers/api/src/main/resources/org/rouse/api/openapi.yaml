@@ -70,7 +70,7 @@ paths:
         - {name: Last-Event-ID, in: header, description: The last id that was read., schema: {type: string}}
       responses:
         "200":
-          description: Events named `outcome` (an Answer without parts), `missed` and `error`.
+          description: Events named `outcome` (an Answer without parts), `missed`, `position` and `error`. Each has an id.
           content: {text/event-stream: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/status:
@@ -88,14 +88,14 @@ paths:
       summary: One page of a building's past decisions, newest first.
       parameters:
         - {name: building, in: query, required: true, schema: {type: string}}
-        - {name: name, in: query, description: "A rule, template, key, transaction, bag or zone.", schema: {type: string}}
+        - {name: name, in: query, description: "A rule, template, key, transaction, bag, zone or token.", schema: {type: string}}
         - {name: since, in: query, schema: {type: string, format: date-time}}
         - {name: until, in: query, schema: {type: string, format: date-time}}
         - {name: limit, in: query, description: "A page has at most 1,000.", schema: {type: integer}}
         - {name: before, in: query, description: From the page before., schema: {type: integer, format: int64}}
       responses:
         "200":
-          description: The page. There are more unless "before" is 0. "missed" counts decisions that this leader lacks.
+          description: The page. There are more unless "before" is 0. "missed" counts decisions that no member which answered has.
           content:
             application/json:
               schema:
@@ -104,6 +104,22 @@ paths:
                   decisions: {type: array, items: {$ref: "#/components/schemas/Answer"}}
                   before: {type: integer, format: int64}
                   missed: {type: integer, format: int64}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/actions:
+    get:
+      operationId: actions
+      summary: What the holders of tokens did besides transactions, newest first.
+      parameters:
+        - {name: building, in: query, description: Only what was done in this one., schema: {type: string}}
+        - {name: name, in: query, description: "A token, a kind of action, or its subject, template or zone.", schema: {type: string}}
+        - {name: since, in: query, schema: {type: string, format: date-time}}
+        - {name: until, in: query, schema: {type: string, format: date-time}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 200000, default: 50}}
+      responses:
+        "200":
+          description: The actions.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Actions"}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
   /v1/why:
     get:
@@ -171,10 +187,23 @@ paths:
           description: What the leaders that answered know.
           content: {application/json: {schema: {$ref: "#/components/schemas/Batteries"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/cells:
+    get:
+      operationId: listCells
+      summary: Cells, those without a gateway first and then the busiest.
+      parameters:
+        - {$ref: "#/components/parameters/Search"}
+        - {$ref: "#/components/parameters/OnlyBuilding"}
+        - {$ref: "#/components/parameters/Rows"}
+      responses:
+        "200":
+          description: What the leaders that answered know.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cells"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/timelines:
     get:
       operationId: listTimelines
-      summary: The latest transactions that called a device of their own building, newest first and without parts.
+      summary: The latest transactions that called a device, newest first and without parts.
       parameters:
         - {$ref: "#/components/parameters/Search"}
         - {$ref: "#/components/parameters/OnlyBuilding"}
@@ -512,6 +541,31 @@ components:
         counted_s: {type: integer, format: int64}
         drained_by: {type: string, nullable: true}
         drained_share: {type: number}
+    Cells:
+      allOf:
+        - {$ref: "#/components/schemas/Listed"}
+        - {type: object, properties: {rows: {type: array, items: {$ref: "#/components/schemas/CellRow"}}}}
+    CellRow:
+      type: object
+      properties:
+        name: {type: string}
+        gateway: {type: string, nullable: true, description: The one that serves it.}
+        channel_use: {type: number, description: "From 0 to 1, over the last ten seconds or so."}
+        devices: {type: integer}
+    Actions:
+      type: object
+      properties:
+        actions: {type: array, items: {$ref: "#/components/schemas/Action"}}
+        forgotten_until: {type: string, format: date-time, nullable: true, description: Set if some that were asked for may no longer be kept.}
+    Action:
+      type: object
+      properties:
+        at: {type: string, format: date-time}
+        by: {type: string, nullable: true, description: The name of the token.}
+        action: {type: string, description: "Such as acknowledge, disable, enable, pause, resume, restore, apply or create-token."}
+        building: {type: string, nullable: true}
+        subject: {type: string}
+        detail: {type: string, nullable: true}
     Timelines:
       allOf:
         - {$ref: "#/components/schemas/Listed"}
@@ -527,7 +581,8 @@ components:
         rule: {type: string, nullable: true}
         key: {type: string, nullable: true}
         follows: {type: string, nullable: true}
-        outcome: {type: string, nullable: true}
+        outcome: {type: string, nullable: true, description: "Null while undecided, and `unknown` if its home has a new leader and no part shows it."}
+        set_off_us: {$ref: "#/components/schemas/TimeUs"}
         reason: {type: string, nullable: true}
         begun_us: {$ref: "#/components/schemas/TimeUs"}
         decided_us: {$ref: "#/components/schemas/TimeUs"}
@@ -544,6 +599,7 @@ components:
         told_us: {$ref: "#/components/schemas/TimeUs"}
         released: {type: boolean}
         later_stage: {type: boolean}
+        delivered_us: {$ref: "#/components/schemas/TimeUs"}
         acted_us: {$ref: "#/components/schemas/TimeUs"}
     Waits:
       allOf:
@@ -599,6 +655,7 @@ components:
       properties:
         outcome: {type: string, enum: [committed, aborted, refused, unknown]}
         key: {type: string}
+        by: {type: string, description: The name of the token that first sent the key.}
         rule: {type: string, description: A firing has this in place of a key.}
         follows: {type: string, description: "In place of both: the commit whose lines after `then` this carries out."}
         building: {type: string}
@@ -663,6 +720,7 @@ components:
         leaving: {type: boolean}
         replicas: {type: integer}
         leads: {type: integer}
+        url: {type: string, nullable: true, description: "Where it serves this API, while it is up."}
     Building:
       type: object
       description: Without a leader it has only its name, its members and what it is waiting for.
@@ -682,6 +740,8 @@ components:
         pending_parts: {type: integer}
         committed: {type: integer, format: int64}
         aborted: {type: integer, format: int64}
+        time_zone: {type: string}
+        health: {type: object, description: How many devices are in each state of health., additionalProperties: {type: integer}}
         alarms: {type: array, items: {$ref: "#/components/schemas/Alarm"}}
     Alarm:
       type: object
@@ -691,6 +751,7 @@ components:
         text: {type: string}
         since: {type: string, format: date-time, nullable: true}
         id: {type: string, nullable: true, description: Only of an alarm that can be acknowledged.}
+        count: {type: integer, format: int64, description: How often it has been raised since it opened.}
     Explanation:
       type: object
       properties:

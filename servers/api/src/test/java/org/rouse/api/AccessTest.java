@@ -54,7 +54,7 @@ class AccessTest extends ApiFixture {
                 guarded++;
             }
         }
-        assertThat(guarded).isEqualTo(33);
+        assertThat(guarded).isEqualTo(35);
         assertThat(cluster.asked).isEmpty();
     }
 
@@ -106,7 +106,7 @@ class AccessTest extends ApiFixture {
 
     @Test
     void aTokenPastItsRateIsRefusedAndOthersAreNot() throws Exception {
-        server = start(cluster, false, new ApiLimits(2, 100, 1, 100));
+        server = start(cluster, false, new ApiLimits(2, 100, 1, 100, 1 << 26));
         List<Integer> statuses = new ArrayList<>();
         while (!statuses.contains(429)) {
             statuses.add(get("/v1/status").get().statusCode());
@@ -117,7 +117,7 @@ class AccessTest extends ApiFixture {
 
     @Test
     void aFullNodeSaysToAskAgainUntilThereIsRoom() throws Exception {
-        server = start(cluster, false, new ApiLimits(1_000, 1, 1, 100));
+        server = start(cluster, false, new ApiLimits(1_000, 1, 1, 100, 1 << 26));
         var first = post(PUT);
         FakeCoordinator.Asked waiting = cluster.asked.take();
         assertThat(post(PUT).get().statusCode()).isEqualTo(503);
@@ -125,6 +125,21 @@ class AccessTest extends ApiFixture {
         waiting.decide(Outcome.COMMITTED);
         assertThat(first.get().statusCode()).isEqualTo(200);
         assertThat(get("/v1/status").get().statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void aFullNodeStillTakesSafetyButNothingElseFromTheSameToken() throws Exception {
+        server = start(cluster, false, new ApiLimits(1_000, 1, 1, 100, 1 << 26));
+        var unused = post(PUT);
+        cluster.asked.take();
+        assertThat(send("admin", "POST", "/v1/transactions", PUT).get().statusCode())
+                .isEqualTo(503);
+
+        var urgent = send("admin", "POST", "/v1/transactions", PUT.replace("{", "{\"priority\": \"safety\", "));
+        FakeCoordinator.Asked asked = cluster.asked.take();
+        asked.decide(Outcome.COMMITTED);
+        assertThat(urgent.get().statusCode()).isEqualTo(200);
+        assertThat(asked.request().getSubmit().getBy()).isEqualTo("admin");
     }
 
     @Test

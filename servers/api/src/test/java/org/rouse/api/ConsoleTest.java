@@ -2,12 +2,16 @@ package org.rouse.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.rouse.messages.Figures;
+import org.rouse.messages.proto.CellRow;
 import org.rouse.messages.proto.DeviceRow;
 import org.rouse.messages.proto.Inspection;
 import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.TimelineRow;
+import org.rouse.messages.proto.Totals;
 import org.rouse.messages.proto.WaitRow;
 
 class ConsoleTest extends ApiFixture {
@@ -37,6 +41,56 @@ class ConsoleTest extends ApiFixture {
 
         assertThat(answer.get().body())
                 .contains("\"committed\":100,\"aborted\":0,\"p50_ms\":103,\"p99_ms\":3135,\"intervals");
+    }
+
+    @Test
+    void aPartThatWasToldToActShowsACommitThoughItsHomeHasForgottenIt() throws Exception {
+        var answer = get("/v1/timelines/b2.1.7");
+        shardAnswers(Inspection.newBuilder()
+                .addTimelines(TimelineRow.newBuilder()
+                        .setTxn("b2.1.7")
+                        .addParts(TimelineRow.Part.newBuilder().setToldUs(5).setActedUs(9))));
+        shardAnswers(Inspection.newBuilder());
+
+        assertThat(answer.get().body()).contains("\"outcome\":\"committed\"", "\"done_us\":9");
+    }
+
+    @Test
+    void aCellThatSpansBuildingsIsOneRowAndThoseWithoutAGatewayComeFirst() throws Exception {
+        var answer = get("/v1/cells");
+        CellRow.Builder shared = CellRow.newBuilder()
+                .setName("shared")
+                .setGateway("shared")
+                .setChannelUse(0.7)
+                .setDevices(3);
+        shardAnswers(Inspection.newBuilder()
+                .addCells(shared)
+                .addCells(CellRow.newBuilder().setName("calm").setGateway("calm")));
+        shardAnswers(Inspection.newBuilder()
+                .addCells(shared)
+                .addCells(CellRow.newBuilder().setName("dead")));
+
+        assertThat(answer.get().body()).containsSubsequence("\"total\":3", "dead", "shared", "\"devices\":6", "calm");
+    }
+
+    @Test
+    void metricsHaveTheLeadersWaitsAbortsAndCells() throws Exception {
+        var answer = get("/metrics");
+        Totals.Builder totals = Totals.newBuilder()
+                .addAllWaits(Collections.nCopies(Figures.WAIT_BOUNDS_MS.size() + 1, 2L))
+                .setWaitedUs(1_500_000)
+                .putAborts("nok", 3);
+        shardAnswers(Inspection.newBuilder()
+                .setTotals(totals)
+                .addCells(CellRow.newBuilder().setName("b1/gw").setChannelUse(0.25)));
+
+        assertThat(answer.get().body().lines())
+                .contains(
+                        "rouse_building_wait_seconds_bucket{building=\"b1\",le=\"0.025\"} 4",
+                        "rouse_building_wait_seconds_sum{building=\"b1\"} 1.500000",
+                        "rouse_building_aborts_by_reason_total{building=\"b1\",reason=\"nok\"} 3",
+                        "rouse_building_alarms_by_kind{building=\"b1\",kind=\"overdue\"} 1",
+                        "rouse_cell_channel_use_ratio{cell=\"b1/gw\"} 0.25");
     }
 
     @Test

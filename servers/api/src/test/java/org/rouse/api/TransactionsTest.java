@@ -45,6 +45,7 @@ class TransactionsTest extends ApiFixture {
                         .setLines(lines)
                         .setDeadlineMs(2_000)
                         .setUrgency(Urgency.COMFORT)
+                        .setBy("doors")
                         .build());
         Op taken = Op.newBuilder()
                 .setVerb(Verb.GET)

@@ -5,6 +5,7 @@ import static org.rouse.messages.proto.Outcome.ABORTED;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Decisions;
@@ -62,6 +63,22 @@ class HeapTest {
         campus.pass(12 * 60_000);
         campus.tuples("a/store");
         assertThat(run("put a/store (1)", Urgency.NORMAL).getOutcome()).isEqualTo(COMMITTED);
+    }
+
+    @Test
+    void safetyHasRoomForItsKeysHoweverFarOthersOverfillTheirsButNotWithoutEnd() {
+        share(new Heap(ample, small, ample));
+        IntStream.range(0, 100).forEach(together -> campus.submit("put a/store " + LARGE));
+        campus.pass(500);
+        assertThat(campus.submit("put a/store (1)").get(0).getUnavailable()).contains("too busy");
+
+        for (int count = 0; count < 2; count++) {
+            assertThat(run("put a/store " + LARGE, Urgency.SAFETY).getOutcome()).isEqualTo(COMMITTED);
+        }
+        assertThat(campus.submit("flood", "put a/store (1)", Urgency.SAFETY)
+                        .get(0)
+                        .getUnavailable())
+                .contains("too busy");
     }
 
     @Test

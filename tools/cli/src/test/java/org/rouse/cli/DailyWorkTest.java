@@ -126,7 +126,8 @@ class DailyWorkTest {
                 .doesNotContain("b01/");
         assertThat(rouse("history", "b02/c02/lab-2/fan", "--csv").out())
                 .startsWith("\uFEFFdecided,txn")
-                .contains(",'=1+1,committed");
+                .contains(",'=1+1,committed", ",admin,,");
+        assertThat(rouse("history", "apply", "--csv").out()).contains(",admin,apply,site version 1");
     }
 
     @Test

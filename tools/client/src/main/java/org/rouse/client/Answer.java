@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param follows of a follow-up, which has neither key nor rule: the commit whose lines after {@code then} it carries out
  * @param bag the one that is to blame
  * @param parts empty in a stream of outcomes
+ * @param by of a key: the name of the token that first sent it
  */
 public record Answer(
         String outcome,
@@ -25,7 +26,8 @@ public record Answer(
         @Nullable String begun,
         @Nullable String decided,
         List<Op> ops,
-        List<Part> parts) {
+        List<Part> parts,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String by) {
 
     public boolean committed() {
         return outcome.equals("committed");

@@ -13,7 +13,8 @@ public record OpenAlarm(
         String kind,
         String subject,
         String text,
-        @Nullable String since) {
+        @Nullable String since,
+        long count) {
     /** By what makes an alarm the same one at a later look. A cell that spans buildings is one alarm. */
     public static Map<String, OpenAlarm> of(Status status) {
         Map<String, OpenAlarm> alarms = new LinkedHashMap<>();
@@ -26,11 +27,19 @@ public record OpenAlarm(
                         "leaderless",
                         building.name(),
                         String.valueOf(building.waitingFor()),
-                        null));
+                        null,
+                        1));
             }
             for (Status.Alarm alarm : building.alarms()) {
                 String id = alarm.id() == null ? null : building.name() + ":" + alarm.id();
-                own.add(new OpenAlarm(id, building.name(), alarm.kind(), alarm.subject(), alarm.text(), alarm.since()));
+                own.add(new OpenAlarm(
+                        id,
+                        building.name(),
+                        alarm.kind(),
+                        alarm.subject(),
+                        alarm.text(),
+                        alarm.since(),
+                        alarm.count()));
             }
             own.forEach(
                     alarm -> alarms.putIfAbsent(alarm.id != null ? alarm.id : alarm.kind + " " + alarm.subject, alarm));

@@ -12,8 +12,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
- * Follows the stream of outcomes from one server to the next. Events are held until the id that follows them, which is
- * where the next connection resumes, so a broken stream repeats none.
+ * Follows the stream of outcomes from one server to the next. An event is held until its id, which follows it and is where the next connection resumes, so a broken stream repeats none.
  */
 final class OutcomeReader {
     private static final Duration SILENCE = Duration.ofSeconds(5);

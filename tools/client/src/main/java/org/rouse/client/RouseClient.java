@@ -153,11 +153,20 @@ public final class RouseClient {
     public Page history(String building, String name, Instant since, @Nullable Instant until, int limit, long before) {
         return callPatiently(
                 "GET",
-                "/v1/history?building=" + encode(building) + parameter("&name=", name.isEmpty() ? null : name)
-                        + "&since=" + since + (until == null ? "" : "&until=" + until) + "&limit=" + limit
+                "/v1/history?" + recall(name, since, until, limit) + "&building=" + encode(building)
                         + (before == 0 ? "" : "&before=" + before),
                 null,
                 Page.class);
+    }
+
+    /** The newest acknowledgements and edits that concern {@code name}, or of all if it is empty. */
+    public Actions actions(String name, Instant since, @Nullable Instant until, int limit) {
+        return callPatiently("GET", "/v1/actions?" + recall(name, since, until, limit), null, Actions.class);
+    }
+
+    private static String recall(String name, Instant since, @Nullable Instant until, int limit) {
+        return "limit=" + limit + parameter("&name=", name.isEmpty() ? null : name) + "&since=" + since
+                + (until == null ? "" : "&until=" + until);
     }
 
     /** Explains a rule, a device, a bag or a recent transaction. */

@@ -1,6 +1,7 @@
 package org.rouse.client;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster as one {@code node} saw it. {@code siteVersion} is zero before the first site. */
@@ -12,9 +13,15 @@ public record Status(
         List<Building> buildings) {
 
     /** A coordinator, with how many shards it holds and leads. */
-    public record Coordinator(String name, boolean up, boolean leaving, int replicas, int leads) {}
+    public record Coordinator(
+            String name,
+            boolean up,
+            boolean leaving,
+            int replicas,
+            int leads,
+            @Nullable String url) {}
 
-    /** A building's shard. Without a leader, its numbers are all zero and {@code waitingFor} says why. */
+    /** A building's shard. Without a leader, its numbers are all zero and {@code waitingFor} says why. {@code health} counts its devices. */
     public record Building(
             String name,
             List<String> members,
@@ -31,13 +38,15 @@ public record Status(
             int pendingParts,
             long committed,
             long aborted,
+            @Nullable Map<String, Integer> health,
             List<Alarm> alarms) {}
 
-    /** Something that needs a person. Only one that can be acknowledged has an {@code id}. */
+    /** Something that needs a person. Only one that can be acknowledged has an {@code id}, or a count above one. */
     public record Alarm(
             String kind,
             String subject,
             String text,
             @Nullable String since,
-            @Nullable String id) {}
+            @Nullable String id,
+            long count) {}
 }

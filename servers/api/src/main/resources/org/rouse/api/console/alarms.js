@@ -1,42 +1,68 @@
 import {post} from './api.js';
-import {badge, card, note, table, tag} from './dom.js';
-import {count} from './format.js';
+import {badge, card, note, tag} from './dom.js';
+import {count, dateAndTime} from './format.js';
+import {acknowledged} from './recalled.js';
+import {steady, table} from './table.js';
 
 const MOST_ROWS = 200;
-const SINCE = new Intl.DateTimeFormat('en-GB', {dateStyle: 'medium', timeStyle: 'medium'});
+/** The alarms that this tab has acknowledged, or is acknowledging. An id is never used again. */
+const taken = new Set();
+
+const keyOf = ({building, id, kind, subject}) => id ? `${building}:${id}` : `${kind} ${subject}`;
 
 /** Those that wait for a person come first. A cell that spans buildings is one alarm. */
 export function openAlarms(status) {
   const alarms = new Map();
   for (const {name, leader, waiting_for: text, alarms: own} of status.buildings) {
-    for (const alarm of leader === null ? [{kind: 'leaderless', subject: name, text, since: null, id: null}] : own) {
-      alarms.set(alarm.id ? `${name}:${alarm.id}` : `${alarm.kind} ${alarm.subject}`, {...alarm, building: name});
+    const leaderless = {kind: 'leaderless', subject: name, text, since: null, id: null, count: 1};
+    for (const alarm of leader === null ? [leaderless] : own) {
+      const placed = {...alarm, building: name};
+      alarms.set(keyOf(placed), placed);
     }
   }
   return [...alarms.values()].sort((one, other) => (one.id === null) - (other.id === null));
 }
 
-export const acknowledge = ({building, id}) => post('alarms/acknowledge', {building, id});
+export async function acknowledge({building, id}) {
+  const key = keyOf({building, id});
+  if (!taken.has(key)) {
+    taken.add(key);
+    await post('alarms/acknowledge', {building, id}).catch(failure => {
+      taken.delete(key);
+      throw failure;
+    });
+  }
+}
+
+/** It stays a button when its alarm has gone, so that the focus stays too and the row keeps its height. */
+function button(alarm) {
+  if (alarm.gone) {
+    return alarm.id ? tag('button', {'aria-disabled': true}, taken.has(keyOf(alarm)) ? 'Acknowledged' : 'Gone') : 'Gone';
+  }
+  return alarm.id
+    && tag('button', {'data-action': 'acknowledge', 'data-building': alarm.building, 'data-id': alarm.id}, 'Acknowledge');
+}
 
 export const alarms = {
   title: () => 'Alarms',
   hint: 'Kind, subject or text',
-  async render({status, search}) {
+  async render({status, search, memory}) {
     const words = search.toLowerCase().split(/\s+/);
-    const found = openAlarms(await status).filter(alarm =>
-      words.every(word => `${alarm.kind} ${alarm.subject} ${alarm.text}`.toLowerCase().includes(word)));
+    const fits = text => words.every(word => text.toLowerCase().includes(word));
+    const found = openAlarms(await status).filter(alarm => fits(`${alarm.kind} ${alarm.subject} ${alarm.text}`));
     return [
       card(null,
         table([
-          ['Kind', alarm => badge(alarm.kind)],
-          ['Subject', alarm => alarm.subject],
+          ['Kind', alarm => badge(alarm.kind), 'kind'],
+          ['Subject', alarm => alarm.subject, 'subject'],
           ['What is wrong', alarm => alarm.text],
-          ['Since', alarm => alarm.since && SINCE.format(new Date(alarm.since))],
-          ['', alarm => alarm.id && tag('button',
-            {'data-action': 'acknowledge', 'data-building': alarm.building, 'data-id': alarm.id}, 'Acknowledge'), 'number'],
-        ], found.slice(0, MOST_ROWS), search ? 'Nothing fits this search.' : 'No alarm is open.'),
+          ['Since', alarm => dateAndTime(alarm.since), 'since'],
+          ['Times', alarm => alarm.id && count(alarm.count), 'number times'],
+          ['', button, 'number action'],
+        ], steady(memory, found.slice(0, MOST_ROWS), keyOf), search ? 'Nothing fits this search.' : 'No alarm is open.', 'steady alarms'),
         found.length > MOST_ROWS && tag('footer', {}, `${MOST_ROWS} of ${count(found.length)}. Search to find the others.`)),
-      note('An alarm that a rule or client raised stays until an operator acknowledges it. The others clear by themselves.'),
+      note('An alarm with a button stays until an operator acknowledges it. The others clear by themselves.'),
+      acknowledged(memory, fits),
     ];
   },
 };

@@ -3,6 +3,8 @@
 const KEY = 'rouse-token';
 const PATIENCE_MS = 8000;
 
+export class Unanswered extends Error {}
+
 export class Rejected extends Error {
   constructor(status, message) {
     super(message);
@@ -33,7 +35,7 @@ async function send(path, options) {
     headers: {authorization: `Bearer ${sessionStorage.getItem(KEY)}`},
     signal: AbortSignal.timeout(PATIENCE_MS),
   }).catch(() => {
-    throw new Error('This coordinator does not answer, so what you see is old. Any other serves the same console.');
+    throw new Unanswered('This coordinator does not answer, so what you see is old.');
   });
   const answer = JSON.parse(await response.text(), keepLongNumbers);
   if (!response.ok) {

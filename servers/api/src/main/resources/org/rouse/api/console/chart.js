@@ -1,7 +1,8 @@
 import {tag} from './dom.js';
 import {clock, count, duration} from './format.js';
 
-const [WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [1200, 190, 62, 14, 12, 24];
+const [WIDEST, HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [1320, 190, 62, 14, 12, 24];
+const AROUND_THE_CHART = 56;
 const GRID_LINES = 4;
 const LABEL_EVERY_US = 60e6;
 
@@ -16,20 +17,21 @@ export const legend = entries =>
 
 /** The median and the 99th percentile of each interval. An interval without a commit is a gap, not a zero. */
 export function waitChart(intervals) {
+  const width = Math.min(WIDEST, innerWidth - AROUND_THE_CHART);
   const stepMs = roundUp(Math.max(40, ...intervals.map(interval => interval.p99_ms)) / GRID_LINES);
-  const x = index => LEFT + index * (WIDTH - LEFT - RIGHT) / (intervals.length - 1);
+  const x = index => LEFT + index * (width - LEFT - RIGHT) / (intervals.length - 1);
   const y = ms => HEIGHT - BOTTOM - ms / (stepMs * GRID_LINES) * (HEIGHT - TOP - BOTTOM);
   const series = (field, kind) => tag('g', {class: kind},
     tag('path', {d: intervals.map((interval, index) => interval[field] === null
       ? ''
       : `${intervals[index - 1]?.[field] ? 'L' : 'M'}${x(index)} ${y(interval[field])}`).join('')}),
     intervals.map((interval, index) => interval[field] !== null
-      && tag('circle', {cx: x(index), cy: y(interval[field]), r: 3}, tag('title', {},
+      && tag('circle', {cx: x(index), cy: y(interval[field]), r: width < 600 ? 2 : 3}, tag('title', {},
         `${clock(interval.start_us)}: ${duration(interval[field])}, of ${count(interval.committed)} commits`))));
   return [
-    tag('svg', {id: 'chart', viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: 'img', 'aria-label': 'The wait over five minutes'},
+    tag('svg', {id: 'chart', viewBox: `0 0 ${width} ${HEIGHT}`, role: 'img', 'aria-label': 'The wait over five minutes'},
       Array.from({length: GRID_LINES + 1}, (unused, line) => [
-        tag('line', {x1: LEFT, x2: WIDTH - RIGHT, y1: y(line * stepMs), y2: y(line * stepMs)}),
+        tag('line', {x1: LEFT, x2: width - RIGHT, y1: y(line * stepMs), y2: y(line * stepMs)}),
         tag('text', {x: LEFT - 8, y: y(line * stepMs) + 4, 'text-anchor': 'end'}, duration(line * stepMs))]),
       intervals.map((interval, index) => [
         interval.start_us % LABEL_EVERY_US === 0

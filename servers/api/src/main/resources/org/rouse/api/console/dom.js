@@ -12,28 +12,18 @@ export function tag(name, attributes, ...children) {
 }
 
 export const link = (page, name) => tag('a', {href: `#${page}/${encodeURIComponent(name)}`}, name);
+export const searchLink = (page, search, text) => tag('a', {href: `#${page}?${new URLSearchParams({search})}`}, text);
 export const note = (...text) => tag('p', {class: 'note'}, text);
 export const card = (title, ...body) => tag('section', {}, title && tag('h2', {}, title), body);
 
 const GOOD = ['ok', 'up', 'committed', 'met', 'enabled'];
 const BAD = ['down', 'aborted', 'refused', 'overdue', 'silent', 'fault', 'low', 'low-battery', 'not met', 'leaderless',
-  'unserved', 'unheard', 'halted', 'safety', 'raised', 'missed', 'blocked', 'unworkable'];
+  'unserved', 'unreachable', 'unheard', 'halted', 'safety', 'raised', 'missed', 'blocked', 'unworkable'];
 const QUIET = ['not reached', 'elsewhere', 'unknown', 'bound', 'out-of-service'];
 
 export function badge(word) {
   const tone = GOOD.includes(word) ? 'good' : BAD.includes(word) ? 'bad' : QUIET.includes(word) ? 'quiet' : 'warn';
   return word ? tag('span', {class: `badge ${tone}`}, word) : null;
-}
-
-/** Each column is its heading, what it shows of a row, and optionally its class. */
-export function table(columns, rows, ifEmpty) {
-  if (rows.length === 0) {
-    return tag('p', {class: 'empty'}, ifEmpty);
-  }
-  return tag('table', {},
-    tag('thead', {}, tag('tr', {}, columns.map(([heading, , kind = '']) => tag('th', {class: kind}, heading)))),
-    tag('tbody', {}, rows.map(row =>
-      tag('tr', {}, columns.map(([, cell, kind = '']) => tag('td', {class: kind}, cell(row)))))));
 }
 
 /** Changes only what differs, so that a refresh does not swallow a click, the focus or a selection. */
@@ -45,7 +35,10 @@ export function update(shown, wanted) {
       shown.append(child);
     } else if (old.isEqualNode(child)) {
       return;
-    } else if (old.cloneNode().isEqualNode(child.cloneNode())) {
+    } else if (old.nodeName === child.nodeName && old.nodeType === Node.ELEMENT_NODE) {
+      old.getAttributeNames().filter(name => !child.hasAttribute(name)).forEach(name => old.removeAttribute(name));
+      child.getAttributeNames().filter(name => old.getAttribute(name) !== child.getAttribute(name))
+        .forEach(name => old.setAttribute(name, child.getAttribute(name)));
       update(old, child);
     } else {
       old.replaceWith(child);

@@ -1,8 +1,30 @@
 const NUMBER = new Intl.NumberFormat('en');
-const CLOCK = new Intl.DateTimeFormat('en-GB', {timeStyle: 'medium'});
+let zone = null;
+
+/** Every time is shown in the site's zone, wherever the browser is. Returns the zone in use. */
+export function useZone(name) {
+  if (zone?.asked !== name) {
+    const formats = timeZone => ({
+      asked: name,
+      name: timeZone,
+      clock: new Intl.DateTimeFormat('en-GB', {timeStyle: 'medium', timeZone}),
+      full: new Intl.DateTimeFormat('en-GB', {dateStyle: 'medium', timeStyle: 'medium', timeZone}),
+    });
+    try {
+      zone = formats(name);
+    } catch (unknownToThisBrowser) {
+      zone = formats('UTC');
+    }
+  }
+  return zone.name;
+}
+useZone('UTC');
 
 export const count = number => NUMBER.format(number);
-export const clock = us => us === null ? '' : CLOCK.format(us / 1000);
+export const clock = us => us === null ? '' : zone.clock.format(us / 1000);
+export const dateAndTime = iso => iso && zone.full.format(new Date(iso));
+/** For the leaders' own sentences, which give times in UTC. */
+export const inZone = text => text.replace(/\d{4}-\d\d-\d\dT[\d:.]+Z/g, iso => Date.parse(iso) ? dateAndTime(iso) : iso);
 export const percent = share => `${Math.round(100 * share)}%`;
 
 export function duration(ms) {

@@ -1,14 +1,18 @@
 import {openAlarms} from './alarms.js';
 import {get} from './api.js';
 import {waitChart} from './chart.js';
-import {badge, card, link, note, table, tag} from './dom.js';
+import {consoleLink} from './coordinators.js';
+import {badge, card, link, note, searchLink, tag} from './dom.js';
 import {count, duration} from './format.js';
 import {missing} from './list.js';
+import {cellColumns} from './lists.js';
+import {table} from './table.js';
 import {drawTimeline} from './timeline.js';
 
 /** Long enough to read, however fast the rules fire. */
 const EXAMPLE_STAYS_MS = 5000;
 const MOST_EXAMPLE_ROWS = 8;
+const BUSIEST_CELLS = 6;
 let example = {txn: null, chosenMs: -Infinity};
 
 const outOf = (some, all) => `${count(some)} of ${count(all)}`;
@@ -27,46 +31,57 @@ async function recentTimeline() {
 function tiles(status, waits) {
   const led = status.buildings.filter(building => building.leader !== null);
   const sum = field => led.reduce((total, building) => total + building[field], 0);
-  const part = (label, some, all) => tile(label, some === all && all > 999 ? `all ${count(all)}` : outOf(some, all), some < all);
+  const part = (label, some, all, isPartial = false) => tile(isPartial ? `${label} where led` : label,
+    some === all && all > 999 ? `all ${count(all)}` : outOf(some, all), some < all || isPartial);
   const alarms = openAlarms(status).length;
   return tag('div', {class: 'tiles'},
     part('coordinators up', status.coordinators.filter(node => node.up).length, status.coordinators.length),
     part('buildings led', led.length, status.buildings.length),
-    part('devices joined', sum('joined'), sum('devices')),
+    part('devices ok', led.reduce((total, building) => total + building.health.ok, 0), sum('devices'), led.length < status.buildings.length),
     tile('open alarms', count(alarms), alarms > 0),
     tile('median wait', duration(waits.p50_ms)),
     tile('99th percentile', duration(waits.p99_ms)),
     tile(`aborted of ${count(waits.aborted + waits.committed)} in 5 min`, count(waits.aborted)));
 }
 
+const shortOf = (some, all) => tag('span', {class: some < all ? 'short' : ''}, outOf(some, all));
+
+/** The list of devices goes by the bag "health", which takes some seconds more to call a device unreachable. */
+const unwell = ({name, health}) => Object.entries(health).filter(([state, devices]) => state !== 'ok' && devices > 0)
+  .map(([state, devices]) => [searchLink('devices', `${name}/ ${state}`, [`${count(devices)} `, badge(state)]), ' ']);
+
 const ifLed = cell => building => building.leader === null ? '' : cell(building);
 
 export const health = {
   title: () => 'Health',
   async render(view) {
-    const [status, waits, txn] = await Promise.all([view.status, get('waits'), recentTimeline().catch(() => null)]);
+    const [status, waits, cells, txn] = await Promise.all(
+      [view.status, get('waits'), get('cells', {limit: BUSIEST_CELLS}), recentTimeline().catch(() => null)]);
     return [
       tiles(status, waits),
-      missing(waits),
-      card('The wait', note('From a transaction\'s start at its leader until its commit is on disk and leaves for the '
-        + 'devices. The report before and the last hop after are not in it.'),
+      card('The wait', note('From the sample that set a rule off until its last device acted, with any aborted attempts '
+        + 'between. A firing counts once all its devices have confirmed, which may take some seconds.'),
         waitChart(waits.intervals)),
-      txn && card(['A recent transaction: ', link('timeline', txn.txn)], drawTimeline(txn)),
       tag('div', {class: 'pair'},
         card('Buildings', table([
           ['Building', building => building.name],
           ['Leader', building => building.leader ?? [badge('leaderless'), tag('a', {href: '#alarms'}, 'why')]],
-          ['Cells served', ifLed(building => outOf(building.cells_served, building.cells)), 'number'],
-          ['Joined', ifLed(building => outOf(building.joined, building.devices)), 'number'],
+          ['Cells served', ifLed(building => shortOf(building.cells_served, building.cells)), 'number'],
+          ['Devices ok', ifLed(building => shortOf(building.health.ok, building.devices)), 'number'],
+          ['The others', ifLed(unwell), 'others'],
           ['Pending', ifLed(building => count(building.pending_parts)), 'number'],
           ['Committed', ifLed(building => count(building.committed)), 'number'],
           ['Aborted', ifLed(building => count(building.aborted)), 'number'],
         ], status.buildings, 'No site has been applied.')),
-        card('Coordinators', table([
-          ['Name', node => node.name],
-          ['State', node => [badge(node.up ? 'up' : 'down'), node.leaving && badge('leaving')]],
-          ['Leads', node => outOf(node.leads, node.replicas), 'number'],
-        ], status.coordinators, 'None is known yet.'))),
+        tag('div', {class: 'stack'},
+          card(tag('a', {href: '#cells'}, 'Busiest cells'), table(cellColumns, cells.rows, 'The site has no cells.')),
+          card('Coordinators', table([
+            ['Name', node => node.name === status.node ? node.name : consoleLink(node.name, node.url)],
+            ['State', node => [badge(node.up ? 'up' : 'down'), node.leaving && badge('leaving')]],
+            ['Leads', node => outOf(node.leads, node.replicas), 'number'],
+          ], status.coordinators, 'None is known yet.')))),
+      txn && card(['A recent transaction: ', link('timeline', txn.txn)], drawTimeline(txn)),
+      missing(waits),
     ];
   },
 };

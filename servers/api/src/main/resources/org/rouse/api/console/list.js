@@ -1,28 +1,32 @@
 import {get} from './api.js';
-import {card, note, table, tag} from './dom.js';
+import {card, note, tag} from './dom.js';
 import {count} from './format.js';
+import {steady, table} from './table.js';
 
+/** It floats over the page, so that no row moves when it appears. */
 export const missing = answer => answer.missing.length > 0
-  && tag('p', {class: 'gap'}, `No leader answered for ${answer.missing.join(', ')}, so this leaves them out.`);
+  && tag('p', {class: 'gap', role: 'alert'}, `No leader answered for ${answer.missing.join(', ')}, so this leaves them out.`);
 
 /** A searchable page of one of the API's lists. Those in order of name can be leafed through. */
-export function list({title, path, hint, columns, ifEmpty, about, byName = false}) {
+export function list({title, path, hint, columns, ifEmpty, about, key = row => row.name, byName = false, more = () => null}) {
   return {
     title: () => title,
     hint,
-    async render({search, cursors}) {
+    async render({search, cursors, memory, status}) {
       const answer = await get(path, {search, after: cursors.at(-1)});
+      const extra = await more(memory, search, status);
       return [
-        missing(answer),
         card(null,
-          table(columns(answer.now_us), answer.rows, search ? 'Nothing fits this search.' : ifEmpty),
+          table(columns(answer.now_us), steady(memory, answer.rows, key), search ? 'Nothing fits this search.' : ifEmpty, 'steady'),
           answer.total > 0 && tag('footer', {},
             tag('span', {id: 'total'}, `${count(answer.rows.length)} of ${count(answer.total)}`),
             cursors.length > 0 && tag('button', {'data-action': 'previous'}, 'Previous'),
             answer.more && (byName
               ? tag('button', {'data-action': 'next', 'data-after': answer.rows.at(-1).name}, 'Next')
               : tag('span', {}, 'Search to find the others.')))),
+        missing(answer),
         note(about),
+        extra,
       ];
     },
   };

@@ -1,12 +1,16 @@
-import {badge, link, tag} from './dom.js';
+import {badge, link, searchLink, tag} from './dom.js';
 import {ago, between, clock, count, duration, percent, tuple} from './format.js';
 import {list} from './list.js';
+import {pastDecisions} from './recalled.js';
 import {cause} from './timeline.js';
 
 export const transactions = list({
   title: 'Transactions',
   path: 'timelines',
-  hint: 'Id, rule, key or outcome',
+  hint: 'Device, zone, id, rule, key or outcome',
+  key: row => row.txn,
+  more: async (memory, search, status) =>
+    search.includes('/') && pastDecisions(memory, search, (await status).buildings.map(building => building.name)),
   columns: () => [
     ['Transaction', row => link('timeline', row.txn)],
     ['Begun', row => clock(row.begun_us)],
@@ -17,7 +21,7 @@ export const transactions = list({
     ['Confirmed after', row => between(row.begun_us, row.done_us), 'number'],
   ],
   ifEmpty: 'No transaction has called a device under the present leaders.',
-  about: 'The latest transactions that called a device of their own building, once they are decided or a second old. '
+  about: 'The latest transactions that called a device, once they are decided or a second old. '
     + 'Choose one for its timeline.',
 });
 
@@ -25,6 +29,7 @@ export const locks = list({
   title: 'Locked and pending',
   path: 'locks',
   hint: 'Bag, transaction or state',
+  key: row => `${row.bag} ${row.txn}`,
   columns: nowUs => [
     ['Bag', row => link('why', row.bag)],
     ['State', row => badge(row.state)],
@@ -61,13 +66,32 @@ export const devices = list({
   byName: true,
   columns: nowUs => [
     ['Device', row => link('why', row.name)],
-    ['Cell', row => row.cell],
+    ['Cell', row => searchLink('cells', row.cell, row.cell)],
     ['Health', row => [badge(row.health), row.locks > 0 && badge('locked'), row.pending > 0 && badge('pending')]],
     ['Its bag', row => row.tuples.map(tuple).join(' '), 'code'],
     ['Last report', row => ago(row.sampled_us, nowUs), 'number'],
   ],
   ifEmpty: 'The site has no devices.',
   about: 'This is what the log knows. Looking wakes no device.',
+});
+
+export const cellColumns = [
+  ['Cell', cell => searchLink('devices', cell.name, cell.name)],
+  ['Served by', cell => cell.gateway === null ? badge('unserved')
+    : cell.gateway === cell.name ? 'its gateway' : [badge('backup'), cell.gateway]],
+  ['Devices', cell => count(cell.devices), 'number'],
+  ['Channel use', cell => cell.gateway !== null
+    && [tag('meter', {high: 0.6, optimum: 0, value: cell.channel_use}), tag('span', {class: 'share'}, percent(cell.channel_use))], 'number'],
+];
+
+export const cells = list({
+  title: 'Cells',
+  path: 'cells',
+  hint: 'Cell or gateway',
+  columns: () => cellColumns,
+  ifEmpty: 'The site has no cells.',
+  about: 'Those without a gateway first, then the busiest. Channel use is the share of the last ten seconds or so for '
+    + 'which the gateway reckons that the cell\'s data channel was busy. Above 60%, firings queue behind each other.',
 });
 
 const microamps = ua => `${ua.toFixed(1)} µA`;
@@ -77,6 +101,7 @@ export const batteries = list({
   title: 'Batteries',
   path: 'batteries',
   hint: 'Device or rule',
+  key: row => row.device,
   columns: () => [
     ['Device', row => [link('why', row.device), ' ', row.low && badge('low')]],
     ['Estimated drain', row => microamps(row.estimated_ua), 'number'],

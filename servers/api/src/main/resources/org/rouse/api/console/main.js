@@ -1,15 +1,16 @@
 // Shows the page that the address names, and asks for it again a second after each answer while the tab is in view.
 
 import {acknowledge, alarms, openAlarms} from './alarms.js';
-import {get, isSignedIn, signIn, signOut} from './api.js';
+import {get, isSignedIn, signIn, signOut, Unanswered} from './api.js';
+import {otherConsoles, remember} from './coordinators.js';
 import {tag, update} from './dom.js';
-import {count} from './format.js';
+import {count, useZone} from './format.js';
 import {health} from './health.js';
-import {batteries, devices, locks, rules, transactions} from './lists.js';
+import {batteries, cells, devices, locks, rules, transactions} from './lists.js';
 import {timeline} from './timeline.js';
 import {why} from './why.js';
 
-const PAGES = new Map(Object.entries({health, transactions, timeline, locks, rules, why, devices, batteries, alarms}));
+const PAGES = new Map(Object.entries({health, transactions, timeline, locks, rules, why, devices, cells, batteries, alarms}));
 const REFRESH_MS = 1000;
 const TYPING_MS = 120;
 const TROUBLE_STAYS_MS = 6000;
@@ -20,28 +21,37 @@ let timer;
 /** Counts the refreshes, so that a late answer cannot overwrite a newer one. */
 let turn = 0;
 let troubleStaysUntilMs = 0;
+let zoneName = null;
 
 function say(trouble, stayMs = 0) {
   if (trouble || performance.now() > troubleStaysUntilMs) {
-    the('#trouble').textContent = trouble;
+    update(the('#trouble'), tag('p', {}, trouble));
     the('#trouble').hidden = !trouble;
     troubleStaysUntilMs = performance.now() + stayMs;
   }
 }
 
 function route() {
-  const [, named, name] = location.hash.match(/^#?([^/]*)\/?(.*)$/);
+  const [, named, name, query] = location.hash.match(/^#?([^/?]*)\/?([^?]*)\??(.*)$/);
+  const search = new URLSearchParams(query).get('search') ?? '';
   const key = PAGES.has(named) ? named : 'health';
   const page = PAGES.get(key);
-  view = {page, name: new URLSearchParams(`name=${name}`).get('name'), search: '', cursors: []};
+  view = {page, name: new URLSearchParams(`name=${name}`).get('name'), search, cursors: history.state?.cursors ?? [], memory: {}};
   the('#title').textContent = page.title(view.name);
   document.title = `${page.title(view.name)} · Rouse`;
-  Object.assign(the('#search'), {value: '', hidden: !page.hint, placeholder: page.hint ?? ''});
+  Object.assign(the('#search'), {value: search, hidden: !page.hint, placeholder: page.hint ?? ''});
   the('#page').replaceChildren();
   document.querySelectorAll('nav a').forEach(tab => {
     tab.ariaCurrent = tab.hash === `#${page.section ?? key}` ? 'page' : null;
   });
   refreshIn(0);
+}
+
+/** Keeps the search in the address and the page of the list in its history entry, so that Back returns to both. */
+function look(search, cursors) {
+  Object.assign(view, {search, cursors, memory: {rows: view.memory.rows}});
+  const address = location.hash.replace(/\?.*/, '') + (search && `?${new URLSearchParams({search})}`);
+  history.replaceState({cursors}, '', address);
 }
 
 function refreshIn(ms) {
@@ -59,8 +69,11 @@ async function refresh() {
   }
   const own = turn;
   const status = get('status');
-  status.then(showStatus, () => {});
+  const shown = status.then(showStatus, () => {});
   try {
+    if (zoneName === null) {
+      await shown;
+    }
     const nodes = await view.page.render({...view, status});
     if (own === turn) {
       update(the('#page'), tag('div', {}, nodes));
@@ -70,7 +83,7 @@ async function refresh() {
   } catch (failure) {
     if (own === turn) {
       the('#page').classList.add('old');
-      say(failure.message);
+      say([failure.message, failure instanceof Unanswered && otherConsoles()]);
       if (failure.status === 401) {
         signOut();
       }
@@ -84,7 +97,9 @@ async function refresh() {
 function showStatus(status) {
   const open = openAlarms(status).length;
   the('#alarm-count').textContent = open > 0 ? count(open) : '';
-  the('#node').textContent = `${status.node} · site version ${status.site_version}`;
+  zoneName = useZone(status.buildings.find(building => building.time_zone)?.time_zone ?? zoneName ?? 'UTC');
+  the('#node').textContent = `${status.node} · site version ${status.site_version} · times in ${zoneName}`;
+  remember(status);
 }
 
 /** Does what the user asked for, and shows the result or the reason why not. */
@@ -97,7 +112,11 @@ async function attempt(work) {
   refreshIn(0);
 }
 
-const ACTIONS = {next: ({after}) => view.cursors.push(after), previous: () => view.cursors.pop(), acknowledge};
+const ACTIONS = {
+  next: ({after}) => view.cursors.at(-1) === after || look(view.search, [...view.cursors, after]),
+  previous: () => look(view.search, view.cursors.slice(0, -1)),
+  acknowledge,
+};
 
 the('#page').addEventListener('click', ({target}) => {
   if (target.dataset.action) {
@@ -105,7 +124,7 @@ the('#page').addEventListener('click', ({target}) => {
   }
 });
 the('#search').addEventListener('input', ({target}) => {
-  Object.assign(view, {search: target.value.trim(), cursors: []});
+  look(target.value.trim(), []);
   refreshIn(TYPING_MS);
 });
 the('#sign-in').addEventListener('submit', event => {

@@ -1,6 +1,7 @@
 import {get} from './api.js';
-import {badge, card, link, table, tag} from './dom.js';
-import {ago} from './format.js';
+import {badge, card, link, searchLink, tag} from './dom.js';
+import {ago, inZone} from './format.js';
+import {table} from './table.js';
 
 export const why = {
   title: name => name,
@@ -8,8 +9,9 @@ export const why = {
     const answer = await get('why', {name});
     return [
       card(`Why this ${answer.kind} is as it is`,
-        answer.facts.map(fact => tag('p', {class: 'summary'}, fact)),
+        answer.facts.map(fact => tag('p', {class: 'summary'}, inZone(fact))),
         answer.kind === 'transaction' && tag('p', {class: 'summary'}, 'Timeline: ', link('timeline', name)),
+        answer.kind !== 'transaction' && tag('p', {class: 'summary'}, searchLink('transactions', name, 'Its transactions')),
         table([
           [answer.kind === 'device' || answer.kind === 'bag' ? 'Bag' : 'Line', item => item.line, 'code'],
           ['', item => badge(item.verdict)],

@@ -185,7 +185,7 @@ public final class Submissions {
                 .setDetail(detail)
                 .build();
         tenure.log().record(Fact.newBuilder().setDecided(cause.toBuilder().setDecision(decision)));
-        tenure.trace().failed(reason);
+
         decided(decision);
     }
 

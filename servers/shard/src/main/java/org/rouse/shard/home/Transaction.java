@@ -377,7 +377,7 @@ public final class Transaction {
             throw new IllegalStateException(
                     "the log turned down " + Protos.text(id) + ", which held all that it needed");
         }
-        tenure.trace().decided(decision);
+        tenure.trace().decided(decision, work.sinceWallUs(), reachedDevices);
         finish(decision);
     }
 

@@ -6,6 +6,7 @@ import org.rouse.messages.ActionLog;
 import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.platform.Loop;
+import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.state.Heap;
@@ -70,6 +71,11 @@ public final class Tenure {
             @Override
             public void stagesChanged(TxnId txn) {
                 onStages.accept(txn);
+            }
+
+            @Override
+            public void decided(Decided decided) {
+                trace.logged(decided.getDecision());
             }
         });
     }

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
-import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Totals;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Verb;
@@ -115,10 +114,6 @@ public final class Trace {
                 .sampled(new Usage.SampleTimes(tupleId, takenWallUs, loop.wallUs()));
     }
 
-    public void decided(Decision decision) {
-        decided(decision, decision.getBegunUs(), decision.getOpsList().stream().anyMatch(op -> op.getNumber() > 0));
-    }
-
     /** At the home, before any device is told. {@code sinceWallUs} is when its match first fired, or its client asked. */
     public void decided(Decision decision, long sinceWallUs, boolean reachedDevices) {
         boolean committed = decision.getOutcome() == Outcome.COMMITTED;
@@ -132,11 +127,8 @@ public final class Trace {
                             decision.getProposedUs()));
         }
         Timeline timeline = reachedDevices ? timeline(decision.getTxn()) : timelines.get(decision.getTxn());
-        if (!committed) {
-            failed(decision.getReason());
-            if (timeline != null || decision.hasRule()) {
-                waits.aborted(loop.wallUs());
-            }
+        if (!committed && timeline != null && !decision.hasRule()) {
+            waits.aborted(loop.wallUs());
         }
         if (timeline != null) {
             timeline.decision = decision;
@@ -152,9 +144,14 @@ public final class Trace {
         }
     }
 
-    /** Counts an abort or a refusal. {@link #decided} does that for those that it is told of. */
-    public void failed(Reason reason) {
-        waits.countAbort(reason);
+    /** Hears of every decision, also those that no transaction of this leader made: refusals, and aborts by a failover. */
+    public void logged(Decision decision) {
+        if (decision.getOutcome() != Outcome.COMMITTED) {
+            waits.countAbort(decision.getReason());
+            if (decision.hasRule()) {
+                waits.aborted(loop.wallUs());
+            }
+        }
     }
 
     /** Forgets the devices and rules that the site no longer has. */

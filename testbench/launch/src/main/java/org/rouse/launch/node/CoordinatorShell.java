@@ -92,10 +92,12 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
                         Threads.freshRandom(),
                         Runtime.getRuntime().maxMemory()),
                 listener);
-        return new CoordinatorShell(
-                node,
-                transport,
-                ApiServer.start(node, settings.api(), credentials).url());
+        ApiServer api = ApiServer.start(node, settings.api(), credentials);
+        String host = settings.coordinators()
+                .getOrDefault(node.name(), settings.listen())
+                .getHostString();
+        node.advertise(api.urlAs(host).toString());
+        return new CoordinatorShell(node, transport, api.url());
     }
 
     /** For {@link NodeListener#fatal}. No shutdown hook runs, since the node must do nothing more. */

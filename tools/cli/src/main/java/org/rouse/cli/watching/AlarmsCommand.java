@@ -2,6 +2,8 @@ package org.rouse.cli.watching;
 
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
@@ -13,6 +15,7 @@ import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.NoAnswerException;
 import org.rouse.client.OpenAlarm;
+import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,6 +25,8 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init")
 public final class AlarmsCommand implements Callable<Integer> {
     private static final long LOOK_EVERY_MS = 1_000;
+    private static final Duration CLUSTER_PATIENCE = Duration.ofSeconds(5);
+    private static final Duration WEBHOOK_PATIENCE = Duration.ofSeconds(10);
 
     @Option(
             names = "--acknowledge",
@@ -52,7 +57,7 @@ public final class AlarmsCommand implements Callable<Integer> {
             client.acknowledge(id.substring(0, colon), id.substring(colon + 1));
         }
         if (url != null) {
-            forward(client, new Webhook(url));
+            forward(client.withPatience(CLUSTER_PATIENCE), new Webhook(url, WEBHOOK_PATIENCE));
         }
         Collection<OpenAlarm> alarms = OpenAlarm.of(client.status()).values();
         Columns rows = new Columns("id", "kind", "subject", "since", "");
@@ -61,22 +66,36 @@ public final class AlarmsCommand implements Callable<Integer> {
                 alarm.kind(),
                 alarm.subject(),
                 Objects.requireNonNullElse(alarm.since(), ""),
-                alarm.text()));
+                alarm.text() + (alarm.count() > 1 ? " (raised " + alarm.count() + " times)" : "")));
         output.result(Map.of("alarms", alarms), () -> alarms.isEmpty() ? "No alarm is open." : rows.toString());
         return Exit.FINE;
     }
 
     private void forward(RouseClient client, Webhook webhook) throws InterruptedException {
         for (String trouble = ""; ; Thread.sleep(LOOK_EVERY_MS)) {
+            String now = look(client, webhook);
             try {
-                webhook.tell(OpenAlarm.of(client.status()));
-                trouble = "";
-            } catch (IOException | NoAnswerException failure) {
-                if (!failure.toString().equals(trouble)) {
-                    trouble = failure.toString();
-                    output.progress("Trying again each second: " + trouble);
-                }
+                webhook.post();
+            } catch (IOException failure) {
+                now = String.valueOf(failure.getMessage());
             }
+            if (!now.isEmpty() && !now.equals(trouble)) {
+                output.progress("Trying again each second: " + now);
+            }
+            trouble = now;
+        }
+    }
+
+    /** Says what went wrong, if anything. A revoked token blinds it as much as a dead cluster does. */
+    private static String look(RouseClient client, Webhook webhook) {
+        Instant asked = Instant.now();
+        try {
+            webhook.saw(OpenAlarm.of(client.status()));
+            return "";
+        } catch (NoAnswerException | RejectedException failure) {
+            String why = "the alarms cannot be read: " + failure.getMessage();
+            webhook.sawNothing(why, asked);
+            return why;
         }
     }
 }

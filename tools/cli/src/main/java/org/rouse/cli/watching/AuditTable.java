@@ -5,16 +5,15 @@ import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.jspecify.annotations.Nullable;
-import org.rouse.cli.terminal.Answers;
-import org.rouse.client.Answer;
 
-/** Decisions as CSV, in which a spreadsheet leaves what users wrote as text. */
+/** The audit trail as CSV, in which a spreadsheet leaves what users wrote as text. */
 final class AuditTable {
+    static final List<String> HEADINGS = List.of(
+            "decided", "txn", "rule", "key", "outcome", "reason", "bag", "detail", "ops", "by", "action", "subject");
+
     /** Excel takes a file for UTF-8 only if it starts with this. */
     private static final String BYTE_ORDER_MARK = "\uFEFF";
 
@@ -25,24 +24,13 @@ final class AuditTable {
 
     private AuditTable() {}
 
-    static String of(List<Answer> answers) {
+    static String of(List<AuditEntry> entries) {
         StringWriter text = new StringWriter().append(BYTE_ORDER_MARK);
         try (CSVPrinter rows = new CSVPrinter(
                 text, CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get())) {
-            rows.printRecord("decided", "txn", "rule", "key", "outcome", "reason", "bag", "detail", "ops");
-            for (Answer answer : answers) {
-                rows.printRecord(Stream.of(
-                                answer.decided(),
-                                answer.txn(),
-                                answer.follows() != null ? Answers.cause(answer) : answer.rule(),
-                                answer.key(),
-                                answer.outcome(),
-                                answer.reason(),
-                                answer.bag(),
-                                answer.detail(),
-                                answer.ops().stream().map(Answers::op).collect(Collectors.joining("; ")))
-                        .map(AuditTable::asText)
-                        .toList());
+            rows.printRecord(HEADINGS);
+            for (AuditEntry entry : entries) {
+                rows.printRecord(entry.cells().stream().map(AuditTable::asText).toList());
             }
         } catch (IOException impossible) {
             throw new UncheckedIOException(impossible);

@@ -10,10 +10,9 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
-import org.rouse.cli.terminal.Answers;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
-import org.rouse.client.Answer;
+import org.rouse.client.Actions;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Status;
 import org.rouse.rules.Names;
@@ -23,7 +22,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "history", description = "Show past decisions, the newest last.")
+@Command(
+        name = "history",
+        description = "Show past decisions, acknowledgements and edits, and the token behind each, the newest last.",
+        footer = "%nIt exits with 1 if some of that time is no longer kept by any member that answers.")
 @SuppressWarnings("NullAway.Init")
 public final class HistoryCommand implements Callable<Integer> {
     private static final int MOST = 200_000;
@@ -32,7 +34,7 @@ public final class HistoryCommand implements Callable<Integer> {
             arity = "0..1",
             defaultValue = "",
             paramLabel = "NAME",
-            description = "Only this rule, template, key, transaction, bag or zone.")
+            description = "Only this rule, template, key, transaction, bag, zone, token or kind of action.")
     private String name;
 
     @Option(
@@ -73,20 +75,25 @@ public final class HistoryCommand implements Callable<Integer> {
                 client.status().buildings().stream().map(Status.Building::name).toList(),
                 limit,
                 (building, most, before) -> client.history(building, name, from, to, most, before));
+        Actions actions = client.actions(name, from, to, limit);
+        List<AuditEntry> shown = AuditEntry.newest(recalled.decisions(), actions.actions(), limit);
+        output.result(
+                Map.of("decisions", recalled.decisions(), "actions", actions.actions()),
+                () -> csv ? AuditTable.of(shown) : text(shown));
         recalled.missed()
-                .forEach((building, missed) -> output.progress("The leader of " + building + " does not have "
-                        + Output.count(missed, "earlier decision") + "."));
-        List<Answer> shown = recalled.decisions();
-        output.result(Map.of("decisions", shown), () -> csv ? AuditTable.of(shown) : text(shown));
-        return Exit.FINE;
+                .forEach((building, missed) -> output.progress("This may not be all: no member of " + building
+                        + " that answers has " + Output.count(missed, "earlier decision") + "."));
+        if (actions.forgottenUntil() != null) {
+            output.progress("This may not be all: acknowledgements and edits up to " + actions.forgottenUntil()
+                    + " are no longer kept.");
+        }
+        return recalled.missed().isEmpty() && actions.forgottenUntil() == null ? Exit.FINE : Exit.FAILED;
     }
 
-    private static String text(List<Answer> answers) {
-        return answers.isEmpty()
+    private static String text(List<AuditEntry> entries) {
+        return entries.isEmpty()
                 ? "Nothing was decided in that time."
-                : answers.stream()
-                        .map(answer -> answer.decided() + "  " + Answers.cause(answer) + "  " + Answers.inFull(answer))
-                        .collect(Collectors.joining("\n"));
+                : entries.stream().map(AuditEntry::text).collect(Collectors.joining("\n"));
     }
 
     private static Instant instant(String when) {

@@ -44,7 +44,7 @@ final class Recollection {
         return newest.stream().map(Dated::answer).toList();
     }
 
-    /** How many decisions each leader lacks, of the stretch that it was asked for. */
+    /** How many decisions each building lacks, of the stretch that it was asked for. */
     Map<String, Long> missed() {
         Map<String, Long> missed = new TreeMap<>();
         walks.stream().filter(walk -> walk.missed > 0).forEach(walk -> missed.put(walk.building, walk.missed));

@@ -2,8 +2,10 @@ package org.rouse.cli.watching;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
@@ -60,7 +62,7 @@ public final class StatusCommand implements Callable<Integer> {
                 rows.add(
                         building.name(),
                         leader,
-                        building.joined() + "/" + building.devices(),
+                        building.joined() + "/" + building.devices() + unwell(building),
                         building.cellsServed() + "/" + building.cells(),
                         building.rules(),
                         building.undecided(),
@@ -70,6 +72,16 @@ public final class StatusCommand implements Callable<Integer> {
             }
         }
         return rows;
+    }
+
+    /** Having joined says nothing of how a device is now. */
+    private static String unwell(Status.Building building) {
+        String counts = Objects.requireNonNullElse(building.health(), Map.<String, Integer>of()).entrySet().stream()
+                .filter(state ->
+                        state.getValue() > 0 && !List.of("ok", "unknown").contains(state.getKey()))
+                .map(state -> state.getValue() + " " + state.getKey())
+                .collect(Collectors.joining(", "));
+        return counts.isEmpty() ? "" : " (" + counts + ")";
     }
 
     private static String notes(Status status) {

@@ -6,54 +6,103 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.OpenAlarm;
 
-/** Tells a URL of each alarm as it opens and clears. What the URL has not accepted is sent again at the next look. */
+/**
+ * Tells a URL of each alarm as it opens and clears. What the URL has not accepted is sent again at the next look, even
+ * if the alarm has cleared by then.
+ */
 final class Webhook {
-    private static final Duration PATIENCE = Duration.ofSeconds(10);
+    private static final int MOST_OWED = 10_000;
+    private static final String CLUSTER = "cluster";
 
     private final URI url;
-    private final HttpClient http = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(PATIENCE)
-            .build();
+    private final Duration patience;
+    private final HttpClient http;
+    private final Map<String, OpenAlarm> owed = new LinkedHashMap<>();
+    private Map<String, OpenAlarm> open = Map.of();
     private Map<String, OpenAlarm> told = Map.of();
 
-    Webhook(URI url) {
+    Webhook(URI url, Duration patience) {
         if (url.getHost() == null || !List.of("http", "https").contains(url.getScheme())) {
             throw Exit.badInput("a webhook is an http or https URL");
         }
         this.url = url;
+        this.patience = patience;
+        http = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .connectTimeout(patience)
+                .build();
     }
 
-    void tell(Map<String, OpenAlarm> seen) throws IOException, InterruptedException {
-        Map<String, OpenAlarm> open = new LinkedHashMap<>(seen);
+    void saw(Map<String, OpenAlarm> seen) {
+        Map<String, OpenAlarm> now = new LinkedHashMap<>(seen);
         // A building without a leader shows no alarms, which does not mean that they have cleared.
-        told.forEach((key, alarm) -> {
+        open.forEach((key, alarm) -> {
             if (seen.containsKey("leaderless " + alarm.building())) {
-                open.putIfAbsent(key, alarm);
+                now.putIfAbsent(key, alarm);
             }
         });
-        List<OpenAlarm> opened = apartFrom(open, told);
-        List<OpenAlarm> cleared = apartFrom(told, open);
-        if (opened.isEmpty() && cleared.isEmpty()) {
-            return;
+        follow(now);
+    }
+
+    /** The cluster could not be asked, which is an alarm too, and clears no other. */
+    void sawNothing(String why, Instant since) {
+        Map<String, OpenAlarm> now = new LinkedHashMap<>(open);
+        now.putIfAbsent(CLUSTER, new OpenAlarm(null, "", "cluster-down", CLUSTER, why, since.toString(), 1));
+        follow(now);
+    }
+
+    void post() throws IOException, InterruptedException {
+        Map<String, OpenAlarm> all = new LinkedHashMap<>(owed);
+        all.putAll(open);
+        List<OpenAlarm> opened = apartFrom(all, told);
+        List<OpenAlarm> cleared = apartFrom(told, all);
+        if (!opened.isEmpty() || !cleared.isEmpty()) {
+            send(Output.json(Map.of("opened", opened, "cleared", cleared)));
+            told = all;
+            owed.clear();
         }
+    }
+
+    private void follow(Map<String, OpenAlarm> now) {
+        open = now;
+        now.forEach((key, alarm) -> {
+            if (!told.containsKey(key) && owed.size() < MOST_OWED) {
+                owed.putIfAbsent(key, alarm);
+            }
+        });
+    }
+
+    /** The request's own timeout would end with the answer's headers, and its body may never come. */
+    private void send(String json) throws IOException, InterruptedException {
         HttpRequest request = HttpRequest.newBuilder(url)
-                .timeout(PATIENCE)
                 .header("content-type", "application/json")
-                .POST(HttpRequest.BodyPublishers.ofString(Output.json(Map.of("opened", opened, "cleared", cleared))))
+                .POST(HttpRequest.BodyPublishers.ofString(json))
                 .build();
-        int status = http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
-        if (status / 100 != 2) {
-            throw new IOException("the webhook answered " + status);
+        CompletableFuture<HttpResponse<Void>> answer = http.sendAsync(request, HttpResponse.BodyHandlers.discarding());
+        try {
+            int status = answer.get(patience.toMillis(), TimeUnit.MILLISECONDS).statusCode();
+            if (status / 100 != 2) {
+                throw new IOException("the webhook answered " + status);
+            }
+        } catch (TimeoutException late) {
+            throw new IOException("the webhook did not finish its answer in " + patience.toMillis() + " ms", late);
+        } catch (ExecutionException failed) {
+            throw new IOException("the webhook could not be reached: " + failed.getCause(), failed);
+        } finally {
+            answer.cancel(true);
         }
-        told = open;
     }
 
     private static List<OpenAlarm> apartFrom(Map<String, OpenAlarm> alarms, Map<String, OpenAlarm> others) {

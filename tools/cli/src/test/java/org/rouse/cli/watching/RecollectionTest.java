@@ -52,6 +52,6 @@ class RecollectionTest {
     private static Answer decision(int second) {
         String at = Instant.ofEpochSecond(second).toString();
         return new Answer(
-                "committed", null, "r", null, home(second), null, null, null, null, at, at, List.of(), List.of());
+                "committed", null, "r", null, home(second), null, null, null, null, at, at, List.of(), List.of(), null);
     }
 }

@@ -9,44 +9,96 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.rouse.client.OpenAlarm;
 
+@Timeout(60)
 class WebhookTest {
-    @Test
-    void aWebhookHearsOfAnAlarmOnceItAcceptsAndAgainOnlyWhenItHasReallyCleared()
-            throws IOException, InterruptedException {
-        List<String> bodies = new CopyOnWriteArrayList<>();
-        AtomicInteger status = new AtomicInteger(503);
-        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    private static final Map<String, OpenAlarm> SILENT =
+            Map.of("silent b1/fan", new OpenAlarm(null, "b1", "silent", "b1/fan", "", null, 1));
+
+    private final List<String> bodies = new CopyOnWriteArrayList<>();
+    private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    private volatile int status = 204;
+    private volatile boolean stalls;
+    private Webhook webhook;
+
+    WebhookTest() throws IOException {
         server.createContext("/", exchange -> {
             bodies.add(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
-            exchange.sendResponseHeaders(status.get(), -1);
-            exchange.close();
+            boolean stalling = stalls;
+            exchange.sendResponseHeaders(stalling ? 200 : status, stalling ? 10 : -1);
+            exchange.getResponseBody().flush();
+            if (!stalling) {
+                exchange.close();
+            }
         });
         server.start();
-        try {
-            Webhook webhook = new Webhook(
-                    URI.create("http://localhost:" + server.getAddress().getPort() + "/"));
-            Map<String, OpenAlarm> silent =
-                    Map.of("silent b1/fan", new OpenAlarm(null, "b1", "silent", "b1/fan", "", null));
-            assertThatThrownBy(() -> webhook.tell(silent)).hasMessageContaining("503");
-            status.set(204);
-            webhook.tell(silent);
-            webhook.tell(silent);
-            webhook.tell(Map.of("leaderless b1", new OpenAlarm(null, "b1", "leaderless", "b1", "", null)));
-            webhook.tell(Map.of());
-        } finally {
-            server.stop(0);
-        }
+        webhook = webhook(Duration.ofSeconds(30));
+    }
+
+    @AfterEach
+    void stop() {
+        server.stop(0);
+    }
+
+    @Test
+    void aWebhookHearsOfAnAlarmOnceItAcceptsAndAgainOnlyWhenItHasReallyCleared() throws Exception {
+        status = 503;
+        assertThatThrownBy(() -> tell(SILENT)).hasMessageContaining("503");
+        status = 204;
+        tell(SILENT);
+        tell(SILENT);
+        tell(Map.of("leaderless b1", new OpenAlarm(null, "b1", "leaderless", "b1", "", null, 1)));
+        tell(Map.of());
 
         assertThat(bodies).hasSize(4);
         assertThat(bodies.get(1)).contains("b1/fan", "\"cleared\":[]");
         assertThat(bodies.get(2)).doesNotContain("b1/fan");
         assertThat(bodies.get(3)).contains("b1/fan", "\"opened\":[]");
+    }
+
+    @Test
+    void aPostWhoseAnswerStallsIsMadeAgainEvenIfItsAlarmHasClearedMeanwhile() throws Exception {
+        webhook = webhook(Duration.ofSeconds(3));
+        stalls = true;
+        assertThatThrownBy(() -> tell(SILENT)).hasMessageContaining("did not finish");
+        stalls = false;
+        tell(Map.of());
+        tell(Map.of());
+
+        assertThat(bodies).hasSize(3);
+        assertThat(bodies.get(1)).contains("b1/fan", "\"cleared\":[]");
+        assertThat(bodies.get(2)).contains("b1/fan", "\"opened\":[]");
+    }
+
+    @Test
+    void aClusterThatDoesNotAnswerIsOneAlarmAndClearsNoOther() throws Exception {
+        tell(SILENT);
+        for (int look = 0; look < 2; look++) {
+            webhook.sawNothing("no coordinator answered", Instant.ofEpochSecond(look));
+            webhook.post();
+        }
+        tell(SILENT);
+
+        assertThat(bodies).hasSize(3);
+        assertThat(bodies.get(1)).contains("cluster-down", "\"cleared\":[]");
+        assertThat(bodies.get(2)).contains("cluster-down", "\"opened\":[]").doesNotContain("b1/fan");
+    }
+
+    private Webhook webhook(Duration patience) {
+        return new Webhook(URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/"), patience);
+    }
+
+    private void tell(Map<String, OpenAlarm> seen) throws IOException, InterruptedException {
+        webhook.saw(seen);
+        webhook.post();
     }
 }

@@ -1,0 +1,21 @@
+// Remembers where the other coordinators serve the console, for when this one no longer answers.
+
+import {tag} from './dom.js';
+
+const urls = new Map();
+
+export const consoleLink = (name, url) => /^https?:\/\//.test(url ?? '')
+  ? tag('a', {href: `${url}/console/${location.hash}`, rel: 'noreferrer'}, name)
+  : name;
+
+export function remember(status) {
+  const known = new Map(urls);
+  urls.clear();
+  status.coordinators.filter(node => node.name !== status.node)
+    .forEach(node => urls.set(node.name, node.url ?? known.get(node.name)));
+}
+
+export function otherConsoles() {
+  const links = [...urls].filter(([, url]) => url).map(([name, url]) => [' ', consoleLink(name, url)]);
+  return links.length > 0 ? [' Go on at', links] : ' Any other serves the same console.';
+}

@@ -1,0 +1,61 @@
+// What comes from the audit trail. It may be slow or out of reach, so no page waits for it.
+
+import {get} from './api.js';
+import {badge, card, link, note} from './dom.js';
+import {dateAndTime} from './format.js';
+import {table} from './table.js';
+
+const ROWS = 20;
+const ACKNOWLEDGEMENTS = 200;
+const MOST_PAGES = 5;
+const HISTORY_EVERY_MS = 15_000;
+const LOOKING = 'Looking…';
+
+/** The last answer, or the reason why there is none. It asks again in the background when that is old. */
+function latest(memory, everyMs, ask) {
+  const state = memory.recalled ??= {answer: null, trouble: null, dueMs: 0};
+  if (performance.now() >= state.dueMs) {
+    state.dueMs = Infinity;
+    ask().then(answer => Object.assign(state, {answer, trouble: null}), failure => { state.trouble = failure.message; })
+      .finally(() => { state.dueMs = performance.now() + everyMs; });
+  }
+  return state;
+}
+
+export function acknowledged(memory, fits) {
+  const {answer, trouble} = latest(memory, 0, () => get('actions', {name: 'acknowledge', limit: ACKNOWLEDGEMENTS}));
+  const rows = (answer?.actions ?? [])
+    .filter(one => one.action === 'acknowledge' && fits(`${one.subject} ${one.detail} ${one.by}`));
+  return card('Acknowledged', trouble && note(trouble), table([
+    ['When', one => dateAndTime(one.at)],
+    ['By', one => one.by],
+    ['Subject', one => one.subject],
+    ['Alarm', one => one.detail],
+  ], rows.slice(0, ROWS), answer ? 'None of the latest fits.' : LOOKING, 'acknowledged'));
+}
+
+async function decisionsOf(name) {
+  const found = [];
+  for (let page = 0, before = null; page < MOST_PAGES && before !== 0 && found.length < ROWS; page++) {
+    const answer = await get('history', {building: name.split('/')[0], name, limit: ROWS - found.length, before});
+    found.push(...answer.decisions);
+    before = answer.before;
+  }
+  return found;
+}
+
+/** Timelines last only seconds at a peak, so a search for a device or zone also looks in its building's history. */
+export function pastDecisions(memory, search, buildings) {
+  if (!/^\S+\/\S*[^\s/]$/.test(search) || !buildings.includes(search.split('/')[0])) {
+    return null;
+  }
+  const {answer, trouble} = latest(memory, HISTORY_EVERY_MS, () => decisionsOf(search));
+  return card(`From the history of ${search}`, trouble && note(trouble), table([
+    ['Transaction', one => one.txn],
+    ['Decided', one => dateAndTime(one.decided)],
+    ['Rule or key', one => one.rule ? link('why', one.rule) : one.key ?? `a later stage of ${one.follows}`],
+    ['Token', one => one.by ?? ''],
+    ['Outcome', one => [badge(one.outcome), ' ', one.reason]],
+  ], answer ?? [], answer ? 'Its building has decided nothing on it lately.' : LOOKING, 'history'),
+  note('The latest that its own building decided. “rouse history” goes further back, and asks every building.'));
+}

@@ -1,0 +1,109 @@
+package org.rouse.api;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.InputStream;
+import java.net.Socket;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.rouse.messages.proto.BagContents;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Decisions;
+import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.Watch;
+
+/** Clients that read a stream as a browser does, or do not read at all. */
+class ReadersTest extends ApiFixture {
+    private static final int LARGE_BYTES = 15 << 20;
+
+    @Test
+    void everyEventHasDataAndTheIdToGoOnFromJustAfterIt() throws Exception {
+        cluster.buildings = List.of("küche");
+        try (Stream<String> lines = HTTP.send(request("viewer", "/v1/outcomes").build(), BodyHandlers.ofLines())
+                .body()) {
+            cluster.asked.take().answer(page(4, 0, 0));
+            cluster.asked.take().answer(page(9, 3, 2));
+
+            assertThat(lines.filter(line -> !line.isEmpty() && !line.equals(":"))
+                            .map(line -> line.startsWith("data: {") ? "data" : line)
+                            .limit(12)
+                            .toList())
+                    .containsExactly(
+                            "event: position",
+                            "data",
+                            "id: k%C3%BCche=4",
+                            "event: missed",
+                            "data",
+                            "id: k%C3%BCche=7",
+                            "event: outcome",
+                            "data",
+                            "id: k%C3%BCche=8",
+                            "event: outcome",
+                            "data",
+                            "id: k%C3%BCche=9");
+        }
+    }
+
+    @Test
+    void aReaderThatResumesGetsABuildingThatItsIdLacksFromTheFirstOutcome() throws Exception {
+        cluster.buildings = List.of("küche", "new");
+        HttpRequest resume = request("viewer", "/v1/outcomes")
+                .header("Last-Event-ID", "k%C3%BCche=8")
+                .build();
+        try (InputStream unused =
+                HTTP.send(resume, BodyHandlers.ofInputStream()).body()) {
+            assertThat(List.of(cluster.asked.take(), cluster.asked.take()))
+                    .extracting(asked -> asked.request().getWatch())
+                    .containsExactly(
+                            Watch.newBuilder().setCursor(8).build(),
+                            Watch.newBuilder().setCursor(0).build());
+        }
+    }
+
+    @Test
+    void aReaderThatTakesNothingIsCutOffBeforeAnotherLargeAnswerIsAskedFor() throws Exception {
+        server = start(cluster, false, new ApiLimits(1_000, 100, 1, 100, 40 << 20));
+        try (Socket idle = new Socket()) {
+            idle.setReceiveBufferSize(4_096);
+            idle.connect(server.address());
+            idle.getOutputStream()
+                    .write("GET /v1/bags/b1/big HTTP/1.1\r\nHost: here\r\nAuthorization: Bearer viewer-secret\r\n\r\n"
+                            .getBytes(US_ASCII));
+            answerLargeRead();
+            assertThat(idle.getInputStream().read()).isEqualTo('H');
+
+            var next = get("/v1/bags/b1/big");
+            answerLargeRead();
+
+            assertThat(next.get().body().length()).isGreaterThan(LARGE_BYTES);
+            assertThat(idle.getInputStream().readNBytes(LARGE_BYTES).length).isLessThan(LARGE_BYTES);
+        }
+    }
+
+    private void answerLargeRead() throws InterruptedException {
+        cluster.asked.take().answer(ShardReply.newBuilder().setNeedsBytes(16 << 20));
+        FakeCoordinator.Asked again = cluster.asked.take();
+        assertThat(again.request().getMostBytes()).isEqualTo(16 << 20);
+        BagContents.Builder contents = BagContents.newBuilder();
+        contents.addBagsBuilder()
+                .addEntriesBuilder()
+                .getTupleBuilder()
+                .addFieldsBuilder()
+                .setText("x".repeat(LARGE_BYTES));
+        again.answer(ShardReply.newBuilder().setContents(contents));
+    }
+
+    private static ShardReply.Builder page(long cursor, long missed, int decisions) {
+        return ShardReply.newBuilder()
+                .setDecisions(Decisions.newBuilder()
+                        .setCursor(cursor)
+                        .setMissed(missed)
+                        .addAllDecisions(Collections.nCopies(
+                                decisions, Decision.newBuilder().setRule("r").build())));
+    }
+}

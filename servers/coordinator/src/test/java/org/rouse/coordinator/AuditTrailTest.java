@@ -1,0 +1,113 @@
+package org.rouse.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.coordinator.TestCluster.SECOND_US;
+
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.rouse.messages.proto.Recall;
+import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.ShardRequest;
+
+class AuditTrailTest {
+    /** Of about 200 KB each, so that the log is cut and a new disk starts from a snapshot. */
+    private static final int LARGE_DECISIONS = 130;
+
+    private final TestCluster cluster = new TestCluster(3, 3);
+    private final List<String> keys = new ArrayList<>();
+    private long missed;
+
+    AuditTrailTest() {
+        cluster.await(cluster.node(1).apply(Sites.of(1, ""), "ann", "a test"));
+    }
+
+    @Test
+    void aLeaderWithANewDiskAnswersFromTheOthersAtOnce() {
+        decideMany();
+        int leader = leader();
+        cluster.loses = mailbox -> mailbox.startsWith("history/");
+        replaceDisk(leader);
+        cluster.runUntil(() -> leader() == leader, 60);
+        recalled();
+        assertThat(missed).as("while no other member answers").isPositive();
+
+        cluster.loses = mailbox -> false;
+        assertThat(recalled()).isEqualTo(keys);
+        assertThat(missed).isZero();
+    }
+
+    @Test
+    void nothingIsLostWhenEveryDiskIsReplacedInTurn() {
+        decideMany();
+        for (int node = 1; node <= 3; node++) {
+            replaceDisk(node);
+            cluster.clock.advance(10 * SECOND_US);
+        }
+
+        assertThat(recalled()).isEqualTo(keys);
+        assertThat(missed).isZero();
+    }
+
+    @Test
+    void changesToTheCatalogNameTheirTokensAndNoSecret() {
+        cluster.await(cluster.node(2).createToken(new Token("door", Token.Role.OPERATOR, true), "its secret", "bo"));
+        cluster.await(cluster.node(2).revokeToken("door", "cy"));
+        replaceDisk(1);
+
+        assertThat(cluster.await(cluster.node(1)
+                                .actions(Recall.newBuilder().setLimit(9).build()))
+                        .getActionsList())
+                .extracting(one -> String.join("|", one.getBy(), one.getVerb(), one.getSubject(), one.getDetail()))
+                .containsExactly(
+                        "ann|apply|site version 1|a test",
+                        "bo|create-token|door|operator, safety",
+                        "cy|revoke-token|door|");
+    }
+
+    private void decideMany() {
+        SplittableRandom random = new SplittableRandom(1);
+        while (keys.size() < LARGE_DECISIONS) {
+            byte[] noise = new byte[2_000];
+            random.nextBytes(noise);
+            String lines =
+                    ("put b1/notes (\"" + HexFormat.of().formatHex(noise) + "\"); get b1/notes (_)\n").repeat(25);
+            keys.add(0, "k" + keys.size());
+            assertThat(cluster.await(cluster.submit(1, "b1", keys.get(0), lines))
+                            .hasAnswer())
+                    .isTrue();
+        }
+        cluster.clock.advance(6 * SECOND_US);
+    }
+
+    private void replaceDisk(int node) {
+        cluster.kill(node);
+        cluster.disk(node).wipe();
+        cluster.clock.advance(3 * SECOND_US);
+        cluster.start(node);
+        cluster.runUntil(cluster.node(node)::hasRejoined, 60);
+    }
+
+    private int leader() {
+        return TestCluster.number(Objects.requireNonNull(cluster.node(2).leaderOf("b1")));
+    }
+
+    /** The keys, newest first. */
+    private List<String> recalled() {
+        List<String> found = new ArrayList<>();
+        Recall.Builder recall = Recall.newBuilder();
+        missed = 0;
+        do {
+            ShardReply reply = cluster.await(
+                    cluster.send(2, "b1", ShardRequest.newBuilder().setRecall(recall)));
+            assertThat(reply.hasDecisions()).as(reply.getUnavailable()).isTrue();
+            reply.getDecisions().getDecisionsList().forEach(decision -> found.add(decision.getKey()));
+            missed += reply.getDecisions().getMissed();
+            recall.setBefore(reply.getDecisions().getCursor());
+        } while (recall.getBefore() != 0);
+        return found;
+    }
+}
