@@ -5,12 +5,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rouse.gateway.Protocol;
 import org.rouse.record.Attempt;
 import org.rouse.record.RecordFolder;
 import org.rouse.record.RunRecord;
+import org.rouse.scenario.Scenario;
 import org.rouse.scenario.ScenarioFolder;
+import org.rouse.simulation.Simulation;
 import org.rouse.verification.Verifier;
+import org.rouse.verification.history.History;
 import org.rouse.verification.report.Report;
 
 /**
@@ -36,35 +41,63 @@ public final class Soak {
 
     /** With a folder, it also writes the scenario, the record and its report there. */
     public static Verdict run(long seed, @Nullable Path out) {
-        try {
-            return run(seed, seed % ALWAYS_LONG_EVERY == 0 ? LONGEST : 0, out);
-        } catch (RuntimeException | AssertionError | StackOverflowError thrown) {
-            return new Verdict(seed, List.of(describe(thrown)), 0, 0, 0);
-        }
+        return caught(seed, () -> run(seed, seed % ALWAYS_LONG_EVERY == 0 ? LONGEST : 0, out));
+    }
+
+    /** The same for the seed's {@link RoughTrial}. */
+    public static Verdict runRough(long seed, @Nullable Path out) {
+        return caught(seed, () -> {
+            RoughTrial trial = RoughTrial.of(seed);
+            Scenario scenario = trial.scenario();
+            List<String> failures = new ArrayList<>();
+            RunRecord record = play(scenario, () -> Simulation.run(scenario, Protocol.WAKE_AWARE), out, failures);
+            failures.addAll(trial.doubts(new History(scenario, record)));
+            failures.replaceAll(failure -> failure + "\n    in " + trial);
+            return verdict(seed, failures, record);
+        });
     }
 
     private static Verdict run(long seed, int calm, @Nullable Path out) {
         Trial trial = Trial.of(seed, CALMS.get(calm));
-        if (out != null) {
-            ScenarioFolder.write(trial.scenario(), ScenarioFolder.inRecord(out));
-        }
-        RunRecord record = trial.play();
-        Report report = Verifier.verify(trial.scenario(), record);
-        if (out != null) {
-            RecordFolder.write(record, out);
-            report.write(out);
-        }
         List<String> failures = new ArrayList<>();
-        report.violations().forEach(violation -> failures.add(violation.toString()));
+        RunRecord record = play(trial.scenario(), trial::play, out, failures);
         List<String> doubts = Recovery.doubts(trial.scenario().site(), record);
         if (calm == LONGEST) {
             failures.addAll(doubts);
         } else if (failures.isEmpty() && !(doubts.isEmpty() && Verifier.isAtRest(trial.scenario(), record))) {
             return run(seed, calm + 1, out);
         }
+        return verdict(seed, failures, record);
+    }
+
+    /** Adds the broken promises to {@code failures}. */
+    private static RunRecord play(
+            Scenario scenario, Supplier<RunRecord> player, @Nullable Path out, List<String> failures) {
+        if (out != null) {
+            ScenarioFolder.write(scenario, ScenarioFolder.inRecord(out));
+        }
+        RunRecord record = player.get();
+        Report report = Verifier.verify(scenario, record);
+        if (out != null) {
+            RecordFolder.write(record, out);
+            report.write(out);
+        }
+        report.violations().forEach(violation -> failures.add(violation.toString()));
+        return record;
+    }
+
+    private static Verdict verdict(long seed, List<String> failures, RunRecord record) {
         long commits = record.transactions().stream().filter(Attempt::committed).count();
         long faults = record.faults().stream().filter(fault -> !fault.healed()).count();
         return new Verdict(seed, failures, commits, record.transactions().size() - commits, faults);
+    }
+
+    private static Verdict caught(long seed, Supplier<Verdict> judge) {
+        try {
+            return judge.get();
+        } catch (RuntimeException | AssertionError | StackOverflowError thrown) {
+            return new Verdict(seed, List.of(describe(thrown)), 0, 0, 0);
+        }
     }
 
     private static String describe(Throwable thrown) {

@@ -7,6 +7,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /** Many seeds on several threads. */
 public final class Sweep {
@@ -23,12 +24,17 @@ public final class Sweep {
 
     /** {@code each} is given one verdict at a time, in no fixed order. */
     public static Totals run(long from, long seeds, int threads, Consumer<Soak.Verdict> each) {
+        return run(from, seeds, threads, seed -> Soak.run(seed, null), each);
+    }
+
+    public static Totals run(
+            long from, long seeds, int threads, LongFunction<Soak.Verdict> player, Consumer<Soak.Verdict> each) {
         Sweep sweep = new Sweep();
         AtomicLong taken = new AtomicLong();
         ExecutorService pool = Executors.newFixedThreadPool(threads);
         Runnable work = () -> {
             for (long next = taken.getAndIncrement(); next < seeds; next = taken.getAndIncrement()) {
-                sweep.count(Soak.run(from + next, null), each);
+                sweep.count(player.apply(from + next), each);
             }
         };
         try {

@@ -46,7 +46,7 @@ record Trial(Scenario scenario, Protocol protocol, Sizes sizes, Consumer<Simulat
         requests.addAll(Recovery.probes(site, healed, calm));
         Settings settings = Settings.of(seed, Duration.ofMillis(dice.between(0, spanMs / 2)), healed.plus(calm))
                 .withCluster(coordinators, replicas)
-                .withRadio(radio(dice))
+                .withRadio(Radios.queued(dice))
                 .withWire(wire(dice.split()))
                 .withFaults(faults);
         return new Trial(
@@ -66,13 +66,5 @@ record Trial(Scenario scenario, Protocol protocol, Sizes sizes, Consumer<Simulat
                 ? Settings.Wire.PERFECT
                 : new Settings.Wire(
                         Duration.ofMillis(dice.pick(List.of(2, 10, 50))), dice.pick(List.of(0.0, 0.0, 0.01)));
-    }
-
-    private static Settings.Radio radio(Dice dice) {
-        return new Settings.Radio(
-                Duration.ofMillis(dice.pick(List.of(0, 0, 0, 50, 150))),
-                Duration.ofMillis(dice.pick(List.of(12, 12, 12, 50))),
-                dice.pick(List.of(0.0, 0.0, 0.02, 0.2)),
-                dice.pick(List.of(0.0, 0.0, 0.02, 0.2)));
     }
 }

@@ -29,6 +29,9 @@ public final class SoakCommand implements Callable<Integer> {
     @Option(names = "--out", paramLabel = "DIR", description = "Play one seed, and write its scenario and record here.")
     private @Nullable Path out;
 
+    @Option(names = "--rough", description = "Play only crowded cells, wide and shared rules, bursts and long outages.")
+    private boolean rough;
+
     @Mixin
     private Output output;
 
@@ -44,7 +47,8 @@ public final class SoakCommand implements Callable<Integer> {
         }
         // Thousands of simulated nodes would bury the failures under their elections.
         System.setProperty("org.slf4j.simpleLogger.log.org.rouse", "off");
-        Sweep.Totals totals = Sweep.run(from, seeds == null ? 1_000 : seeds, threads, this::show);
+        Sweep.Totals totals =
+                Sweep.run(from, seeds == null ? 1_000 : seeds, threads, seed -> play(seed, null), this::show);
         output.result(
                 totals,
                 () -> String.join(
@@ -56,7 +60,7 @@ public final class SoakCommand implements Callable<Integer> {
                         + (totals.failed().isEmpty()
                                 ? "; every promise held"
                                 : "; " + totals.failed().size() + " failed. See one with: rouse soak --from "
-                                        + totals.failed().get(0) + " --out DIR"));
+                                        + totals.failed().get(0) + (rough ? " --rough" : "") + " --out DIR"));
         return totals.failed().isEmpty() ? Exit.FINE : Exit.FAILED;
     }
 
@@ -64,9 +68,13 @@ public final class SoakCommand implements Callable<Integer> {
         if (seeds != null && seeds != 1) {
             throw Exit.badInput("--out holds one seed's record; leave out --seeds");
         }
-        Soak.Verdict verdict = Soak.run(from, folder);
+        Soak.Verdict verdict = play(from, folder);
         output.result(verdict, () -> verdict.passed() ? "every promise held" : String.join("\n", verdict.failures()));
         return verdict.passed() ? Exit.FINE : Exit.FAILED;
+    }
+
+    private Soak.Verdict play(long seed, @Nullable Path folder) {
+        return rough ? Soak.runRough(seed, folder) : Soak.run(seed, folder);
     }
 
     private void show(Soak.Verdict verdict) {

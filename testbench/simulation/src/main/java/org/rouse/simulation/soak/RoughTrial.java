@@ -1,0 +1,119 @@
+package org.rouse.simulation.soak;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.rouse.scenario.Fault;
+import org.rouse.scenario.Scenario;
+import org.rouse.scenario.generation.Conditions;
+import org.rouse.scenario.generation.Dice;
+import org.rouse.scenario.generation.RoughRecipe;
+import org.rouse.scenario.generation.RoughWorkload;
+import org.rouse.site.Device;
+import org.rouse.site.Point;
+import org.rouse.verification.history.Expected;
+import org.rouse.verification.history.History;
+import org.rouse.verification.history.Times;
+
+/**
+ * What a rough seed picks: a crowded cell, a wide or shared rule, a burst of changes or a long outage, at a size and on a
+ * radio of its own. No size asks more than the channel can carry, so there is no excuse for a firing that is late or lost.
+ */
+record RoughTrial(RoughRecipe recipe, Conditions conditions) {
+    /** From a change, or from the end of a fault if that is later, until its rule has acted. */
+    private static final Duration RECOVERY = Duration.ofSeconds(10);
+    /** The same, where one moment brings work for the whole cell. */
+    private static final Duration RECOVERY_FROM_BURST = Duration.ofSeconds(30);
+
+    private static final int MOST_SHOWN = 3;
+
+    static RoughTrial of(long seed) {
+        Dice dice = new Dice(seed);
+        RoughWorkload workload = dice.pick(List.of(RoughWorkload.values()));
+        int cells = dice.between(1, 2);
+        int mostRooms = mostRoomsACell(workload);
+        int rooms = cells * dice.between((mostRooms + 3) / 4, mostRooms);
+        return new RoughTrial(
+                new RoughRecipe(workload, cells, rooms, seconds(workload, dice), 0, seed),
+                new Conditions(workload != RoughWorkload.DEEP && dice.chance(0.4), Radios.draw(dice)));
+    }
+
+    Scenario scenario() {
+        return conditions.imposeOn(recipe.generate());
+    }
+
+    /** What is demanded beyond the promises: every rule keeps up, and one that rests between firings is not starved. */
+    List<String> doubts(History history) {
+        Stream<String> late = history.expected().stream()
+                .filter(firing -> !isServedInTime(history, firing))
+                .map(firing -> "slow-recovery: " + firing.rule().name() + " had not served row "
+                        + firing.stimulus().row() + " of stimuli.csv "
+                        + recovery().toSeconds() + " s after it could");
+        long warmupUs = Times.micros(history.scenario().settings().warmup());
+        Stream<String> starved = history.scenario().site().rules().stream()
+                .filter(rule -> !rule.rest().isZero())
+                .filter(rule -> history.firings(rule).stream().noneMatch(commit -> commit.decidedUs() > warmupUs))
+                .map(rule -> "starved: " + rule.name() + " never committed after the warm-up");
+        return Stream.concat(late.limit(MOST_SHOWN), starved).toList();
+    }
+
+    Duration recovery() {
+        return switch (recipe.workload()) {
+            case OUTAGE, SHARED_SENSOR, DEEP, HEATING_LOOP -> RECOVERY;
+            default -> RECOVERY_FROM_BURST;
+        };
+    }
+
+    /** A later reading stands in for an earlier one. Each event needs its own firing. */
+    private boolean isServedInTime(History history, Expected firing) {
+        long healedUs = healedUs(history.scenario().settings().faults());
+        long dueUs = Math.max(firing.stimulus().atUs(), healedUs) + Times.micros(recovery());
+        return isServedBy(firing, dueUs)
+                || (!isEvent(history, firing)
+                        && history.expected().stream()
+                                .filter(later ->
+                                        later.rule().name().equals(firing.rule().name()))
+                                .anyMatch(later -> later.stimulus().row()
+                                                > firing.stimulus().row()
+                                        && isServedBy(later, dueUs)));
+    }
+
+    private static boolean isServedBy(Expected firing, long dueUs) {
+        return firing.waitUs() <= dueUs - firing.stimulus().atUs();
+    }
+
+    private static boolean isEvent(History history, Expected firing) {
+        Device device = requireNonNull(
+                history.scenario().site().device(firing.stimulus().device()));
+        return device.points().get(0).role() == Point.Role.EVENT;
+    }
+
+    private static long healedUs(List<Fault> faults) {
+        return faults.stream()
+                .mapToLong(fault -> fault.trigger() instanceof Fault.At at && fault.lasts() != null
+                        ? Times.micros(at.time().plus(fault.lasts()))
+                        : 0)
+                .max()
+                .orElse(0);
+    }
+
+    private static int mostRoomsACell(RoughWorkload workload) {
+        return switch (workload) {
+            case CROWDED_ALARM -> 200;
+            case DAYLIGHT, READ_ALL, FIRE_MODE -> 100;
+            case SHARED_FAN, SHARED_SENSOR -> 50;
+            case ALL_AT_ONCE, POWER_BACK, OUTAGE, HIGHEST_ZONE, DEEP -> 26;
+            case HEATING_LOOP -> 4;
+        };
+    }
+
+    private static int seconds(RoughWorkload workload, Dice dice) {
+        return switch (workload) {
+            case OUTAGE -> dice.pick(List.of(200, 400, 1_500));
+            case HEATING_LOOP -> dice.between(1, 12) * 3_600;
+            default -> workload.leastSeconds() + dice.between(20, 90);
+        };
+    }
+}
