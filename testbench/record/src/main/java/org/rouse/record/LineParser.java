@@ -40,7 +40,12 @@ final class LineParser {
         return switch (kind != null ? kind : word(line, "line", LineKind.class)) {
             case DEVICE -> device(line);
             case ATTEMPT -> attempt(line);
-            case NUMBERED -> new RecordLine.Numbered(name(line, "txn"), name(line, "device"), whole(line, "number"));
+            case NUMBERED ->
+                new RecordLine.Numbered(
+                        name(line, "txn"),
+                        name(line, "device"),
+                        whole(line, "number"),
+                        line.path("shared").asBoolean());
             case ANSWER -> answer(line);
             case BAG -> bag(line);
             case ENERGY -> energy(line);

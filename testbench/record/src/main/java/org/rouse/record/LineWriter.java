@@ -145,6 +145,9 @@ public final class LineWriter implements Closeable {
         json.writeStringField("txn", line.txn());
         json.writeStringField("device", line.device());
         json.writeNumberField("number", line.number());
+        if (line.shared()) {
+            json.writeBooleanField("shared", true);
+        }
     }
 
     private void answer(Answer answer) throws IOException {

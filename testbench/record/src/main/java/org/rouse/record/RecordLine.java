@@ -35,7 +35,11 @@ public sealed interface RecordLine
     record Clock(long offsetUs, long uncertaintyUs) implements RecordLine {}
 
     /** A replica applied the fact that gave this number of a device to a transaction. */
-    record Numbered(String txn, String device, long number) implements RecordLine {}
+    record Numbered(String txn, String device, long number, boolean shared) implements RecordLine {
+        public Numbered(String txn, String device, long number) {
+            this(txn, device, number, false);
+        }
+    }
 
     /** What a bag held at the end: a store bag as its shard tells it, a device's as its flash does. */
     record Bag(String bag, List<Tuple> tuples) implements RecordLine {}

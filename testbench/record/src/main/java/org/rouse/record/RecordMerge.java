@@ -25,6 +25,7 @@ public final class RecordMerge {
     private final List<DeviceLine> devices = new ArrayList<>();
     private final Map<String, Attempt> attempts = new LinkedHashMap<>();
     private final Map<String, Map<Long, String>> numbers = new HashMap<>();
+    private final SharedLocks sharedLocks = new SharedLocks();
     private final Map<String, RecordLine.Bag> bags = new TreeMap<>();
     private final Map<ShownApplied, Long> applied = new LinkedHashMap<>();
     private final Map<ShownSample, Long> readable = new LinkedHashMap<>();
@@ -72,6 +73,7 @@ public final class RecordMerge {
         devices.replaceAll(line -> line.joined(shiftUs, transactionOf(line)));
         devices.sort(comparingLong(DeviceLine::atUs));
         UnusedOffers.mark(devices);
+        sharedLocks.repeatIn(devices);
         others.replaceAll(line -> shifted(line, shiftUs));
         List<RecordLine> extras = new ArrayList<>(disagreements);
         applied.forEach((part, atUs) -> extras.add(new ShownApplied(atUs + shiftUs, part.txn(), part.device())));
@@ -132,6 +134,10 @@ public final class RecordMerge {
     }
 
     private void add(Numbered line) {
+        if (line.shared()) {
+            sharedLocks.add(line);
+            return;
+        }
         String known = numbers.computeIfAbsent(line.device(), device -> new HashMap<>())
                 .putIfAbsent(line.number(), line.txn());
         if (known != null && !known.equals(line.txn())) {

@@ -30,14 +30,15 @@ import org.rouse.shard.state.Ops;
  * </pre>
  *
  * <p>It commits only when every other shard's branch is prepared, its own is still ready, and every vote that vouches
- * for the room was asked for recently enough. Any other news ends it. Letting go needs no record, since only this leader
+ * for the room is fresh enough. Any other news ends it. Letting go needs no record, since only this leader
  * could have committed the round.
  */
 final class Round {
     /** The promise is two seconds from the reading to the commit, which leaves this much for the log. */
     private static final long OLDEST_VOTE_US = 1_800_000;
 
-    private static final long OLDEST_VOTE_BEFORE_LATE_STEPS_US = 1_600_000;
+    private static final long FOR_LATE_STEPS_US = 200_000;
+    private static final long LEAST_VOTE_AGE_US = 300_000;
     private static final long MOST_FOR_A_SLOW_LOG_US = 1_000_000;
     private static final long REPEAT_AFTER_US = 100_000;
     private static final long SILENT_AFTER_US = 450_000;
@@ -57,8 +58,6 @@ final class Round {
     private int nextRehearsal;
     private @Nullable List<Effect> takes;
     private boolean over;
-    private int ask;
-    private long askedUs;
 
     Round(Home home, Transaction transaction, Script script, int number) {
         this.home = home;
@@ -106,13 +105,8 @@ final class Round {
             gatherVotes();
         } else if (!transaction.isFirstInLine() || awaitsFeed()) {
             return;
-        } else if (votesAreOlderThan(
-                nextStep == script.early() && nextStep < steps ? OLDEST_VOTE_BEFORE_LATE_STEPS_US : OLDEST_VOTE_US)) {
-            ask++;
-            askedUs = tenure.steadyUs();
-            shares.values().stream()
-                    .filter(share -> share.progress.getSenses())
-                    .forEach(share -> request(share, -1, share.request.getGoal()));
+        } else if (askAgainForOldVotes()) {
+            return;
         } else if (nextStep < steps) {
             String building = script.steps().get(nextStep).building();
             bind(nextStep++, script.visits(building, nextStep) ? Advance.Goal.BIND : lastGoal(building));
@@ -221,6 +215,7 @@ final class Round {
 
     private void done(Share share, Progress progress) {
         share.awaited = false;
+        share.tripUs = Math.max(0, tenure.steadyUs() - share.requestedUs - progress.getTookUs());
         if (share.step >= 0) {
             if (share.request.getGoal() != Advance.Goal.REHEARSE) {
                 bindings = progress.getBindingsList();
@@ -250,7 +245,6 @@ final class Round {
                 .flatMap(share -> share.takes.stream())
                 .map(take -> Ops.effect(take, tenure.plan()))
                 .toList();
-        askedUs = tenure.steadyUs();
         transaction.voting(shares.values().stream().anyMatch(share -> share.holds && share.progress.getHasDevices()));
         for (Share share : shares.values()) {
             if (share.holds) {
@@ -279,17 +273,25 @@ final class Round {
         return false;
     }
 
-    private boolean votesAreOlderThan(long ageUs) {
-        long sinceAskingUs = tenure.steadyUs() - askedUs;
-        // A vote that came with a report may have waited for this leader unseen, and a slow log will age them all.
-        long unseenUs = (ask == 0 ? tenure.lateness().worstUs() : 0)
-                + Math.min(tenure.log().lagUs(), MOST_FOR_A_SLOW_LOG_US);
+    /** Each shard knows which of its sensors' votes have aged, and asks only those. */
+    private boolean askAgainForOldVotes() {
+        boolean asked = false;
         for (Share share : shares.values()) {
-            if (share.progress.getSenses() && sinceAskingUs + unseenUs + share.progress.getOfferedEarlierUs() > ageUs) {
-                return true;
+            if (share.progress.getSenses() && share.voteAgeUs(tenure.steadyUs()) > oldestVoteUs()) {
+                request(share, -1, share.request.getGoal());
+                asked = true;
             }
         }
-        return false;
+        return asked;
+    }
+
+    /** A slow log will age every vote. */
+    private long oldestVoteUs() {
+        boolean beforeLateSteps =
+                nextStep == script.early() && nextStep < script.steps().size();
+        return OLDEST_VOTE_US
+                - (beforeLateSteps ? FOR_LATE_STEPS_US : 0)
+                - Math.min(tenure.log().lagUs(), MOST_FOR_A_SLOW_LOG_US);
     }
 
     private void decide() {
@@ -299,7 +301,8 @@ final class Round {
             if (isHome(share.building)) {
                 List<Op> own = home.participant.readyOps(transaction.id);
                 if (own == null) {
-                    // The branch has just stopped, and its word is on the agenda.
+                    // The branch has just stopped, or one of its readers has had to ask afresh.
+                    request(share, -1, share.request.getGoal());
                     return;
                 }
                 ops.addAll(own);
@@ -333,7 +336,9 @@ final class Round {
                 .setStaged(script.staged())
                 .setFollowUp(transaction.work.cause().getDecision().hasFollows())
                 .setToken(share.token())
-                .setAsk(ask);
+                .setForClient(!transaction.work.isRule())
+                .setLeftUs(transaction.leftUs())
+                .setOldestVoteUs(Math.max(LEAST_VOTE_AGE_US, oldestVoteUs() - share.tripUs));
         List<Line> lines = step < 0 ? List.of() : script.steps().get(step).lines();
         if (step >= 0) {
             request.addAllBindings(goal == Advance.Goal.REHEARSE ? rehearsed : bindings)
@@ -341,12 +346,14 @@ final class Round {
                     .addAllExact(script.exact());
             request.setLines(isHome(share.building) ? "" : RuleText.print(lines));
         }
+        boolean firstVote = step < 0 && share.step >= 0 && nextStep == script.early();
         share.request = request.build();
+        share.requestedUs = tenure.steadyUs();
         share.step = step;
         share.awaited = true;
         if (isHome(share.building)) {
             home.participant.advance(share.request, lines);
-        } else if (step < 0 && ask == 0) {
+        } else if (firstVote && share.progress.getHasDevices()) {
             // Another shard's devices lock only for a transaction that the home's log knows of.
             share.sentUs = Long.MAX_VALUE;
             tenure.log().afterCommit(() -> send(share));
@@ -359,6 +366,7 @@ final class Round {
         if (!over) {
             share.sentUs = tenure.steadyUs();
             share.heardUs = share.sentUs;
+            share.requestedUs = share.sentUs;
             home.peers.send(share.building, PeerMessage.newBuilder().setAdvance(share.request));
         }
     }

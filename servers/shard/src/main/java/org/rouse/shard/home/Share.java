@@ -21,11 +21,21 @@ final class Share {
     long sentUs;
     long heardUs;
 
+    /** When the request first left, and how long the last one and its answer spent on their way. */
+    long requestedUs;
+
+    long tripUs;
+
     Share(String building) {
         this.building = building;
     }
 
     long token() {
         return progress.getToken();
+    }
+
+    /** At most. The request arrived after it left, so this needs no two clocks to agree. */
+    long voteAgeUs(long nowUs) {
+        return nowUs - requestedUs - progress.getTookUs() + progress.getVoteAgeUs();
     }
 }

@@ -85,6 +85,7 @@ public final class Transaction {
     private List<String> watched = List.of();
     private Loop.@Nullable Timer poll;
     private Loop.Timer deadline;
+    private long deadlineUs;
     /** The firings of the same rule just before and after this one, which commit in that order. */
     private @Nullable Transaction previous;
 
@@ -100,6 +101,7 @@ public final class Transaction {
         begunWallUs = tenure.loop().wallUs();
         rank = Rank.of(work.sinceWallUs(), work.urgency(), id);
         deadline = tenure.agenda().after(work.deadline().toNanos() / 1000, this::expire);
+        deadlineUs = tenure.steadyUs() + work.deadline().toNanos() / 1000;
         if (previous != null) {
             previous.next = this;
         }
@@ -154,6 +156,10 @@ public final class Transaction {
 
     Progress obstacle() {
         return round != null ? round.waitingFor() : obstacle;
+    }
+
+    long leftUs() {
+        return Math.max(0, deadlineUs - tenure.steadyUs());
     }
 
     int skip(int step) {
@@ -343,6 +349,7 @@ public final class Transaction {
     private void setDeadline(long inUs) {
         deadline.cancel();
         deadline = tenure.agenda().after(inUs, this::expire);
+        deadlineUs = tenure.steadyUs() + inUs;
     }
 
     private void expire() {

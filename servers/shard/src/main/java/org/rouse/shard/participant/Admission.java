@@ -1,5 +1,6 @@
 package org.rouse.shard.participant;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -170,15 +171,23 @@ final class Admission {
     private boolean hold(Branch branch, Binder.Bound bound, Set<Branch> obstacles) {
         if (branch.request.getGoal() != Advance.Goal.REHEARSE) {
             Set<Branch> predecessors = new LinkedHashSet<>();
+            List<Branch> restsOn = new ArrayList<>(0);
             for (Effect effect : bound.effects()) {
                 List<Hold> earlier = holds.on(effect.bag());
-                boolean full = earlier.size() >= chains.of(effect.bag()) && !branch.holds.containsKey(effect.bag());
+                if (earlier.isEmpty() || Hold.looksAtASensor(earlier.get(0).device, effect)) {
+                    continue;
+                }
+                boolean full = earlier.size() >= chains.of(effect.bag())
+                        && earlier.stream().noneMatch(hold -> hold.branch == branch);
                 for (Hold hold : earlier) {
                     if (hold.branch != branch
                             && (hold.precedes(effect)
                                     || takesInTurn(hold, branch, effect)
                                     || (full && hold.device != null))) {
                         (full || branch.rank.isBefore(hold.branch.rank) ? obstacles : predecessors).add(hold.branch);
+                        if (!(effect instanceof Effect.Put command && command.replaces())) {
+                            restsOn.add(hold.branch);
+                        }
                     }
                 }
             }
@@ -187,6 +196,7 @@ final class Admission {
             }
             bound.effects().forEach(effect -> holds.add(branch, effect));
             branch.predecessors.addAll(predecessors);
+            branch.restsOn.addAll(restsOn);
             predecessors.forEach(predecessor -> predecessor.successors.add(branch));
         }
         branch.bindings = bound.bindings();
@@ -231,8 +241,8 @@ final class Admission {
         if (older.urgency == Urgency.SAFETY && younger.urgency != Urgency.SAFETY) {
             return 0;
         }
-        boolean pastBinding = younger.request.getGoalValue() >= Advance.Goal.VOTE_VALUE
-                || younger.holds.values().stream().anyMatch(Hold::wasAsked);
+        boolean pastBinding =
+                younger.wantsVotes() || younger.holds.values().stream().anyMatch(Hold::wasAsked);
         return younger.request.getWidth() > 0 && pastBinding ? PATIENCE_WITH_RADIO_US : PATIENCE_US;
     }
 }

@@ -3,10 +3,10 @@ package org.rouse.shard.participant;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.Offer;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Vote;
@@ -27,44 +27,63 @@ import org.rouse.tuples.Entry;
 final class Ballots {
     private static final int WITNESSES_TO_HALT = 3;
     private static final int MOST_LATER_READINGS = 256;
+    private static final String WITHDREW = "the device withdrew its vote";
 
     private final Tenure tenure;
     private final Holds holds;
     private final Orders orders;
     private final Reach reach;
-    private final Consumer<Hold> onVoted;
-    private final BiConsumer<Branch, Progress> onStopped;
+    private final SharedVotes sharing;
+    private final Listener listener;
     private final Set<String> beyondTheLog = new TreeSet<>();
 
-    Ballots(
-            Tenure tenure,
-            Holds holds,
-            Orders orders,
-            Reach reach,
-            Consumer<Hold> onVoted,
-            BiConsumer<Branch, Progress> onStopped) {
+    /** Hears what becomes of the holds that wait for votes. */
+    interface Listener {
+        void voted(Hold hold);
+
+        /** The reader's lines may well still fit, but its part no longer vouches for them. */
+        void needsAnotherPart(Hold reader);
+
+        void stop(Branch branch, Progress why);
+    }
+
+    Ballots(Tenure tenure, Holds holds, Orders orders, Reach reach, SharedVotes sharing, Listener listener) {
         this.tenure = tenure;
         this.holds = holds;
         this.orders = orders;
         this.reach = reach;
-        this.onVoted = onVoted;
-        this.onStopped = onStopped;
+        this.sharing = sharing;
+        this.listener = listener;
     }
 
     void vote(DeviceSpec device, Vote vote) {
         DeviceState state = tenure.state().device(device.getName());
-        Hold hold = holds.numbered(device.getName(), vote.getNumber());
+        NumberedPart part = holds.numbered(device.getName(), vote.getNumber());
         if (vote.getNumber() == 0 && vote.getAnswer() == Vote.Answer.BUDGET) {
             // It is the answer to a probe: the device cannot afford a meeting.
             reach.broke(device);
             tenure.wakeups().signal(device.getName());
         } else if (vote.getNumber() >= state.nextNumber()) {
             showsMoreThanTheLog(device);
-        } else if (hold != null) {
-            count(device, hold, vote, vote.getSample() <= state.loggedSample());
+        } else if (part != null) {
+            count(part, vote, vote.getSample() <= state.loggedSample());
         } else {
             tellOutcome(device, vote.getNumber());
         }
+    }
+
+    /** A lock that the device took at a wake call answers the part's first ask. It may be older than that ask. */
+    void covered(NumberedPart part, Offer offer) {
+        if (!part.offered) {
+            part.offered = true;
+            part.askedUs += ((part.resent ? 0 : offer.getWaitedMs()) - offer.getAgeMs()) * 1000;
+        }
+        vote(
+                part.device,
+                Vote.newBuilder()
+                        .setNumber(part.number)
+                        .setSample(offer.getSample())
+                        .build());
     }
 
     /** For a number that the log has given out and no branch holds. */
@@ -89,17 +108,22 @@ final class Ballots {
 
     /** A sample has been logged. {@code reading} is its tuple, if it has one. */
     void sampled(DeviceSpec device, @Nullable Entry reading) {
-        for (Hold hold : List.copyOf(holds.on(device.getName()))) {
-            if (reading != null && isBrokenBy(hold, reading)) {
-                withdraw(hold, "its reading changed before the decision");
-            } else if (hold.earlyVote != null && hold.branch.end == null) {
-                vote(device, hold.earlyVote);
+        if (holds.allOn(device.getName()).isEmpty()
+                && holds.parts(device.getName()).isEmpty()) {
+            return;
+        }
+        if (reading != null) {
+            read(device.getName(), reading);
+        }
+        for (NumberedPart part : List.copyOf(holds.parts(device.getName()))) {
+            if (part.earlyVote != null) {
+                vote(device, part.earlyVote);
             }
         }
     }
 
     void expired(String device, long id) {
-        for (Hold hold : List.copyOf(holds.on(device))) {
+        for (Hold hold : holds.allOn(device)) {
             if (hold.effects.stream()
                     .anyMatch(effect -> !(effect instanceof Effect.Absent)
                             && DeviceLines.entry(effect).id() == id)) {
@@ -109,78 +133,137 @@ final class Ballots {
     }
 
     /** The offer locked the very value, so the lines may well still fit. If they do not, the sample says so. */
-    void offerLapsed(Hold hold) {
-        onStopped.accept(
-                hold.branch,
-                hold.branch.stop(Progress.Status.LOST, Reason.NOK, hold.bag, "the device withdrew its vote"));
+    void offerLapsed(NumberedPart part) {
+        voidVote(
+                part,
+                hold -> hold.reader ? null : hold.branch.stop(Progress.Status.LOST, Reason.NOK, hold.bag, WITHDREW));
     }
 
     void wiped(DeviceSpec device) {
-        List.copyOf(holds.on(device.getName())).forEach(hold -> withdraw(hold, "the device lost its memory"));
+        List.copyOf(holds.parts(device.getName())).forEach(sharing::close);
+        holds.allOn(device.getName()).forEach(hold -> withdraw(hold, "the device lost its memory"));
     }
 
     /** Frees the others that wait with it: they should not spend their batteries, nor keep a hot tuple, on its account. */
     void silent(DeviceSpec device) {
-        for (Hold hold : List.copyOf(holds.on(device.getName()))) {
-            if (hold.awaitsVote()) {
-                onStopped.accept(
-                        hold.branch,
-                        hold.branch.stop(
+        for (NumberedPart part : List.copyOf(holds.parts(device.getName()))) {
+            if (part.awaitsAnswer()) {
+                voidVote(
+                        part,
+                        hold -> hold.branch.stop(
                                 Progress.Status.LOST, Reason.UNREACHABLE, hold.bag, "the device does not answer"));
             }
         }
     }
 
-    private void count(DeviceSpec device, Hold hold, Vote vote, boolean caughtUp) {
-        Branch branch = hold.branch;
+    /** A new gateway session must be asked again for what is still wanted. */
+    void sessionOpened(DeviceSpec device) {
+        for (NumberedPart part : List.copyOf(holds.parts(device.getName()))) {
+            if (part.served.stream().allMatch(hold -> hold.branch.end != null)) {
+                sharing.close(part);
+            } else if (part.wasAsked() && !part.offered) {
+                part.resent = true;
+                orders.prepareOnceLogged(part);
+            }
+        }
+    }
+
+    private void count(NumberedPart part, Vote vote, boolean caughtUp) {
         switch (vote.getAnswer()) {
             case OK -> {
-                if (hold.awaitsVote() && vote.getAsk() >= hold.asked) {
-                    hold.earlyVote = caughtUp ? null : vote;
+                if (part.awaitsAnswer() && vote.getAsk() >= part.ask()) {
+                    part.earlyVote = caughtUp ? null : vote;
                     if (caughtUp) {
-                        accept(hold, vote);
+                        accept(part, vote);
                     }
                 }
             }
-            case NOK ->
-                onStopped.accept(
-                        branch,
-                        branch.stop(
-                                caughtUp ? Progress.Status.FAILED : Progress.Status.UNMET,
-                                Reason.NOK,
-                                hold.bag,
-                                "the device's bag does not fit"));
+            case NOK -> {
+                Progress.Status status = caughtUp ? Progress.Status.FAILED : Progress.Status.UNMET;
+                voidVote(part, hold -> hold.branch.stop(status, Reason.NOK, hold.bag, "the device's bag does not fit"));
+            }
             case BUDGET -> {
-                reach.broke(device);
-                onStopped.accept(
-                        branch, branch.failed(Reason.BUDGET, hold.bag, "the device has spent its battery allowance"));
+                reach.broke(part.device);
+                voidVote(
+                        part,
+                        hold -> hold.branch.failed(
+                                Reason.BUDGET, hold.bag, "the device has spent its battery allowance"));
             }
             case WITHDRAWN ->
-                onStopped.accept(branch, branch.failed(Reason.NOK, hold.bag, "the device withdrew its vote"));
+                voidVote(
+                        part,
+                        hold -> locksMoreThan(part, hold) ? null : hold.branch.failed(Reason.NOK, hold.bag, WITHDREW));
             default ->
-                onStopped.accept(
-                        branch,
-                        branch.failed(Reason.NOK, hold.bag, "the device is full, faulty or in manual override"));
+                voidVote(
+                        part,
+                        hold -> hold.branch.failed(
+                                Reason.NOK, hold.bag, "the device is full, faulty or in manual override"));
         }
     }
 
-    private void accept(Hold hold, Vote vote) {
-        for (Entry reading : hold.laterReadings) {
-            if (DeviceTupleIds.sampleNumber(reading.id()) <= vote.getSample()) {
-                hold.effects.replaceAll(effect -> effect instanceof Effect.Read read && isOfPoint(read, reading)
-                        ? new Effect.Read(read.bag(), reading, read.pattern())
-                        : effect);
+    private void accept(NumberedPart part, Vote vote) {
+        long waitedUs = part.resent || part.offered ? 0 : vote.getWaitedMs() * 1000L;
+        part.vouched(Math.min(tenure.steadyUs(), part.askedUs + waitedUs));
+        tenure.trace().voted(part.device.getName(), part.number, false);
+        for (Hold hold : List.copyOf(part.served)) {
+            for (Entry reading : hold.laterReadings) {
+                if (DeviceTupleIds.sampleNumber(reading.id()) <= vote.getSample()) {
+                    hold.effects.replaceAll(effect -> effect instanceof Effect.Read read && isOfPoint(read, reading)
+                            ? new Effect.Read(read.bag(), reading, read.pattern())
+                            : effect);
+                }
+            }
+            hold.laterReadings.clear();
+            listener.voted(hold);
+        }
+    }
+
+    /** Parts close first, so that no reader moves to one that the reading breaks. */
+    private void read(String device, Entry reading) {
+        boolean replaces = tenure.plan().role(device, reading.tuple()) == PointSpec.Role.SENSOR;
+        List<NumberedPart> broken = holds.parts(device).stream()
+                .filter(part -> isBrokenBy(part.effects, reading, replaces))
+                .toList();
+        broken.forEach(sharing::close);
+        for (Hold hold : holds.allOn(device)) {
+            boolean moves = hold.part != null && broken.contains(hold.part);
+            if (replaces && (moves || !hold.hasVoted())) {
+                hold.laterReadings.add(reading);
+            }
+            if (isBrokenBy(hold.effects, reading, replaces) || hold.laterReadings.size() > MOST_LATER_READINGS) {
+                withdraw(hold, "its reading changed before the decision");
+            } else if (moves && hold.branch.end == null) {
+                listener.needsAnotherPart(hold);
             }
         }
-        hold.laterReadings.clear();
-        hold.answered = hold.asked;
-        tenure.trace().voted(hold.bag, hold.number, false);
-        onVoted.accept(hold);
     }
 
-    private boolean isBrokenBy(Hold hold, Entry reading) {
-        boolean replaces = tenure.plan().role(hold.bag, reading.tuple()) == PointSpec.Role.SENSOR;
-        for (Effect effect : hold.effects) {
+    /** Stops each of the part's holds for the given cause. One for which there is none gets another part. */
+    private void voidVote(NumberedPart part, Function<Hold, @Nullable Progress> cause) {
+        sharing.close(part);
+        part.earlyVote = null;
+        for (Hold hold : List.copyOf(part.served)) {
+            Progress why = cause.apply(hold);
+            if (why != null) {
+                listener.stop(hold.branch, why);
+            } else if (hold.branch.end == null) {
+                listener.needsAnotherPart(hold);
+            }
+        }
+    }
+
+    private static boolean locksMoreThan(NumberedPart part, Hold hold) {
+        return hold.reader && !patterns(part.effects).equals(patterns(hold.effects));
+    }
+
+    private static List<?> patterns(List<Effect> effects) {
+        return effects.stream()
+                .map(effect -> effect instanceof Effect.Read read ? read.pattern() : effect)
+                .toList();
+    }
+
+    private static boolean isBrokenBy(List<Effect> effects, Entry reading, boolean replaces) {
+        for (Effect effect : effects) {
             if (effect instanceof Effect.Absent absent
                     ? absent.pattern().fits(reading.tuple())
                     : replaces
@@ -190,10 +273,7 @@ final class Ballots {
                 return true;
             }
         }
-        if (replaces && !hold.hasVoted()) {
-            hold.laterReadings.add(reading);
-        }
-        return hold.laterReadings.size() > MOST_LATER_READINGS;
+        return false;
     }
 
     private static boolean isOfPoint(Effect.Read read, Entry reading) {
@@ -203,6 +283,6 @@ final class Ballots {
     /** Before the device has said ok nothing was vouched for, and the lines can simply be bound again. */
     private void withdraw(Hold hold, String why) {
         Progress.Status status = hold.hasVoted() ? Progress.Status.FAILED : Progress.Status.LOST;
-        onStopped.accept(hold.branch, hold.branch.stop(status, Reason.NOK, hold.bag, why));
+        listener.stop(hold.branch, hold.branch.stop(status, Reason.NOK, hold.bag, why));
     }
 }

@@ -1,6 +1,7 @@
 package org.rouse.shard.participant;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Rank;
 import org.rouse.shard.proto.Advance;
+import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.Ops;
 import org.rouse.tuples.Value;
@@ -32,6 +34,9 @@ final class Branch {
     /** The undecided branches that this one was bound on top of. All rank before it, so they form no cycle. */
     final Set<Branch> predecessors = new LinkedHashSet<>();
 
+    /** Those of them whose effects it has seen. It only has to come after the others, and can do without them. */
+    final Set<Branch> restsOn = new HashSet<>();
+
     final Set<Branch> successors = new LinkedHashSet<>();
 
     Advance request = Advance.getDefaultInstance();
@@ -39,8 +44,12 @@ final class Branch {
     List<Line> unbound = List.of();
 
     Map<String, Value> bindings = Map.of();
+    long requestedUs;
     boolean reachedGoal;
     boolean prepared;
+
+    /** Whether the log has been given its ops with the numbers that they have now. */
+    boolean promised;
 
     /** It has had its turn at long searches, and keeps it for its later lines. */
     boolean searchesLong;
@@ -76,15 +85,39 @@ final class Branch {
         return progress(status).setReason(reason).setBag(bag).setDetail(detail).build();
     }
 
-    Progress.Builder done() {
-        Progress.Builder done = progress(Progress.Status.DONE).addAllBindings(Bindings.write(bindings));
+    Progress.Builder done(long nowUs) {
+        Progress.Builder done = progress(Progress.Status.DONE)
+                .addAllBindings(Bindings.write(bindings))
+                .setTookUs(nowUs - requestedUs)
+                .setVoteAgeUs(voteAgeUs(nowUs));
         for (Hold hold : holds.values()) {
             done.setHasDevices(done.getHasDevices() || hold.device != null).setSenses(done.getSenses() || hold.senses);
-            if (hold.offer != null && hold.senses) {
-                done.setOfferedEarlierUs(Math.max(done.getOfferedEarlierUs(), hold.offer.getAgeMs() * 1000));
-            }
         }
         return done;
+    }
+
+    boolean wantsVotes() {
+        return request.getGoalValue() >= Advance.Goal.VOTE_VALUE;
+    }
+
+    boolean hasVotes() {
+        for (Hold hold : holds.values()) {
+            if (hold.device != null && !hold.hasVoted()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Of its oldest vote that vouches for the room. */
+    long voteAgeUs(long nowUs) {
+        long ageUs = 0;
+        for (Hold hold : holds.values()) {
+            if (hold.senses && hold.part != null && hold.part.hasVote()) {
+                ageUs = Math.max(ageUs, nowUs - hold.part.vouchedUs());
+            }
+        }
+        return ageUs;
     }
 
     Progress lost(String bag, String detail) {
@@ -125,7 +158,19 @@ final class Branch {
 
     List<Op> ops() {
         List<Op> ops = new ArrayList<>();
-        holds.values().forEach(hold -> hold.effects.forEach(effect -> ops.add(Ops.op(effect, hold.number, urgency))));
+        holds.values().forEach(hold -> hold.effects.forEach(effect -> ops.add(Ops.op(effect, hold.number(), urgency))));
         return ops;
+    }
+
+    Prepared promise() {
+        return Prepared.newBuilder()
+                .setTxn(txn)
+                .setRound(round)
+                .setToken(token)
+                .setRankUs(rank.atUs())
+                .setUrgency(urgency)
+                .setStaged(request.getStaged())
+                .addAllOps(ops())
+                .build();
     }
 }

@@ -99,11 +99,7 @@ public final class Devices implements Cells.Listener {
     public void sessionOpened(DeviceSpec device) {
         reach.sessionOpened(device);
         tenure.state().device(device.getName()).pending().values().forEach(part -> orders.commitAgain(device, part));
-        for (Hold hold : holds.on(device.getName())) {
-            if (hold.wasAsked() && hold.offer == null && hold.branch.end == null) {
-                orders.prepare(device, hold);
-            }
-        }
+        ballots.sessionOpened(device);
     }
 
     @Override
@@ -157,7 +153,7 @@ public final class Devices implements Cells.Listener {
     private void join(DeviceSpec device, DeviceState state, long nonce) {
         if (state.incarnation() == 0 || state.mustJoin() || state.nonce() != nonce) {
             ballots.wiped(device);
-            if (!holds.on(device.getName()).isEmpty() || !state.fits()) {
+            if (!holds.parts(device.getName()).isEmpty() || !state.fits()) {
                 return;
             }
             earlySamples.remove(device.getName());

@@ -4,66 +4,68 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
-import org.rouse.messages.proto.Offer;
 import org.rouse.messages.proto.PointSpec;
-import org.rouse.messages.proto.Vote;
 import org.rouse.rules.matching.Effect;
 import org.rouse.tuples.Entry;
 
-/** What one branch has bound in one bag. In a device's bag it is that device's part. */
+/** What one branch has bound in one bag. */
 final class Hold {
-    private static final int NOT_YET = -1;
-
     final Branch branch;
     final String bag;
     final @Nullable DeviceSpec device;
-    /** The number of the device's part, or zero in a store bag. */
-    final long number;
 
     final List<Effect> effects = new ArrayList<>();
+
     /** Readings that came after binding and still fit. The vote says which of them the device read. */
     final List<Entry> laterReadings = new ArrayList<>();
-    /** Until it is sealed the branch may add effects, so nobody else may bind in this bag. */
+
+    /** Null in a store bag, and for a reader until it is sealed. */
+    @Nullable
+    NumberedPart part;
+
+    /** Until it is sealed the branch may add effects, so nobody else may bind in this bag, unless this is a reader. */
     boolean sealed;
 
     /** Later parts may have left its device no room for it, so nobody else may bind in this bag until it votes. */
     boolean crowdedOut;
 
     boolean writes;
+
     /** Whether it promises its device something after {@code then}. Nobody chains on that. */
     boolean defers;
+
     /** Whether its vote vouches for the room, and so grows stale. */
     boolean senses;
 
-    int asked = NOT_YET;
-    long askedUs;
+    /** A reader only looks at sensors. No transaction changes those, so it conflicts with nobody, and can share a vote. */
+    boolean reader;
+
     long boundWallUs;
-    /** The offer that the device made under this number, while the device's lock is still that offer. */
-    @Nullable
-    Offer offer;
+    long madeRoomUs = Long.MIN_VALUE;
 
-    int answered = NOT_YET;
-    /** An {@code ok} that counts once the log has the samples that came before it. */
-    @Nullable
-    Vote earlyVote;
-
-    Hold(Branch branch, String bag, @Nullable DeviceSpec device, long number) {
+    Hold(Branch branch, String bag, @Nullable DeviceSpec device) {
         this.branch = branch;
         this.bag = bag;
         this.device = device;
-        this.number = number;
+    }
+
+    static boolean looksAtASensor(@Nullable DeviceSpec device, Effect effect) {
+        return device != null && !effect.eventual().writes() && role(device, effect) == PointSpec.Role.SENSOR;
     }
 
     void add(Effect effect) {
+        boolean atSensor = looksAtASensor(device, effect);
+        reader = atSensor && (reader || effects.isEmpty());
         effects.add(effect);
         writes |= effect.writes();
         defers |= device != null && effect instanceof Effect.Later;
-        if (device != null && !effect.eventual().writes()) {
-            PointSpec.Role role =
-                    device.getPoints(DeviceLines.point(device, effect)).getRole();
-            senses |=
-                    role == PointSpec.Role.SENSOR || (role == PointSpec.Role.EVENT && effect instanceof Effect.Absent);
-        }
+        senses |= atSensor
+                || (device != null && effect instanceof Effect.Absent && role(device, effect) == PointSpec.Role.EVENT);
+    }
+
+    /** The number of its device's part, or zero. */
+    long number() {
+        return part == null ? 0 : part.number;
     }
 
     /** A commit applies all of a part. So what stands after {@code then} is put to the vote only in a part that will be released. */
@@ -77,20 +79,20 @@ final class Hold {
     }
 
     boolean wasAsked() {
-        return asked != NOT_YET;
+        return part != null && part.wasAsked();
     }
 
     boolean hasVoted() {
-        return answered != NOT_YET;
+        return part != null && part.hasVote();
     }
 
     boolean awaitsVote() {
-        return answered < asked;
+        return part != null && part.awaitsAnswer();
     }
 
     /**
      * Whether a later effect in this bag must be decided after this hold. A device applies its parts in the order of
-     * their numbers, so there anything but two readers is ordered.
+     * their numbers, so there anything but two that only read is ordered.
      */
     boolean precedes(Effect later) {
         if (device != null) {
@@ -105,6 +107,10 @@ final class Hold {
             }
         }
         return false;
+    }
+
+    private static PointSpec.Role role(DeviceSpec device, Effect effect) {
+        return device.getPoints(DeviceLines.point(device, effect)).getRole();
     }
 
     private static boolean conflict(Effect earlier, Effect later) {

@@ -1,7 +1,5 @@
 package org.rouse.shard.participant;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -23,49 +21,68 @@ import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Tuple;
 
-/** The holds on each bag, oldest first, and the bags as they will be if all of those commit. */
-final class Holds implements Bags {
+/** The holds on each bag and the parts of each device, oldest first, and the bags as they will be if all of those commit. */
+final class Holds {
+    private static final Held NOTHING = new Held(List.of(), List.of(), List.of());
+
     private final Tenure tenure;
-    private final Map<String, List<Hold>> byBag = new HashMap<>();
-    /** Numbers are given out at binding, before the log has them. An entry goes once the log has caught up. */
-    private final Map<String, Long> nextNumbers = new HashMap<>();
+    private final Map<String, Held> byBag = new HashMap<>();
+
+    /** Readers are kept apart, since thousands may look at one sensor and nobody who binds has to heed them. */
+    private record Held(List<Hold> ordered, List<Hold> readers, List<NumberedPart> parts) {}
 
     Holds(Tenure tenure) {
         this.tenure = tenure;
     }
 
+    /** Those that a later branch may conflict with. */
     List<Hold> on(String bag) {
-        return byBag.getOrDefault(bag, List.of());
+        return held(bag).ordered;
+    }
+
+    /** Readers too, in a list that later changes leave alone. */
+    List<Hold> allOn(String bag) {
+        Held held = held(bag);
+        List<Hold> all = new ArrayList<>(held.ordered);
+        all.addAll(held.readers);
+        return all;
+    }
+
+    List<NumberedPart> parts(String device) {
+        return held(device).parts;
+    }
+
+    List<NumberedPart> allParts() {
+        return byBag.values().stream().flatMap(held -> held.parts.stream()).toList();
     }
 
     @Nullable
-    Hold numbered(String device, long number) {
-        for (Hold hold : on(device)) {
-            if (hold.number == number) {
-                return hold;
+    NumberedPart numbered(String device, long number) {
+        for (NumberedPart part : parts(device)) {
+            if (part.number == number) {
+                return part;
             }
         }
         return null;
     }
 
+    /** A hold that may put tuples needs its number at once, since their ids contain it. */
     void add(Branch branch, Effect effect) {
-        add(branch, effect, tenure.plan().devices().containsKey(effect.bag()) ? nextNumber(effect.bag()) : 0);
+        Hold hold = bind(branch, effect);
+        if (hold.device != null && !hold.reader && hold.part == null) {
+            serve(hold, newPart(hold.device, nextNumber(hold.bag)));
+        }
     }
 
-    /** The number is used only if the branch has no hold in that bag yet. */
-    private void add(Branch branch, Effect effect, long number) {
-        String bag = effect.bag();
-        Hold hold = branch.holds.get(bag);
-        if (hold == null) {
-            hold = new Hold(branch, bag, tenure.plan().devices().get(bag), number);
-            hold.boundWallUs = tenure.loop().wallUs();
-            branch.holds.put(bag, hold);
-            byBag.computeIfAbsent(bag, any -> new ArrayList<>(2)).add(hold);
-            if (number > 0) {
-                nextNumbers.merge(bag, number + 1, Math::max);
-            }
-        }
-        hold.add(effect);
+    NumberedPart newPart(DeviceSpec device, long number) {
+        NumberedPart part = new NumberedPart(device, number);
+        toChange(device.getName()).parts.add(part);
+        return part;
+    }
+
+    void serve(Hold hold, NumberedPart part) {
+        hold.part = part;
+        part.served.add(hold);
     }
 
     /** The branch that an earlier leader prepared, with all that it holds. */
@@ -80,27 +97,31 @@ final class Holds implements Bags {
             Effect effect = Ops.effect(op, tenure.plan());
             DeviceSpec device = tenure.plan().devices().get(op.getBag());
             if (device == null || DeviceLines.point(device, effect) >= 0) {
-                add(branch, effect, op.getNumber());
+                Hold hold = bind(branch, effect);
+                hold.sealed = true;
+                if (device != null && hold.part == null) {
+                    NumberedPart shared = numbered(hold.bag, op.getNumber());
+                    NumberedPart part = shared != null ? shared : newPart(device, op.getNumber());
+                    part.vouched(tenure.steadyUs());
+                    serve(hold, part);
+                }
             }
-        }
-        for (Hold hold : branch.holds.values()) {
-            hold.sealed = true;
-            hold.asked = 0;
-            hold.answered = 0;
         }
         branch.prepared = true;
         return branch;
     }
 
+    /** Its part stays until it is removed too. */
     void remove(Hold hold) {
-        List<Hold> holds = requireNonNull(byBag.get(hold.bag));
-        holds.remove(hold);
-        if (holds.isEmpty()) {
-            byBag.remove(hold.bag);
-            if (hold.device != null && hold.sealed) {
-                nextNumbers.remove(hold.bag, hold.number + 1);
-            }
-        }
+        Held held = held(hold.bag);
+        (hold.reader ? held.readers : held.ordered).remove(hold);
+        forgetIfEmpty(hold.bag, held);
+    }
+
+    void remove(NumberedPart part) {
+        Held held = held(part.device.getName());
+        held.parts.remove(part);
+        forgetIfEmpty(part.device.getName(), held);
     }
 
     /** The lowest of the device's numbers that is not over. It is true of the log once what is proposed commits. */
@@ -108,45 +129,86 @@ final class Holds implements Bags {
         DeviceState state = tenure.state().device(device);
         long floor =
                 state.pending().isEmpty() ? state.nextNumber() : state.pending().firstKey();
-        for (Hold hold : on(device)) {
-            floor = Math.min(floor, hold.number);
+        for (NumberedPart part : parts(device)) {
+            floor = Math.min(floor, part.number);
         }
         return floor;
     }
 
-    @Override
-    public Iterator<Entry> find(String bag, Pattern pattern) {
-        Iterator<Entry> found = tenure.state().shelves().find(bag, pattern);
-        List<Hold> holds = byBag.get(bag);
-        if (holds == null) {
-            return found;
+    /** Numbers are reserved at binding, before the log has them. */
+    long nextNumber(String device) {
+        long next = tenure.state().device(device).nextNumber();
+        for (NumberedPart part : parts(device)) {
+            next = Math.max(next, part.number + 1);
         }
-        List<Effect> effects = new ArrayList<>();
-        holds.forEach(hold -> effects.addAll(hold.effects));
-        return Overlay.find(found, bag, pattern, effects);
+        return next;
     }
 
-    @Override
-    public Effect.Put put(String bag, Tuple tuple, List<Effect> earlier) {
-        if (!tenure.plan().devices().containsKey(bag)) {
-            return new Effect.Put(bag, new Entry(tenure.uniqueId(), tuple), false);
-        }
-        // Only the branch that is binding can have an unsealed hold here.
-        Hold own = null;
-        for (Hold hold : on(bag)) {
-            own = hold.sealed ? own : hold;
-        }
+    /** The bags as the branch finds them. */
+    Bags seenBy(Branch branch) {
+        return new Bags() {
+            @Override
+            public Iterator<Entry> find(String bag, Pattern pattern) {
+                Iterator<Entry> found = tenure.state().shelves().find(bag, pattern);
+                List<Hold> holds = on(bag);
+                if (holds.isEmpty()) {
+                    return found;
+                }
+                List<Effect> effects = new ArrayList<>();
+                holds.forEach(hold -> effects.addAll(hold.effects));
+                return Overlay.find(found, bag, pattern, effects);
+            }
+
+            @Override
+            public Effect.Put put(String bag, Tuple tuple, List<Effect> earlier) {
+                return tenure.plan().devices().containsKey(bag)
+                        ? putOnDevice(branch.holds.get(bag), bag, tuple, earlier)
+                        : new Effect.Put(bag, new Entry(tenure.uniqueId(), tuple), false);
+            }
+        };
+    }
+
+    private Effect.Put putOnDevice(@Nullable Hold own, String bag, Tuple tuple, List<Effect> earlier) {
         int index = own == null ? 0 : own.effects.size();
         for (Effect effect : earlier) {
             index += effect.bag().equals(bag) ? 1 : 0;
         }
-        long id = DeviceTupleIds.put(own == null ? nextNumber(bag) : own.number, index);
+        long id = DeviceTupleIds.put(own == null || own.part == null ? nextNumber(bag) : own.number(), index);
         return new Effect.Put(bag, new Entry(id, tuple), tenure.plan().role(bag, tuple) == PointSpec.Role.ACTUATOR);
     }
 
-    long nextNumber(String device) {
-        return Math.max(
-                nextNumbers.getOrDefault(device, 0L),
-                tenure.state().device(device).nextNumber());
+    private Hold bind(Branch branch, Effect effect) {
+        String bag = effect.bag();
+        Hold hold = branch.holds.get(bag);
+        if (hold == null) {
+            hold = new Hold(branch, bag, tenure.plan().devices().get(bag));
+            hold.boundWallUs = tenure.loop().wallUs();
+            branch.holds.put(bag, hold);
+            hold.add(effect);
+            Held held = toChange(bag);
+            (hold.reader ? held.readers : held.ordered).add(hold);
+            return hold;
+        }
+        boolean wasReader = hold.reader;
+        hold.add(effect);
+        if (wasReader && !hold.reader) {
+            held(bag).readers.remove(hold);
+            held(bag).ordered.add(hold);
+        }
+        return hold;
+    }
+
+    private Held held(String bag) {
+        return byBag.getOrDefault(bag, NOTHING);
+    }
+
+    private Held toChange(String bag) {
+        return byBag.computeIfAbsent(bag, any -> new Held(new ArrayList<>(0), new ArrayList<>(0), new ArrayList<>(0)));
+    }
+
+    private void forgetIfEmpty(String bag, Held held) {
+        if (held.ordered.isEmpty() && held.readers.isEmpty() && held.parts.isEmpty()) {
+            byBag.remove(bag);
+        }
     }
 }

@@ -1,12 +1,13 @@
 package org.rouse.shard.participant;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Offer;
 import org.rouse.messages.proto.PartId;
-import org.rouse.messages.proto.PointSpec;
-import org.rouse.messages.proto.Vote;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
@@ -18,91 +19,121 @@ import org.rouse.tuples.DeviceTupleIds;
  * Votes that need no prepare: they come with the report which sets a rule off, or answer a wake call.
  *
  * <pre>
- * offered --in the same turn, a part with that number wants just what was locked--> that part's vote
+ * offered --a part with that number wants just what was locked--> that part's vote
  * offered --the number went to a part that wants something else--> replaced by that part's prepare
- * offered --otherwise--> the number is spent in the log, and released
+ * offered --nobody is binding the device's lines any more--> the number is spent in the log, and released
  * ready --the gateway finds that it covers its number's first prepare--> that part's vote
  * ready --no part has its number--> the number is spent in the log, and released
  * </pre>
  *
- * <p>A number serves one part, so an offer serves at most one transaction, and from then on it is a vote like any other.
+ * <p>A number has one part, so from then on an offer is a vote like any other.
  */
 final class Offers {
     /** An older one would soon have to be asked for again. */
-    private static final long OLDEST_MS = 1_000;
+    private static final long OLDEST_US = 1_000_000;
+
+    private static final long LOOK_AGAIN_US = 20_000;
+
     /** A device cannot lock further ahead of what it has been told. */
     private static final int FURTHEST_AHEAD = 256;
 
     private final Tenure tenure;
     private final Holds holds;
-
     private final Ballots ballots;
-    private final Map<Key, Offer> thisTurn = new HashMap<>();
+    private final Map<Key, Unused> unused = new HashMap<>();
 
     private record Key(String device, long number) {}
+
+    /** {@code vouchedUs} allows for the time that the report may have waited for this leader. */
+    private record Unused(Offer offer, int incarnation, long heardUs, long vouchedUs) {}
 
     Offers(Tenure tenure, Holds holds, Ballots ballots) {
         this.tenure = tenure;
         this.holds = holds;
-
         this.ballots = ballots;
     }
 
     void offered(DeviceSpec device, Offer offer) {
         Key key = new Key(device.getName(), offer.getNumber());
-        Hold hold = holds.numbered(key.device, key.number);
+        NumberedPart part = holds.numbered(key.device, key.number);
         boolean withReport = offer.getKind() == Offer.Kind.WITH_REPORT;
-        if (hold != null) {
+        if (part != null && (part.wasAsked() || !withReport)) {
             // A lapsed "ready" may have overtaken the one that would be counted, so it needs none before it.
-            if (!offer.hasAgeMs() && (hold.offer != null || !withReport)) {
-                ballots.offerLapsed(hold);
-            } else if (offer.getKind() == Offer.Kind.COVERS && hold.asked == 0 && hold.awaitsVote()) {
-                hold.offer = offer;
-                ballots.vote(
-                        device,
-                        Vote.newBuilder()
-                                .setNumber(key.number)
-                                .setSample(offer.getSample())
-                                .build());
+            if (!offer.hasAgeMs() && (part.offered || !withReport)) {
+                ballots.offerLapsed(part);
+            } else if (offer.getKind() == Offer.Kind.COVERS && part.ask() == 0 && part.awaitsAnswer()) {
+                ballots.covered(part, offer);
             }
         } else if (key.number > holds.nextNumber(key.device) + FURTHEST_AHEAD) {
             ballots.showsMoreThanTheLog(device);
+        } else if (withReport && (part != null || key.number >= holds.nextNumber(key.device))) {
+            keep(device, key, offer);
         } else {
-            if (withReport && key.number >= holds.nextNumber(key.device)) {
-                thisTurn.put(key, offer);
-            }
             tenure.agenda().atEnd(() -> declineIfUnused(device, key));
         }
     }
 
-    /** Takes an offer as the hold's vote, if there is one for exactly its part. */
-    boolean voteFor(DeviceSpec device, Hold hold) {
-        Offer offer = thisTurn.get(new Key(hold.bag, hold.number));
-        if (offer == null
-                || !offer.hasAgeMs()
+    /** Whether there is an offer under this number for exactly the hold's part. */
+    boolean wouldServe(Hold hold, long number) {
+        Unused found = unused.isEmpty() ? null : unused.get(new Key(hold.bag, number));
+        if (found == null
+                || !found.offer.hasAgeMs()
                 || hold.effects.size() != 1
                 || hold.effects.get(0) instanceof Effect.Absent) {
             return false;
         }
         Effect effect = hold.effects.get(0);
         DeviceState state = tenure.state().device(hold.bag);
-        boolean isEvent = device.getPoints(DeviceLines.point(device, effect)).getRole() == PointSpec.Role.EVENT;
-        if (DeviceLines.entry(effect).id() != DeviceTupleIds.sampled(state.incarnation(), offer.getSample())
-                || (isEvent
-                        ? !(effect instanceof Effect.Take)
-                        : offer.getAgeMs() > OLDEST_MS || state.loggedSample() != offer.getSample())) {
+        long sample = found.offer.getSample();
+        if (DeviceLines.entry(effect).id() != DeviceTupleIds.sampled(found.incarnation, sample)
+                || found.incarnation != state.incarnation()) {
             return false;
         }
-        hold.offer = offer;
-        hold.asked = 0;
-        hold.answered = 0;
-        tenure.trace().called(hold.branch.txn, hold.bag, hold.number);
-        tenure.trace().voted(hold.bag, hold.number, true);
+        long ageUs = tenure.steadyUs() - found.heardUs + found.offer.getAgeMs() * 1000;
+        return hold.senses ? ageUs <= OLDEST_US && state.loggedSample() == sample : effect instanceof Effect.Take;
+    }
+
+    /** Takes such an offer as the part's vote. */
+    boolean voteFor(Hold hold, NumberedPart part) {
+        if (!wouldServe(hold, part.number)) {
+            return false;
+        }
+        Effect effect = hold.effects.get(0);
+        part.effects = List.of(hold.senses ? NumberedPart.pin(hold.bag, DeviceLines.entry(effect)) : effect);
+        part.offered = true;
+        part.vouched(requireNonNull(unused.get(new Key(hold.bag, part.number))).vouchedUs);
+
+        tenure.trace().called(hold.branch.txn, hold.bag, part.number);
+        tenure.trace().voted(hold.bag, part.number, true);
         return true;
     }
 
+    private void keep(DeviceSpec device, Key key, Offer offer) {
+        long nowUs = tenure.steadyUs();
+        Unused earlier = unused.get(key);
+        if (earlier == null || earlier.offer.hasAgeMs()) {
+            long vouchedUs = nowUs - offer.getAgeMs() * 1000 - tenure.lateness().worstUs();
+            unused.put(key, new Unused(offer, tenure.state().device(key.device).incarnation(), nowUs, vouchedUs));
+        }
+        if (earlier == null) {
+            tenure.agenda().atEnd(() -> keepWhileWanted(device, key, nowUs + OLDEST_US));
+        }
+    }
+
+    /** A firing whose other lines lie in another shard asks for its votes a trip later. */
+    private void keepWhileWanted(DeviceSpec device, Key key, long untilUs) {
+        NumberedPart part = holds.numbered(key.device, key.number);
+        if ((part == null || !part.wasAsked())
+                && tenure.steadyUs() < untilUs
+                && holds.allOn(key.device).stream().anyMatch(hold -> !hold.sealed && wouldServe(hold, key.number))) {
+            tenure.agenda().after(LOOK_AGAIN_US, () -> keepWhileWanted(device, key, untilUs));
+        } else {
+            unused.remove(key);
+            declineIfUnused(device, key);
+        }
+    }
+
     private void declineIfUnused(DeviceSpec device, Key key) {
-        thisTurn.remove(key);
         if (holds.numbered(key.device, key.number) != null
                 || !tenure.plan().devices().containsKey(key.device)) {
             return;

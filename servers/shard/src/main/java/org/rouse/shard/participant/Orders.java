@@ -35,9 +35,14 @@ final class Orders {
         this.holds = holds;
     }
 
-    /** The wake call takes longer than the log, so it need not wait for it. */
-    void expect(DeviceSpec device, Branch branch) {
-        cells.send(device, ShardItem.newBuilder().setExpect(effort(branch)));
+    /** The wake call takes longer than the log, so it need not wait for it. Nor need a second ask under a logged number. */
+    void ask(NumberedPart part) {
+        cells.send(part.device, ShardItem.newBuilder().setExpect(part.effort));
+        if (part.logged) {
+            cells.send(part.device, prepare(part));
+        } else {
+            prepareOnceLogged(part);
+        }
     }
 
     void probe(DeviceSpec device, Urgency urgency) {
@@ -47,14 +52,18 @@ final class Orders {
                         .setProbe(Effort.newBuilder().setUrgency(lane(urgency)).setWidth(1)));
     }
 
-    void prepare(DeviceSpec device, Hold hold) {
-        tenure.trace().called(hold.branch.txn, hold.bag, hold.number);
-        Prepare.Builder prepare =
-                Prepare.newBuilder().setNumber(hold.number).setAsk(hold.asked).setEffort(effort(hold.branch));
-        DeviceState state = tenure.state().device(device.getName());
-        hold.toVoteOn()
-                .forEach(effect -> prepare.addOps(state.onDevice(DeviceLines.op(device, effect, hold.branch.urgency))));
-        afterCommit(device, ShardItem.newBuilder().setPrepare(prepare));
+    void prepareOnceLogged(NumberedPart part) {
+        int ask = part.ask();
+        ShardItem.Builder item = prepare(part).setFloor(holds.floor(part.device.getName()));
+        tenure.log().afterCommit(() -> {
+            if (!part.logged && part.ask() == ask) {
+                part.askedUs = tenure.steadyUs();
+            }
+            part.logged = true;
+            if (part.ask() == ask) {
+                cells.send(part.device, item);
+            }
+        });
     }
 
     void commit(DeviceSpec device, long number, Effort effort) {
@@ -126,7 +135,18 @@ final class Orders {
                 branch.txn,
                 branch.urgency,
                 Math.max(1, branch.request.getWidth()),
-                branch.request.getStaged() || branch.request.getFollowUp());
+                branch.request.getStaged() || branch.request.getFollowUp() || branch.request.getForClient());
+    }
+
+    private ShardItem.Builder prepare(NumberedPart part) {
+DeviceState state = tenure.state().device(part.device.getName());
+        Prepare.Builder prepare = Prepare.newBuilder()
+                .setNumber(part.number)
+                .setAsk(part.ask())
+                .setEffort(part.effort)
+                .setKept(part.kept);
+        part.effects.forEach(effect -> prepare.addOps(state.onDevice(DeviceLines.op(part.device, effect, part.urgency))));
+        return ShardItem.newBuilder().setPrepare(prepare);
     }
 
     private static Effort effort(TxnId txn, Urgency urgency, int width, boolean awaited) {

@@ -1,6 +1,7 @@
 package org.rouse.shard.participant;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,7 +12,6 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.LockRow;
 import org.rouse.messages.proto.Op;
-import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
@@ -22,7 +22,6 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Fact;
-import org.rouse.shard.proto.Numbered;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Progress;
@@ -40,7 +39,7 @@ import org.rouse.shard.state.Ops;
  *
  * <p>Until it is prepared a branch lives in the leader alone and may be dropped at any time, because no home commits
  * without a prepared branch's token or, at the home itself, without checking that the branch is still here. A prepared
- * branch ends only on its home's word. Dropping a branch drops those that were bound on top of it.
+ * branch ends only on its home's word. Dropping a branch drops those that saw its effects.
  *
  * <p>A late copy of a first request makes a dropped branch again, with another token. Later requests name the token
  * that the home has heard, so they end such a branch and never build on it.
@@ -55,7 +54,8 @@ public final class Participant {
     private final Searches searches;
     private final ChainLimits chains = new ChainLimits();
     private final Admission admission;
-    private final Offers offers;
+    private final SharedVotes sharing;
+    private final Canvasser canvasser;
     private final Devices devices;
     private final Sweeps sweeps;
     private final Map<TxnId, Branch> branches = new LinkedHashMap<>();
@@ -75,11 +75,12 @@ public final class Participant {
                 new Binder(tenure, holds, reach, promises, searches),
                 this::pursueGoal,
                 this::stop);
-        Ballots ballots = new Ballots(tenure, holds, orders, reach, this::voted, this::stop);
-        offers = new Offers(tenure, holds, ballots);
-        devices = new Devices(
-                tenure, holds, orders, reach, ballots, offers, new Nameplates(tenure, cells), this::reportSettled);
-        sweeps = new Sweeps(tenure, peers, cells, holds, branches.values(), this::stop);
+        sharing = new SharedVotes(tenure, holds, orders);
+        Ballots ballots = new Ballots(tenure, holds, orders, reach, sharing, new News());
+        Offers offers = new Offers(tenure, holds, ballots);
+        canvasser = new Canvasser(tenure, holds, orders, offers, sharing);
+        devices = new Devices(tenure, holds, orders, reach, ballots, offers, new Nameplates(tenure, cells), this::reportSettled);
+        sweeps = new Sweeps(tenure, peers, cells, holds, sharing, branches.values(), this::stop);
     }
 
     public Sweeps sweeps() {
@@ -138,6 +139,7 @@ public final class Participant {
                         Protos.text(branch.txn) + " was asked to go on before its lines were bound");
             }
             branch.request = request;
+            branch.requestedUs = tenure.steadyUs();
             branch.reachedGoal = false;
             branch.unbound = lines;
             if (lines.isEmpty()) {
@@ -176,7 +178,7 @@ public final class Participant {
 
     /** The undecided transactions that hold tuples in the bag. */
     public List<TxnId> holders(String bag) {
-        return holds.on(bag).stream().map(hold -> hold.branch.txn).toList();
+        return holds.allOn(bag).stream().map(hold -> hold.branch.txn).toList();
     }
 
     public Stream<LockRow> locks() {
@@ -209,80 +211,46 @@ public final class Participant {
     public void tick() {
         sweeps.tick();
         searches.tick();
+        List.copyOf(branches.values()).forEach(this::checkGoal);
         devices.tick();
     }
 
-    private void voted(Hold hold) {
-        admission.voted(hold);
-        checkGoal(hold.branch);
-    }
-
     private void pursueGoal(Branch branch) {
-        if (branch.request.getGoalValue() >= Advance.Goal.VOTE_VALUE) {
-            seal(branch);
+        if (branch.wantsVotes()) {
+            List<Hold> unasked = new ArrayList<>();
             for (Hold hold : branch.holds.values()) {
-                if (hold.device != null && !hold.wasAsked() && offers.voteFor(hold.device, hold)) {
-                    continue;
-                }
-                if (hold.device != null
-                        && (!hold.wasAsked() || (hold.senses && hold.asked < branch.request.getAsk()))) {
-                    hold.asked = branch.request.getAsk();
-                    hold.askedUs = tenure.steadyUs();
-                    hold.offer = null;
-                    orders.expect(hold.device, branch);
-                    orders.prepare(hold.device, hold);
+                if (!hold.sealed) {
+                    hold.sealed = true;
+                    admission.freed(hold.bag);
+                    if (hold.device != null) {
+                        unasked.add(hold);
+                    }
                 }
             }
+            canvasser.ask(branch, unasked);
         }
         checkGoal(branch);
     }
 
-    private void seal(Branch branch) {
-        Numbered.Builder numbered = Numbered.newBuilder();
-        for (Hold hold : branch.holds.values()) {
-            if (!hold.sealed) {
-                hold.sealed = true;
-                admission.freed(hold.bag);
-                if (hold.device != null) {
-                    numbered.addParts(PartId.newBuilder().setDevice(hold.bag).setNumber(hold.number));
-                }
-            }
-        }
-        if (numbered.getPartsCount() > 0) {
-            tenure.log().record(Fact.newBuilder().setNumbered(numbered.setTxn(branch.txn)));
-        }
-    }
-
     private void checkGoal(Branch branch) {
-        Advance.Goal goal = branch.request.getGoal();
-        if (branch.reachedGoal || branch.end != null || !branch.unbound.isEmpty()) {
+        if (branch.reachedGoal
+                || branch.end != null
+                || !branch.unbound.isEmpty()
+                || (branch.wantsVotes() && !canvasser.review(branch))) {
             return;
         }
-        if (goal.getNumber() >= Advance.Goal.VOTE_VALUE
-                && (!branch.predecessors.isEmpty()
-                        || branch.holds.values().stream().anyMatch(Hold::awaitsVote))) {
-            return;
-        }
-        if (goal == Advance.Goal.PREPARE && !branch.prepared) {
+        if (branch.request.getGoal() == Advance.Goal.PREPARE && !branch.promised) {
             branch.prepared = true;
-            tenure.log()
-                    .record(Fact.newBuilder()
-                            .setPrepared(Prepared.newBuilder()
-                                    .setTxn(branch.txn)
-                                    .setRound(branch.round)
-                                    .setToken(branch.token)
-                                    .setRankUs(branch.rank.atUs())
-                                    .setUrgency(branch.urgency)
-                                    .setStaged(branch.request.getStaged())
-                                    .addAllOps(branch.ops())));
+            branch.promised = true;
+            tenure.log().record(Fact.newBuilder().setPrepared(branch.promise()));
         }
         branch.reachedGoal = true;
         reportDone(branch);
     }
 
     private void reportDone(Branch branch) {
-        Progress.Builder done =
-                branch.done().setFeedCursor(tenure.state().shelves().feed().cursor());
+        Progress.Builder done = branch.done(tenure.steadyUs())
+                .setFeedCursor(tenure.state().shelves().feed().cursor());
         if (branch.prepared) {
             done.addAllOps(branch.ops());
             tenure.log().afterCommit(() -> tell(done.build()));
@@ -316,8 +284,9 @@ public final class Participant {
         chains.committed(branch);
         resolve(branch, true);
         promises.leave(branch.txn);
-        for (Branch successor : branch.successors) {
+        for (Branch successor : List.copyOf(branch.successors)) {
             successor.predecessors.remove(branch);
+            successor.restsOn.remove(branch);
             checkGoal(successor);
         }
     }
@@ -330,7 +299,10 @@ public final class Participant {
             resolve(branch, false);
             branch.predecessors.forEach(predecessor -> predecessor.successors.remove(branch));
             for (Branch successor : branch.successors) {
-                if (successor.end == null) {
+                if (!successor.restsOn.contains(branch)) {
+                    successor.predecessors.remove(branch);
+                    tenure.agenda().soon(() -> checkGoal(successor));
+                } else if (successor.end == null) {
                     successor.end = successor.lost(successor.working().getBag(), "a transaction before it let go");
                     tell(successor.end);
                     doomed.add(successor);
@@ -358,10 +330,11 @@ public final class Participant {
             if (hold.sealed && (hold.writes || branch.prepared)) {
                 tenure.wakeups().signal(hold.bag);
             }
-            if (hold.device != null && commit && hold.writes) {
-                orders.commit(hold.device, hold.number, Orders.effort(branch));
-            } else if (hold.device != null && hold.wasAsked()) {
-                orders.release(hold.device, hold.number);
+            if (hold.part != null && commit && hold.writes) {
+                holds.remove(hold.part);
+                orders.commit(hold.part.device, hold.number(), Orders.effort(branch));
+            } else if (hold.part != null) {
+                sharing.leave(hold, !commit);
             }
         }
     }
@@ -383,5 +356,31 @@ public final class Participant {
 
     private void tell(Progress progress) {
         peers.send(progress.getTxn().getHome(), PeerMessage.newBuilder().setProgress(progress));
+    }
+
+    private final class News implements Ballots.Listener {
+        @Override
+        public void voted(Hold hold) {
+            admission.voted(hold);
+            checkGoal(hold.branch);
+        }
+
+        /** Once its home has been told that it is prepared, the branch may have committed on the vote that it had. */
+        @Override
+        public void needsAnotherPart(Hold reader) {
+            Branch branch = reader.branch;
+            if (!reader.reader || (branch.prepared && branch.reachedGoal)) {
+                stop(branch, branch.stop(Progress.Status.LOST, Reason.NOK, reader.bag, "the device withdrew its vote"));
+            } else {
+                branch.reachedGoal &= !branch.wantsVotes();
+                canvasser.move(branch, List.of(reader));
+                checkGoal(branch);
+            }
+        }
+
+        @Override
+        public void stop(Branch branch, Progress why) {
+            Participant.this.stop(branch, why);
+        }
     }
 }

@@ -89,7 +89,7 @@ final class Searches {
                 tenure.plan().source().getVersion());
         Seeker seeker = seekers.isEmpty() ? null : seekers.get(branch.txn);
         if (seeker == null || !seeker.question.equals(question)) {
-            Rationed bags = new Rationed(holds, tenure.indexer(), SHORT_TUPLES);
+            Rationed bags = new Rationed(holds.seenBy(branch), tenure.indexer(), SHORT_TUPLES);
             Finding finding = search(question, bags);
             if (bags.cutShort == null) {
                 return finding;
@@ -153,7 +153,7 @@ final class Searches {
             return new PutOff(
                     seeker.bag, "it waited behind other long searches of large bags; make the patterns narrower");
         }
-        Rationed bags = new Rationed(holds, tenure.indexer(), Integer.MAX_VALUE);
+        Rationed bags = new Rationed(holds.seenBy(branch), tenure.indexer(), Integer.MAX_VALUE);
         Finding finding = search(seeker.question, bags);
         seeker.unmet = finding instanceof Searched done && done.result() instanceof Matcher.Unmet unmet ? unmet : null;
         seeker.ruledOut = arrived;

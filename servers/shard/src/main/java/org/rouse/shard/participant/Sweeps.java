@@ -24,6 +24,7 @@ public final class Sweeps {
     private final Peers peers;
     private final Cells cells;
     private final Holds holds;
+    private final SharedVotes sharing;
     private final Collection<Branch> branches;
     private final BiConsumer<Branch, Progress> stop;
 
@@ -32,12 +33,14 @@ public final class Sweeps {
             Peers peers,
             Cells cells,
             Holds holds,
+            SharedVotes sharing,
             Collection<Branch> branches,
             BiConsumer<Branch, Progress> stop) {
         this.tenure = tenure;
         this.peers = peers;
         this.cells = cells;
         this.holds = holds;
+        this.sharing = sharing;
         this.branches = branches;
         this.stop = stop;
     }
@@ -51,8 +54,11 @@ public final class Sweeps {
                             branch,
                             branch.stop(
                                     Progress.Status.LOST, Reason.UNREACHABLE, hold.bag, "no gateway serves its cell"));
-                } else if (branch.end == null && hold.awaitsVote() && nowUs - hold.askedUs >= CROWDED_OUT_AFTER_US) {
-                    hold.askedUs = nowUs;
+                } else if (branch.end == null
+                        && hold.part != null
+                        && hold.awaitsVote()
+                        && nowUs - CROWDED_OUT_AFTER_US >= Math.max(hold.part.askedUs, hold.madeRoomUs)) {
+                    hold.madeRoomUs = nowUs;
                     makeRoomFor(hold);
                 }
             }
@@ -74,15 +80,15 @@ public final class Sweeps {
     /** Stops the branches that hold any of these bags. False if one is left, which is prepared and waits for its home. */
     public boolean vacate(Collection<String> bags) {
         for (String bag : bags) {
-            for (Hold hold : List.copyOf(holds.on(bag))) {
-                stop.accept(hold.branch, hold.branch.lost(bag, "the site is changing"));
+            for (Hold hold : holds.allOn(bag)) { stop.accept(hold.branch, hold.branch.lost(bag, "the site is changing"));
             }
         }
-        return bags.stream().allMatch(bag -> holds.on(bag).isEmpty());
+        return bags.stream().allMatch(bag -> holds.allOn(bag).isEmpty());
     }
 
     /** Stops the branches that hold a bag which the new version of the site has changed or dropped. */
     public void followPlan() {
+        sharing.followPlan();
         for (Branch branch : List.copyOf(branches)) {
             for (Hold hold : branch.holds.values()) {
                 if (!tenure.plan().owns(hold.bag)
@@ -109,7 +115,7 @@ public final class Sweeps {
     /** Later parts of a chain that overtook this one may have left the device no room for it, and they wait for it. */
     private void makeRoomFor(Hold hold) {
         List<Hold> later = holds.on(hold.bag).stream()
-                .filter(other -> other.number > hold.number && other.branch.predecessors.contains(hold.branch))
+                .filter(other -> other.number() > hold.number() && other.branch.predecessors.contains(hold.branch))
                 .toList();
         if (!hold.hasVoted() && later.stream().anyMatch(Hold::hasVoted)) {
             hold.crowdedOut = true;

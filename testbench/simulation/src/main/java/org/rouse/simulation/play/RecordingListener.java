@@ -42,7 +42,7 @@ public final class RecordingListener implements NodeListener {
     public void numbered(TxnId txn, List<PartId> parts) {
         String id = id(txn);
         for (PartId part : parts) {
-            recorder.write(new RecordLine.Numbered(id, part.getDevice(), part.getNumber()));
+            recorder.write(new RecordLine.Numbered(id, part.getDevice(), part.getNumber(), part.getShared()));
         }
     }
 

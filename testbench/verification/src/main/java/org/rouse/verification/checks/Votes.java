@@ -3,7 +3,9 @@ package org.rouse.verification.checks;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.Op;
@@ -71,9 +73,17 @@ public final class Votes {
     /** A wipe ends a lock unseen, so a commit may still rest on the vote. */
     static void lockedAtDecision(History history, Findings findings) {
         for (DeviceHistory device : history.devices()) {
+            Map<Long, Part> firstByNumber = new HashMap<>();
             for (Part part : device.parts()) {
                 Lock lock = part.lock();
                 Attempt attempt = part.commit().attempt();
+                Part first = part.number() == 0 ? null : firstByNumber.putIfAbsent(part.number(), part);
+                if (first != null && !(onlyReadsSensors(first) && onlyReadsSensors(part))) {
+                    findings.add(
+                            "one vote of " + device.name() + " served two commits, and not only to read its sensors",
+                            first.commit().attempt(),
+                            attempt);
+                }
                 if (lock == null) {
                     findings.add(
                             device.name() + " had not locked its part when " + attempt.txn() + " committed", attempt);
@@ -82,5 +92,11 @@ public final class Votes {
                 }
             }
         }
+    }
+
+    private static boolean onlyReadsSensors(Part part) {
+        return part.ops().stream()
+                .allMatch(op -> op.verb() == Op.Verb.NONE
+                        || (op.verb() == Op.Verb.RD && part.device().role(op.tuple()) == Point.Role.SENSOR));
     }
 }

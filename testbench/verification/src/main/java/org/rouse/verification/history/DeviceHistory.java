@@ -33,6 +33,9 @@ public final class DeviceHistory {
     private boolean blank;
     private boolean interrupted;
 
+    /** A lock that serves several transactions has its lines once for each. */
+    private record LockKey(long number, @Nullable String txn) {}
+
     DeviceHistory(Device spec) {
         this.spec = spec;
     }
@@ -131,7 +134,7 @@ public final class DeviceHistory {
         Map<String, Part> partsByTxn = new HashMap<>();
         parts.forEach(part -> partsByTxn.put(part.commit().attempt().txn(), part));
         parts.forEach(part -> part.ops().forEach(this::noteClaim));
-        Map<Object, Lock> held = new HashMap<>();
+        Map<LockKey, Lock> held = new HashMap<>();
         for (DeviceLine line : lines) {
             Part part = line.txn() == null ? null : partsByTxn.get(line.txn());
             switch (line.event()) {
@@ -172,7 +175,7 @@ public final class DeviceHistory {
     }
 
     // A device may name a lock again when it finds it in flash after a power cut.
-    private void lock(DeviceLine line, @Nullable Part part, Map<Object, Lock> held, long slackUs) {
+    private void lock(DeviceLine line, @Nullable Part part, Map<LockKey, Lock> held, long slackUs) {
         Lock lock = new Lock(line);
         if (held.putIfAbsent(lockKey(line), lock) == null) {
             locks.add(lock);
@@ -182,8 +185,8 @@ public final class DeviceHistory {
         }
     }
 
-    private static Object lockKey(DeviceLine line) {
-        return line.number() == 0 && line.txn() != null ? line.txn() : Long.valueOf(line.number());
+    private static LockKey lockKey(DeviceLine line) {
+        return new LockKey(line.number(), line.txn());
     }
 
     private static void file(Map<String, List<DeviceLine>> byPoint, DeviceLine line) {

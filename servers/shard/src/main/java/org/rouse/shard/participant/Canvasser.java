@@ -1,0 +1,164 @@
+package org.rouse.shard.participant;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.PartId;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Numbered;
+
+/**
+ * Gets a branch the votes that it needs, and keeps those of sensors fresh.
+ *
+ * <p>Each vote has its own age. Only those that are about to grow too old are asked for again, and only once the branch
+ * is close to its goal, so that a long round asks a sensor twice and not every second.
+ */
+final class Canvasser {
+    /** A branch is close to its goal when no more than one in so many of its devices have yet to vote. */
+    private static final int STRAGGLERS_ONE_IN = 20;
+
+    /** How long asking again may take: this for the slowest path, and a share of the channel for each sensor. */
+    private static final long ASKING_US = 400_000;
+
+    private static final long ASKING_US_A_SENSOR = 2_000;
+
+    private final Tenure tenure;
+    private final Holds holds;
+    private final Orders orders;
+    private final Offers offers;
+    private final SharedVotes sharing;
+
+    Canvasser(Tenure tenure, Holds holds, Orders orders, Offers offers, SharedVotes sharing) {
+        this.tenure = tenure;
+        this.holds = holds;
+        this.orders = orders;
+        this.offers = offers;
+        this.sharing = sharing;
+    }
+
+    /** Logs a number for each of these holds of one branch, and asks the devices whose votes are not at hand. */
+    void ask(Branch branch, List<Hold> unasked) {
+        if (unasked.isEmpty()) {
+            return;
+        }
+        Numbered.Builder numbered = Numbered.newBuilder().setTxn(branch.txn);
+        for (Hold hold : unasked) {
+            NumberedPart part = hold.part != null ? hold.part : partFor(hold);
+            numbered.addParts(PartId.newBuilder()
+                    .setDevice(hold.bag)
+                    .setNumber(part.number)
+                    .setShared(part.wasAsked()));
+        }
+        tenure.log().record(Fact.newBuilder().setNumbered(numbered));
+        for (Hold hold : unasked) {
+            NumberedPart part = requireNonNull(hold.part);
+            if (!part.wasAsked()) {
+                askFirst(hold, part);
+            } else if (!part.offered && isAging(part, branch, 1)) {
+                askAgain(hold, part);
+            }
+        }
+    }
+
+    /** Whether the branch has every vote, and none is too old. If not, this asks again for those that need it by now. */
+    boolean review(Branch branch) {
+        int devices = 0;
+        int missing = 0;
+        int sensors = 0;
+        for (Hold hold : branch.holds.values()) {
+            devices += hold.device == null ? 0 : 1;
+            missing += hold.device == null || hold.hasVoted() ? 0 : 1;
+            sensors += hold.senses ? 1 : 0;
+        }
+        if (missing == 0
+                && branch.predecessors.isEmpty()
+                && branch.voteAgeUs(tenure.steadyUs()) <= branch.request.getOldestVoteUs()) {
+            return true;
+        }
+        if (sensors > 0
+                && missing <= devices / STRAGGLERS_ONE_IN
+                && branch.predecessors.stream().allMatch(Branch::hasVotes)) {
+            return refresh(branch, sensors) && review(branch);
+        }
+        return false;
+    }
+
+    /** Gives readers other parts in place of the ones that they have. Their transactions' other votes stand. */
+    void move(Branch branch, List<Hold> readers) {
+        readers.forEach(reader -> sharing.leave(reader, false));
+        branch.promised = false;
+        ask(branch, readers);
+    }
+
+    /** True if a reader has moved, perhaps to a part whose vote is in. */
+    private boolean refresh(Branch branch, int sensors) {
+        List<Hold> moving = new ArrayList<>(0);
+        for (Hold hold : branch.holds.values()) {
+            NumberedPart part = hold.part;
+            if (hold.senses && part != null && isAging(part, branch, sensors)) {
+                if (part.offered && part.served.size() > 1) {
+                    sharing.close(part);
+                    moving.add(hold);
+                } else {
+                    askAgain(hold, part);
+                }
+            }
+        }
+        if (!moving.isEmpty()) {
+            move(branch, moving);
+        }
+        return !moving.isEmpty();
+    }
+
+    private NumberedPart partFor(Hold reader) {
+        DeviceSpec sensor = requireNonNull(reader.device);
+        boolean busy = sharing.read(sensor);
+        long number = holds.nextNumber(reader.bag);
+        boolean offered = offers.wouldServe(reader, number);
+        NumberedPart part = offered ? null : sharing.find(reader, agingSinceUs(reader.branch, 1));
+        if (part == null) {
+            part = holds.newPart(sensor, number);
+            part.open = true;
+            part.kept = busy && !offered;
+        }
+        holds.serve(reader, part);
+        return part;
+    }
+
+    private void askFirst(Hold hold, NumberedPart part) {
+        part.firstAskedUs = tenure.steadyUs();
+        part.urgency = hold.branch.urgency;
+        if (!offers.voteFor(hold, part)) {
+            part.effects = hold.reader ? sharing.toLock(hold) : hold.toVoteOn();
+            send(hold, part);
+        }
+    }
+
+    /** A prepare takes the place of an offer, which locked the very reading, and locks only what its one hold needs. */
+    private void askAgain(Hold hold, NumberedPart part) {
+        if (part.offered && part.served.size() == 1) {
+            part.effects = List.copyOf(hold.toVoteOn());
+        }
+        send(hold, part);
+    }
+
+    private void send(Hold hold, NumberedPart part) {
+        part.effort = Orders.effort(hold.branch);
+        part.asked(tenure.steadyUs());
+        tenure.trace().called(hold.branch.txn, hold.bag, part.number);
+        orders.ask(part);
+    }
+
+    private boolean isAging(NumberedPart part, Branch branch, int sensors) {
+        return part.hasVote() && !part.awaitsAnswer() && part.vouchedUs() < agingSinceUs(branch, sensors);
+    }
+
+    /** A vote from before this time would be too old by the time that others had been asked again. */
+    private long agingSinceUs(Branch branch, int sensors) {
+        long oldestUs = branch.request.getOldestVoteUs();
+        return tenure.steadyUs() - oldestUs + Math.min(oldestUs / 2, ASKING_US + sensors * ASKING_US_A_SENSOR);
+    }
+}

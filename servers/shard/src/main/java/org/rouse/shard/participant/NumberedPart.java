@@ -1,0 +1,143 @@
+package org.rouse.shard.participant;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.Effort;
+import org.rouse.messages.proto.Urgency;
+import org.rouse.messages.proto.Vote;
+import org.rouse.rules.matching.Effect;
+import org.rouse.tuples.Condition;
+import org.rouse.tuples.Entry;
+import org.rouse.tuples.Pattern;
+import org.rouse.tuples.Tuple;
+
+/**
+ * One number of one device: what the device locks under it, and what it has said.
+ *
+ * <pre>
+ * reserved --> asked --ok--> voted --grown old--> asked again, and its vote stands meanwhile --ok--> voted
+ * reserved --an offer--> voted --grown old--> asked, with no vote, since a prepare ends an offer
+ * </pre>
+ *
+ * <p>A part that only reads sensors can serve many holds. Any other serves one.
+ */
+final class NumberedPart {
+    private static final int NOT_YET = -1;
+
+    final DeviceSpec device;
+    final long number;
+    final List<Hold> served = new ArrayList<>(1);
+
+    /** What the device is asked to lock, and for whom it was last asked. */
+    List<Effect> effects = List.of();
+
+    Effort effort = Effort.getDefaultInstance();
+    Urgency urgency = Urgency.NORMAL;
+
+    /** Whether further readers may use its vote. */
+    boolean open;
+
+    /** Whether it outlasts its readers, because more are likely to come. */
+    boolean kept;
+
+    /** Whether a prepare need not wait for the log. One that ends an offer must: a decision may rest on that offer. */
+    boolean logged;
+
+    /** Whether the vote is a lock that the device took unasked. */
+    boolean offered;
+
+    /** An {@code ok} that counts once the log has the samples that came before it. */
+    @Nullable
+    Vote earlyVote;
+
+    long firstAskedUs;
+    long askedUs;
+    long endsUs;
+
+    /** Whether two gateway sessions have had this ask. The second may repeat an answer from before its own wait. */
+    boolean resent;
+
+    private int ask = NOT_YET;
+    private boolean awaitsAnswer;
+    private boolean voted;
+    private long vouchedUs;
+
+    NumberedPart(DeviceSpec device, long number) {
+        this.device = device;
+        this.number = number;
+    }
+
+    /** A kept part starts with a second ask, which the gateway cannot answer from a lock that was taken unasked. */
+    void asked(long nowUs) {
+        ask = wasAsked() ? ask + 1 : kept ? 1 : 0;
+        askedUs = nowUs;
+        awaitsAnswer = true;
+        voted &= !offered;
+        logged &= !offered;
+        offered = false;
+        resent = false;
+    }
+
+    /** The device held the lock at that time or later. */
+    void vouched(long atUs) {
+        ask = Math.max(ask, 0);
+        awaitsAnswer = false;
+        voted = true;
+        vouchedUs = atUs;
+    }
+
+    int ask() {
+        return ask;
+    }
+
+    boolean wasAsked() {
+        return ask != NOT_YET;
+    }
+
+    boolean awaitsAnswer() {
+        return awaitsAnswer;
+    }
+
+    boolean hasVote() {
+        return voted;
+    }
+
+    long vouchedUs() {
+        return vouchedUs;
+    }
+
+    /** Whether a device that keeps this lock thereby meets all of a reader's lines. */
+    boolean serves(Hold reader) {
+        for (Effect wanted : reader.effects) {
+            if (effects.stream().noneMatch(locked -> implies(locked, wanted))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean implies(Effect locked, Effect wanted) {
+        if (locked instanceof Effect.Read read && read.pattern().equals(exactly(read.entry()))) {
+            Tuple reading = read.entry().tuple();
+            return wanted instanceof Effect.Absent absent
+                    ? absent.pattern().conditions().get(0).accepts(reading.get(0))
+                            && !absent.pattern().fits(reading)
+                    : ((Effect.Read) wanted).pattern().fits(reading);
+        }
+        return locked instanceof Effect.Read read
+                ? wanted instanceof Effect.Read other && read.pattern().equals(other.pattern())
+                : locked.equals(wanted);
+    }
+
+    /** A lock on the very reading. */
+    static Effect.Read pin(String device, Entry reading) {
+        return new Effect.Read(device, reading, exactly(reading));
+    }
+
+    private static Pattern exactly(Entry reading) {
+        return new Pattern(
+                reading.tuple().fields().stream().map(Condition::equalTo).toList());
+    }
+}

@@ -1,0 +1,150 @@
+package org.rouse.shard.participant;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.Urgency;
+import org.rouse.rules.matching.Effect;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.tuples.Entry;
+
+/**
+ * Lets one lock of a sensor serve all who read it, and ends the parts that serve nobody any more.
+ *
+ * <p>A reader joins a part that is open and whose lock implies its own lines. A part closes as soon as a sample breaks it
+ * or its device withdraws, so nobody joins after that. The lock of a sensor that is read often is kept between its readers.
+ */
+final class SharedVotes {
+    /** No reader joins a lock that it could keep for longer, which leaves half of the 30 s for a release to get through. */
+    private static final long LONGEST_LOCK_US = 15_000_000;
+
+    /** Readers with the longest deadline share a lock only if they come together. */
+    private static final long TOGETHER_US = 1_000_000;
+
+    /** A device remembers each number from its lowest lock up, and has room for only so many. */
+    private static final int MOST_NUMBERS_AHEAD = 16;
+
+    /** Beyond so many locks on one sensor, the next is of the very reading, which serves any pattern. */
+    private static final int MOST_PATTERNS = 3;
+
+    private static final int READS_THAT_MAKE_IT_BUSY = 3;
+    private static final long BUSY_GAP_US = 1_500_000;
+
+    /** A round that has let go is followed by the next within a trip to its home. */
+    private static final long KEPT_FOR_A_RETRY_US = 20_000;
+
+    private final Tenure tenure;
+    private final Holds holds;
+    private final Orders orders;
+    private final Map<String, Demand> demands = new HashMap<>();
+
+    /** The reads of one sensor that have followed each other closely, with no sample between. */
+    private static final class Demand {
+        long sample;
+        long lastUs;
+        int reads;
+    }
+
+    SharedVotes(Tenure tenure, Holds holds, Orders orders) {
+        this.tenure = tenure;
+        this.holds = holds;
+        this.orders = orders;
+    }
+
+    /** Counts a read, and says whether the sensor is busy. */
+    boolean read(DeviceSpec sensor) {
+        Demand demand = demands.computeIfAbsent(sensor.getName(), any -> new Demand());
+        long sample = tenure.state().device(sensor.getName()).loggedSample();
+        boolean follows = demand.sample == sample && tenure.steadyUs() - demand.lastUs <= BUSY_GAP_US;
+        demand.reads = follows ? Math.min(demand.reads + 1, READS_THAT_MAKE_IT_BUSY) : 1;
+        demand.sample = sample;
+        demand.lastUs = tenure.steadyUs();
+        return demand.reads == READS_THAT_MAKE_IT_BUSY && sensor.getOnDemand();
+    }
+
+    /** The newest part that the reader may join. An offer cannot be asked again under others, so it must be recent. */
+    @Nullable
+    NumberedPart find(Hold reader, long offeredSinceUs) {
+        List<NumberedPart> parts = holds.parts(reader.bag);
+        for (int index = parts.size() - 1; index >= 0; index--) {
+            NumberedPart part = parts.get(index);
+            long ageUs = tenure.steadyUs() - part.firstAskedUs;
+            if (part.open
+                    && (ageUs <= TOGETHER_US || ageUs + reader.branch.request.getLeftUs() <= LONGEST_LOCK_US)
+                    && !(part.offered && part.vouchedUs() < offeredSinceUs)
+                    && (part.hasVote() || part.urgency == Urgency.SAFETY || reader.branch.urgency != Urgency.SAFETY)
+                    && holds.nextNumber(reader.bag) - part.number <= MOST_NUMBERS_AHEAD
+                    && part.serves(reader)) {
+                return part;
+            }
+        }
+        return null;
+    }
+
+    /** What to lock for a reader that has found no part to join. */
+    List<Effect> toLock(Hold reader) {
+        if (holds.parts(reader.bag).stream().filter(part -> part.open).count() <= MOST_PATTERNS) {
+            return List.copyOf(reader.effects);
+        }
+        return reader.effects.stream().map(this::pinned).distinct().toList();
+    }
+
+    /** The hold needs its part no more. {@code mayRetry} is whether its transaction could soon be back. */
+    void leave(Hold hold, boolean mayRetry) {
+        NumberedPart part = requireNonNull(hold.part);
+        part.served.remove(hold);
+        hold.part = null;
+        long forUs = !part.open ? 0 : part.kept ? BUSY_GAP_US : mayRetry ? KEPT_FOR_A_RETRY_US : 0;
+        if (!part.served.isEmpty() || forUs > 0) {
+            tenure.trace().released(hold.bag, part.number);
+        }
+        part.endsUs = tenure.steadyUs() + forUs;
+        if (forUs == 0) {
+            endIfUnused(part);
+        } else if (part.served.isEmpty()) {
+            tenure.agenda().after(forUs, () -> {
+                if (part.open && tenure.steadyUs() >= part.endsUs) {
+                    endIfUnused(part);
+                }
+            });
+        }
+    }
+
+    /** Nobody else may use its vote. */
+    void close(NumberedPart part) {
+        if (part.open) {
+            part.open = false;
+            endIfUnused(part);
+        }
+    }
+
+    void followPlan() {
+        demands.keySet().retainAll(tenure.plan().devices().keySet());
+        holds.allParts().stream()
+                .filter(part -> !part.device.equals(tenure.plan().devices().get(part.device.getName())))
+                .forEach(this::close);
+    }
+
+    private Effect pinned(Effect effect) {
+        if (effect instanceof Effect.Read read) {
+            Iterator<Entry> shown = tenure.state().shelves().find(read.bag(), read.pattern());
+            return shown.hasNext() ? NumberedPart.pin(read.bag(), shown.next()) : read;
+        }
+        return effect;
+    }
+
+    private void endIfUnused(NumberedPart part) {
+        if (part.served.isEmpty()) {
+            part.open = false;
+            holds.remove(part);
+            if (part.wasAsked()) {
+                orders.release(part.device, part.number);
+            }
+        }
+    }
+}
