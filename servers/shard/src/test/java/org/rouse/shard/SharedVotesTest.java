@@ -49,7 +49,7 @@ class SharedVotesTest {
         campus.pass(100);
 
         assertThat(replies).allMatch(reply -> decision(reply).getOutcome() == COMMITTED);
-        assertThat(prepares()).hasSize(5);
+        assertThat(prepares()).hasSize(4);
     }
 
     @Test
