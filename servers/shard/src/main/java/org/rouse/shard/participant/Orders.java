@@ -139,13 +139,14 @@ final class Orders {
     }
 
     private ShardItem.Builder prepare(NumberedPart part) {
-DeviceState state = tenure.state().device(part.device.getName());
+        DeviceState state = tenure.state().device(part.device.getName());
         Prepare.Builder prepare = Prepare.newBuilder()
                 .setNumber(part.number)
                 .setAsk(part.ask())
                 .setEffort(part.effort)
                 .setKept(part.kept);
-        part.effects.forEach(effect -> prepare.addOps(state.onDevice(DeviceLines.op(part.device, effect, part.urgency))));
+        part.effects.forEach(
+                effect -> prepare.addOps(state.onDevice(DeviceLines.op(part.device, effect, part.urgency))));
         return ShardItem.newBuilder().setPrepare(prepare);
     }
 

@@ -79,7 +79,8 @@ public final class Participant {
         Ballots ballots = new Ballots(tenure, holds, orders, reach, sharing, new News());
         Offers offers = new Offers(tenure, holds, ballots);
         canvasser = new Canvasser(tenure, holds, orders, offers, sharing);
-        devices = new Devices(tenure, holds, orders, reach, ballots, offers, new Nameplates(tenure, cells), this::reportSettled);
+        devices = new Devices(
+                tenure, holds, orders, reach, ballots, offers, new Nameplates(tenure, cells), this::reportSettled);
         sweeps = new Sweeps(tenure, peers, cells, holds, sharing, branches.values(), this::stop);
     }
 

@@ -80,7 +80,8 @@ public final class Sweeps {
     /** Stops the branches that hold any of these bags. False if one is left, which is prepared and waits for its home. */
     public boolean vacate(Collection<String> bags) {
         for (String bag : bags) {
-            for (Hold hold : holds.allOn(bag)) { stop.accept(hold.branch, hold.branch.lost(bag, "the site is changing"));
+            for (Hold hold : holds.allOn(bag)) {
+                stop.accept(hold.branch, hold.branch.lost(bag, "the site is changing"));
             }
         }
         return bags.stream().allMatch(bag -> holds.allOn(bag).isEmpty());
