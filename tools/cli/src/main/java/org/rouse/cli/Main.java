@@ -33,6 +33,7 @@ import org.rouse.cli.scenarios.FaultsCommand;
 import org.rouse.cli.scenarios.GenerateCommand;
 import org.rouse.cli.scenarios.HostCommand;
 import org.rouse.cli.scenarios.RunCommand;
+import org.rouse.cli.scenarios.ShardBenchCommand;
 import org.rouse.cli.scenarios.SimCommand;
 import org.rouse.cli.scenarios.SoakCommand;
 import org.rouse.cli.scenarios.VerifyCommand;
@@ -113,6 +114,7 @@ public final class Main {
         commands.put("faults", FaultsCommand.class);
         commands.put("sim", SimCommand.class);
         commands.put("soak", SoakCommand.class);
+        commands.put("shard-bench", ShardBenchCommand.class);
         commands.put("verify", VerifyCommand.class);
         commands.put("help", HelpCommand.class);
         return commands;

@@ -17,6 +17,8 @@ import org.rouse.tuples.Value;
 
 class BusyDoorTest {
     private static final int BADGES = 20;
+    /** A firing that begins only once the one before is proposed overlaps it by no more than this. */
+    private static final long LONGEST_COMMIT_US = 10_000;
 
     @TempDir
     Path folder;
@@ -30,7 +32,7 @@ class BusyDoorTest {
         assertThat(played.attempts("admit")).hasSize(BADGES);
         assertThat(IntStream.range(1, BADGES)
                         .filter(at ->
-                                commits.get(at).begunUs() < commits.get(at - 1).decidedUs()))
+                                commits.get(at).begunUs() < commits.get(at - 1).decidedUs() - LONGEST_COMMIT_US))
                 .hasSizeGreaterThan(BADGES / 2);
     }
 

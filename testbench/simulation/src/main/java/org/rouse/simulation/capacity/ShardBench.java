@@ -1,0 +1,111 @@
+package org.rouse.simulation.capacity;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.rouse.coordinator.plans.Packing;
+import org.rouse.coordinator.plans.PlanCompiler;
+import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.messages.proto.ToGateway;
+import org.rouse.platform.VirtualClock;
+import org.rouse.scenario.Scenario;
+import org.rouse.scenario.Stimulus;
+import org.rouse.site.Device;
+import org.rouse.site.Point;
+
+/** Plays the stimuli of a one-building scenario to its shard alone, as fast as it will go, and says what they cost. */
+public final class ShardBench {
+    private static final long SETTLING_US = 2_000_000;
+    private static final long LAP_US = 10_000_000;
+
+    private final Scenario scenario;
+    private final VirtualClock clock;
+    private final Map<String, WiredGateway> gateways = new HashMap<>();
+    private final LoneShard shard;
+
+    /** What one stretch of the scenario cost the leader's loop and the log's. */
+    public record Lap(long commits, long aborts, long leaderNs, long logNs, long messages, long loggedBytes) {
+        Lap since(Lap start) {
+            return new Lap(
+                    commits - start.commits,
+                    aborts - start.aborts,
+                    leaderNs - start.leaderNs,
+                    logNs - start.logNs,
+                    messages - start.messages,
+                    loggedBytes - start.loggedBytes);
+        }
+    }
+
+    /** Throws {@link IllegalArgumentException} unless the site has one building. */
+    public ShardBench(Scenario scenario, LongSupplier stopwatchNs) {
+        if (scenario.site().buildings().size() != 1) {
+            throw new IllegalArgumentException("the site must have one building; generate it with --buildings 1");
+        }
+        this.scenario = scenario;
+        clock = new VirtualClock(scenario.settings().start().toEpochMilli() * 1000);
+        BuildingPlan plan = Packing.plan(PlanCompiler.compile(scenario.site(), 1, List.of(), List.of(), List.of())
+                .changedPlans()
+                .get(0));
+        shard = new LoneShard(plan, clock, stopwatchNs, this::deliver);
+        SplittableRandom random = new SplittableRandom(scenario.settings().seed());
+        plan.getCellsList().forEach(cell -> {
+            String name = cell.getGateway();
+            gateways.put(name, new WiredGateway(name, clock, random, message -> shard.hear(name, message)));
+        });
+    }
+
+    /** Tells of every ten seconds of the scenario. */
+    public void play(Consumer<Lap> laps) {
+        clock.advance(SETTLING_US);
+        for (Device device : scenario.site().devices()) {
+            for (Point point : device.points()) {
+                if (point.role() == Point.Role.SENSOR && point.initial() != null) {
+                    gateway(device.name()).report(device.name(), point.name(), point.initial(), false);
+                }
+            }
+        }
+        clock.advance(SETTLING_US);
+        long zeroUs = clock.nowUs();
+        List<Stimulus> stimuli = scenario.stimuli();
+        int next = 0;
+        while (next < stimuli.size()) {
+            long endUs = (stimuli.get(next).atUs() / LAP_US + 1) * LAP_US;
+            clock.advance(zeroUs + stimuli.get(next).atUs() - clock.nowUs());
+            Lap start = totals();
+            for (; next < stimuli.size() && stimuli.get(next).atUs() < endUs; next++) {
+                Stimulus stimulus = stimuli.get(next);
+                clock.advance(zeroUs + stimulus.atUs() - clock.nowUs());
+                gateway(stimulus.device()).report(stimulus.device(), stimulus.point(), stimulus.value(), true);
+            }
+            clock.advance(next < stimuli.size() ? 0 : SETTLING_US);
+            laps.accept(totals().since(start));
+        }
+    }
+
+    private Lap totals() {
+        return new Lap(
+                shard.commits,
+                shard.aborts,
+                shard.leadersLoop.busyNs(),
+                shard.logsLoop.busyNs(),
+                shard.messages,
+                shard.loggedBytes);
+    }
+
+    private WiredGateway gateway(String device) {
+        return requireNonNull(
+                gateways.get(requireNonNull(scenario.site().device(device)).cell()));
+    }
+
+    /** What a gateway is told as another cell's backup is of no use here. */
+    private void deliver(String node, ToGateway message) {
+        if (node.equals(message.getCell())) {
+            requireNonNull(gateways.get(node)).receive(message);
+        }
+    }
+}

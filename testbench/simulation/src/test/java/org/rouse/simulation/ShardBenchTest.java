@@ -1,0 +1,30 @@
+package org.rouse.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.rouse.scenario.Fault;
+import org.rouse.scenario.Scenario;
+import org.rouse.scenario.generation.Generator;
+import org.rouse.scenario.generation.Recipe;
+import org.rouse.scenario.generation.Workload;
+import org.rouse.simulation.capacity.ShardBench;
+
+class ShardBenchTest {
+    @Test
+    void theBenchCommitsEveryExpectedFiringOnce() {
+        Scenario scenario =
+                Generator.generate(new Recipe(Workload.CAMPUS_PEAK, 3, 1, 1, 20, null, Fault.Action.KILL, 0, 1));
+        List<ShardBench.Lap> laps = new ArrayList<>();
+        new ShardBench(scenario, new AtomicLong()::incrementAndGet).play(laps::add);
+
+        assertThat(laps).allMatch(lap -> lap.aborts() == 0 && lap.leaderNs() > 0);
+        assertThat(laps.stream().mapToLong(ShardBench.Lap::commits).sum())
+                .isEqualTo(scenario.stimuli().stream()
+                        .mapToLong(stimulus -> stimulus.expects().size())
+                        .sum());
+    }
+}

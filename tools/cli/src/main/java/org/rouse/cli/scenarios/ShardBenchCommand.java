@@ -1,0 +1,43 @@
+package org.rouse.cli.scenarios;
+
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.rouse.scenario.ScenarioFolder;
+import org.rouse.simulation.capacity.ShardBench;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "shard-bench", description = "Time one building's shard on a scenario, with no radio, network or disk.")
+@SuppressWarnings("NullAway.Init")
+public final class ShardBenchCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "SCENARIO", description = "A scenario folder whose site has one building.")
+    private Path folder;
+
+    @Spec
+    private CommandSpec spec;
+
+    @Override
+    public Integer call() {
+        new ShardBench(ScenarioFolder.load(folder), System::nanoTime).play(this::print);
+        return 0;
+    }
+
+    private void print(ShardBench.Lap lap) {
+        double commits = Math.max(1, lap.commits());
+        spec.commandLine()
+                .getOut()
+                .println(String.format(
+                        Locale.ROOT,
+                        "%d commits, %d aborts; a commit takes %.1f us of the leader and %.1f us of the log's loop,"
+                                + " %.1f messages and %.0f bytes of log",
+                        lap.commits(),
+                        lap.aborts(),
+                        lap.leaderNs() / commits / 1000,
+                        lap.logNs() / commits / 1000,
+                        lap.messages() / commits,
+                        lap.loggedBytes() / commits));
+    }
+}
