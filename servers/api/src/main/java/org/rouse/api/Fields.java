@@ -12,14 +12,17 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.rules.Names;
+import org.rouse.rules.Spelling;
 
 /** The named values of a JSON body or a query. A name that is not known is a mistake: it may be a misspelt one. */
 final class Fields {
     private static final int WHY_CHARS = 1_000;
+    private static final Set<String> NAMING_FIELDS = Set.of("name", "search", "building", "device", "rule");
     private static final ObjectReader READER =
             new ObjectMapper(Json.FACTORY).reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
@@ -74,11 +77,13 @@ final class Fields {
 
     @Nullable
     String optionalText(String name) {
-        return values.hasNonNull(name) ? textOf(name, values.get(name)) : null;
+        String text = values.hasNonNull(name) ? textOf(name, values.get(name)) : null;
+        return text != null && NAMING_FIELDS.contains(name) ? Spelling.composed(text) : text;
     }
 
     /** The name of a bag or a device. */
-    static String name(String name) {
+    static String name(String typed) {
+        String name = Spelling.composed(typed);
         String flaw = Names.flaw(name);
         if (flaw != null) {
             throw Rejection.invalid("the name " + Names.quoted(name) + " " + flaw);

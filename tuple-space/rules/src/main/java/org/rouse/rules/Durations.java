@@ -6,7 +6,7 @@ import java.util.List;
 import org.antlr.v4.runtime.Token;
 
 /** Times as rules write them, such as 500ms, 1.5s or 10m. */
-final class Durations {
+public final class Durations {
     private static final int MOST_CHARS = 20;
     private static final List<Unit> LARGEST_FIRST = List.of(
             new Unit("d", 86_400_000),
@@ -40,7 +40,7 @@ final class Durations {
         throw new SyntaxException(token.getLine(), Names.quoted(text) + " is not a time; units are ms, s, m, h and d");
     }
 
-    static String print(Duration duration) {
+    public static String print(Duration duration) {
         long ms = duration.toMillis();
         Unit unit = LARGEST_FIRST.stream()
                 .filter(candidate -> ms % candidate.ms() == 0)

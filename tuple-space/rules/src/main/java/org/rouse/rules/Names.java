@@ -2,6 +2,7 @@ package org.rouse.rules;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.apache.commons.text.similarity.DamerauLevenshteinDistance;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ public final class Names {
 
     /** The built-in bag of (device, state). Each building has its own share of it; see {@link #health}. */
     public static final String HEALTH = "health";
+
+    private static final Pattern MIXED_ALPHABETS =
+            Pattern.compile("\\p{IsLatin}\\p{IsCyrillic}|\\p{IsCyrillic}\\p{IsLatin}");
 
     private Names() {}
 
@@ -63,31 +67,36 @@ public final class Names {
             return "is longer than " + Limits.NAME_CHARS + " characters";
         }
         boolean partStarts = true;
-        for (int i = 0; i < name.length(); i++) {
-            char c = name.charAt(i);
+        boolean latin = true;
+        for (int i = 0; i < name.length(); i = name.offsetByCodePoints(i, 1)) {
+            int c = name.codePointAt(i);
             if (!isNameCharacter(c)) {
                 return String.format(
                         Locale.ROOT,
-                        "holds '%s' (U+%04X); a name has only a-z, A-Z, digits and - _ . : /",
-                        Character.toString(name.codePointAt(i)),
-                        name.codePointAt(i));
+                        "holds '%s' (U+%04X); a name has only letters, digits and - _ . : /",
+                        Character.toString(c),
+                        c);
             }
-            if (partStarts && !isWordCharacter(c)) {
-                return c == '/' ? "has an empty part" : "has a part that starts with '" + c + "'";
+            if (partStarts && !Character.isLetterOrDigit(c) && c != '_') {
+                return c == '/' ? "has an empty part" : "has a part that starts with '" + Character.toString(c) + "'";
             }
             partStarts = c == '/';
+            latin &= c <= 'z';
+        }
+        if (!latin && MIXED_ALPHABETS.matcher(name).find()) {
+            return "has Latin and Cyrillic letters in one word, which look alike and are not; type it again";
         }
         return partStarts ? "has an empty part" : null;
     }
 
     /** The first of the names that are nearest to a misspelt one, if any is near enough to be what was meant. */
     public static @Nullable String nearest(String misspelt, Iterable<String> names) {
-        String wanted = misspelt.toLowerCase(Locale.ROOT);
+        String wanted = Spelling.folded(misspelt);
         int mostEdits = Math.min(4, 1 + wanted.length() / 4);
         String nearest = null;
         for (String name : names) {
             if (mostEdits >= 0 && Math.abs(name.length() - wanted.length()) <= mostEdits) {
-                int edits = new DamerauLevenshteinDistance(mostEdits).apply(wanted, name.toLowerCase(Locale.ROOT));
+                int edits = new DamerauLevenshteinDistance(mostEdits).apply(wanted, Spelling.folded(name));
                 if (edits >= 0) {
                     nearest = name;
                     mostEdits = edits - 1;
@@ -95,6 +104,10 @@ public final class Names {
             }
         }
         return nearest;
+    }
+
+    public static boolean isOneEditFrom(String name, String other) {
+        return new DamerauLevenshteinDistance(1).apply(name, other) == 1;
     }
 
     /** "; did you mean NAME?" for the nearest name, or nothing. */
@@ -109,11 +122,17 @@ public final class Names {
         return "'" + shown.replaceAll("\\p{Cc}", "?") + "'";
     }
 
-    static boolean isWordCharacter(char c) {
-        return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || (c >= '0' && c <= '9') || c == '_';
+    /** Many scripts write vowels as marks, and some need the two joiners. */
+    static boolean isWordCharacter(int c) {
+        return Character.isLetterOrDigit(c)
+                || c == '_'
+                || Character.getType(c) == Character.NON_SPACING_MARK
+                || Character.getType(c) == Character.COMBINING_SPACING_MARK
+                || c == '\u200C'
+                || c == '\u200D';
     }
 
-    private static boolean isNameCharacter(char c) {
-        return isWordCharacter(c) || c == '-' || c == '.' || c == ':' || c == '/';
+    private static boolean isNameCharacter(int c) {
+        return c == '-' || c == '.' || c == ':' || c == '/' || isWordCharacter(c);
     }
 }

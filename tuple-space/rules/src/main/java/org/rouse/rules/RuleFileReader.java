@@ -109,7 +109,7 @@ final class RuleFileReader {
             if (loop.kind != null && !loop.kind.getText().equals("device")) {
                 throw new SyntaxException(number, "write for x in GLOB to go over zones, or for device x in GLOB");
             }
-            if (!variable.chars().allMatch(c -> Names.isWordCharacter((char) c) || c == '-')) {
+            if (!variable.codePoints().allMatch(c -> Names.isWordCharacter(c) || c == '-')) {
                 throw new SyntaxException(number, "a variable of for is a plain word, not " + Names.quoted(variable));
             }
             if (loops.size() == MOST_LOOPS

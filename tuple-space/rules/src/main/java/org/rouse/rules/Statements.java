@@ -21,7 +21,7 @@ final class Statements {
     private int start;
 
     Statements(String text) {
-        tokens = new CommonTokenStream(new RuleLexer(CharStreams.fromString(text)));
+        tokens = new CommonTokenStream(new ComposingLexer(text));
         parser = new ShallowParser(tokens);
         parser.removeErrorListeners();
         parser.setErrorHandler(new BailErrorStrategy());
@@ -79,6 +79,21 @@ final class Statements {
                 throw Unexpected.explain(failure);
             }
             throw e;
+        }
+    }
+
+    /** Gives names one form, however they were typed. A string is data, and stays as it is. */
+    private static final class ComposingLexer extends RuleLexer {
+        ComposingLexer(String text) {
+            super(CharStreams.fromString(text));
+        }
+
+        @Override
+        public Token emit() {
+            if (_type == NAME || _type == ANY_OF || _type == ALL_OF || _type == VARIABLE) {
+                setText(Spelling.composed(getText()));
+            }
+            return super.emit();
         }
     }
 

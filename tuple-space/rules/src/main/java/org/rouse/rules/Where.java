@@ -1,7 +1,6 @@
 package org.rouse.rules;
 
 import java.util.List;
-import java.util.Map;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.grammar.RuleLexer;
@@ -22,11 +21,6 @@ public record Where(List<Label> tests) {
                         .map(test -> new Label(
                                 text(test.heading), test.RELATION().getText().equals("="), text(test.text)))
                         .toList());
-    }
-
-    public boolean accepts(Map<String, String> labels) {
-        return tests.stream()
-                .allMatch(test -> labels.getOrDefault(test.heading, "").equals(test.text) == test.equal);
     }
 
     private static String text(Token token) {

@@ -96,7 +96,7 @@ class RuleTextTest {
             rd (1)                        | expected a name
             rd b//x (1)                   | empty part
             rd b/../x (1)                 | starts with '.'
-            rd b/büro (1)                 | U+00FC
+            rd b/r€m (1)                  | U+20AC
             rd b/* (1)                    | only put, for, rd any and rd all
             rd {lab}/x (1)                | no for gives a value
             get clock ("hour", _)         | only be read

@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import org.rouse.rules.Names;
+import org.rouse.rules.Spelling;
 
 /** A line of a table, read as its header: where each known column is, and the headings of the others. */
 final class Header {
@@ -103,9 +103,7 @@ final class Header {
     }
 
     // "Wake period (s)" is wake_period_s, and "Allowance (µA)" is allowance_ua.
-    private static String letters(String heading) {
-        return heading.toLowerCase(Locale.ROOT)
-                .replaceAll("[\u00B5\u03BC]", "u")
-                .replaceAll("[^\\p{L}\\p{N}]", "");
+    static String letters(String heading) {
+        return Spelling.folded(heading).replaceAll("[\u00B5\u03BC]", "u").replaceAll("[^\\p{L}\\p{M}\\p{N}]", "");
     }
 }

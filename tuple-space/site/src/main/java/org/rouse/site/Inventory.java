@@ -99,7 +99,7 @@ final class Inventory {
     private void readGateways(SiteFiles files) {
         List<Row> backedUp = new ArrayList<>();
         gatewayNames.setComplete(read(files, GATEWAY_TABLE, row -> {
-            String name = gatewayNames.declare(row);
+            String name = gatewayNames.declare(row, mistakes);
             gateways.add(new Gateway(name, row.has("backup") ? row.text("backup") : null, row.labels()));
             if (row.text("backup").equals(name)) {
                 throw row.bad("backup", "is the gateway itself; name another, or leave the cell empty");
@@ -117,7 +117,7 @@ final class Inventory {
         if (row.number() == 1) {
             labelHeadings.addAll(row.header().labels().keySet());
         }
-        String name = mistakes.cell(DEVICES, row, () -> deviceNames.declare(row), "");
+        String name = mistakes.cell(DEVICES, row, () -> deviceNames.declare(row, mistakes), "");
         Device device = new Device(
                 name,
                 mistakes.cell(DEVICES, row, () -> gatewayNames.referTo(row, "gateway"), ""),

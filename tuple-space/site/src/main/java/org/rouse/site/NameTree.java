@@ -3,6 +3,7 @@ package org.rouse.site;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -10,6 +11,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Glob;
 import org.rouse.rules.Names;
+import org.rouse.rules.Spelling;
 
 /** Names arranged by their parts, so that a glob or a misspelling costs what it passes and not the whole site. */
 final class NameTree {
@@ -23,6 +25,7 @@ final class NameTree {
     private static final class Node {
         final String path;
         final NavigableMap<String, Node> children = new TreeMap<>();
+        final NavigableMap<String, List<Node>> byFoldedPart = new TreeMap<>();
         boolean named;
 
         Node(String path) {
@@ -30,16 +33,32 @@ final class NameTree {
         }
     }
 
-    void add(String name) {
+    /** Returns the name, or zone, that is already there in another letter case, if any. */
+    @Nullable
+    String add(String name) {
+        String twin = null;
         Node node = root;
         int end = -1;
         for (String part : name.split("/", -1)) {
             end += part.length() + 1;
-            int length = end;
-            node = node.children.computeIfAbsent(part, absent -> new Node(name.substring(0, length)));
+            Node child = node.children.get(part);
+            if (child == null) {
+                child = new Node(name.substring(0, end));
+                node.children.put(part, child);
+                List<Node> alike =
+                        node.byFoldedPart.computeIfAbsent(Spelling.folded(part), absent -> new ArrayList<>(1));
+                alike.add(child);
+                twin = alike.size() > 1 ? alike.get(0).path : twin;
+            }
+            node = child;
         }
         node.named = true;
         names.add(name);
+        return twin;
+    }
+
+    static String spellAlike(String name, String twin) {
+        return name + " differs from " + twin + " in letter case; spell them alike, or give them different names";
     }
 
     /** The names that match, in order. */
@@ -103,18 +122,32 @@ final class NameTree {
         List<Node> level = List.of(root);
         for (String part : glob.split("/", -1)) {
             Glob pattern = new Glob(part);
-            String last = Glob.isGlob(part) ? pattern.prefix() + Character.MAX_VALUE : part;
             List<Node> next = new ArrayList<>();
             for (Node node : level) {
-                node.children.subMap(pattern.prefix(), true, last, true).forEach((name, child) -> {
+                Node exact = node.children.get(part);
+                if (exact != null) {
                     visits++;
-                    if (pattern.matches(name)) {
-                        next.add(child);
-                    }
-                });
+                    next.add(exact);
+                } else {
+                    next.addAll(children(node, pattern));
+                }
             }
             level = next;
         }
         return level.stream().filter(wanted).map(node -> node.path).toList();
+    }
+
+    private List<Node> children(Node node, Glob pattern) {
+        List<Node> found = new ArrayList<>();
+        String first = pattern.prefix();
+        String last = Glob.isGlob(pattern.text()) ? first + Character.MAX_VALUE : first;
+        node.byFoldedPart.subMap(first, true, last, true).forEach((part, alike) -> {
+            visits++;
+            if (pattern.matches(part)) {
+                found.addAll(alike);
+            }
+        });
+        found.sort(Comparator.comparing(child -> child.path));
+        return found;
     }
 }

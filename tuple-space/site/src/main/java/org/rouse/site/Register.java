@@ -18,7 +18,7 @@ final class Register {
     }
 
     /** Takes the row's name. One with a flaw is remembered too, so that rows that refer to it are not blamed. */
-    String declare(Row row) {
+    String declare(Row row, Findings mistakes) {
         String name = row.required(column);
         Long earlier = lines.putIfAbsent(name, row.line());
         if (earlier != null) {
@@ -30,7 +30,10 @@ final class Register {
         if (flaw != null) {
             throw row.bad(column, flaw);
         }
-        tree.add(name);
+        String twin = tree.add(name);
+        if (twin != null) {
+            mistakes.stricter().add(file, row.line(), NameTree.spellAlike(name, twin));
+        }
         return name;
     }
 

@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Names;
 import org.rouse.tuples.Value;
 
@@ -90,6 +91,12 @@ public final class Row {
             throw bad(column, "is neither yes nor no; write yes, no, true or false");
         }
         return YES.contains(word);
+    }
+
+    /** What a word means that can only be a boolean. A letter, a digit, "on" and "off" may mean something else. */
+    static @Nullable Boolean spreadsheetTruth(String word) {
+        boolean plain = word.length() > 1 && !word.equals("on") && !word.equals("off");
+        return (plain && (YES.contains(word) || NO.contains(word))) ? Boolean.valueOf(YES.contains(word)) : null;
     }
 
     public Value value(String column, Point.Type type) {

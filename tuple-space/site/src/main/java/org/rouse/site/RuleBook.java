@@ -22,6 +22,7 @@ final class RuleBook {
     private final Findings mistakes;
     private final Findings warnings;
     private final Globs globs;
+    private final DeadRules dead;
     private final Templates templates;
     private final ContestedPoints contested;
     private final HoldOwners owners;
@@ -31,7 +32,13 @@ final class RuleBook {
     private final Map<String, String> rulePlaces = new HashMap<>();
     private @Nullable NameTree allBags;
 
-    RuleBook(SortedMap<String, RuleFile> parsed, Inventory inventory, Findings mistakes, Findings warnings) {
+    RuleBook(
+            SortedMap<String, RuleFile> parsed,
+            Inventory inventory,
+            DeadRules dead,
+            Findings mistakes,
+            Findings warnings) {
+        this.dead = dead;
         this.inventory = inventory;
         this.mistakes = mistakes;
         this.warnings = warnings;
@@ -113,6 +120,7 @@ final class RuleBook {
                     actions,
                     written.otherwise() == null ? null : otherwise,
                     written.rest()));
+            dead.rule(rules.get(rules.size() - 1), file, template.line());
         }
     }
 

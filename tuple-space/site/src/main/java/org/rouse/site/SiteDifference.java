@@ -1,21 +1,31 @@
 package org.rouse.site;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
 
-/** What applying one site in place of another would add, change and remove, by name. {@code timeZone} is the new one, if it differs. */
+/**
+ * What applying one site in place of another would add, change and remove, by name.
+ *
+ * @param timeZone the new one, if it differs
+ * @param withoutEffect the edits that change nothing on a running cluster, each with the reason
+ */
 public record SiteDifference(
         Changes gateways,
         Changes devices,
         Changes bags,
         Changes rules,
-        @Nullable String timeZone) {
+        @Nullable String timeZone,
+        List<String> withoutEffect) {
     /** The names of one kind of thing. */
     public record Changes(List<String> added, List<String> changed, List<String> removed) {}
 
@@ -28,7 +38,30 @@ public record SiteDifference(
                 changes(before, after, Site::rules, Rule::name, RuleText::print),
                 before == null || before.timeZone().equals(after.timeZone())
                         ? null
-                        : after.timeZone().getId());
+                        : after.timeZone().getId(),
+                before == null ? List.of() : withoutEffect(before, after));
+    }
+
+    private static List<String> withoutEffect(Site before, Site after) {
+        List<String> edits = new ArrayList<>();
+        Map<String, StoreBag> bags = before.bags().stream().collect(Collectors.toMap(StoreBag::name, bag -> bag));
+        for (StoreBag bag : after.bags()) {
+            if (!bags.getOrDefault(bag.name(), bag).equals(bag)) {
+                edits.add(bag.name() + " keeps the tuples that it has, since holds is put only when a bag is made;"
+                        + " change them with 'rouse txn'");
+            }
+        }
+        for (Device device : after.devices()) {
+            Device old = before.device(device.name());
+            for (Point point : old == null ? List.<Point>of() : device.points()) {
+                Point was = requireNonNull(old).point(point.name());
+                if (was != null && was.role() == point.role() && !Objects.equals(was.initial(), point.initial())) {
+                    edits.add(point.name() + " of " + device.name()
+                            + " keeps its value, since initial is only where a point starts");
+                }
+            }
+        }
+        return edits;
     }
 
     private static <T> Changes changes(

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import org.rouse.rules.Spelling;
 
 /** The text of a site folder's files by their names in it, such as {@code rules/labs.rules}, to be sent and stored. */
 public record SiteFiles(SortedMap<String, String> files) {
@@ -36,13 +36,14 @@ public record SiteFiles(SortedMap<String, String> files) {
         SortedMap<String, String> files = new TreeMap<>();
         List<Mistake> mistakes = new ArrayList<>();
         long bytes = 0;
-        for (String name : namesIn(folder)) {
+        for (Map.Entry<String, Path> file : SiteFolder.list(folder, mistakes).entrySet()) {
+            String name = file.getKey();
             try {
-                bytes += Files.size(folder.resolve(name));
+                bytes += Files.size(file.getValue());
                 if (bytes > MOST_BYTES) {
                     throw mistake(name, "a site's files may take at most " + (MOST_BYTES >> 20) + " MiB together");
                 }
-                files.put(name, Files.readString(folder.resolve(name)));
+                files.put(name, Files.readString(file.getValue()));
             } catch (IOException e) {
                 mistakes.add(unreadable(name, e));
             }
@@ -51,6 +52,22 @@ public record SiteFiles(SortedMap<String, String> files) {
             throw new SiteMistakes(mistakes);
         }
         return new SiteFiles(files);
+    }
+
+    /** As a program may send them: each under the name that it is read by, and with its letters in one form. */
+    SiteFiles tidied(Findings mistakes) {
+        SortedMap<String, String> tidy = new TreeMap<>();
+        files.forEach((name, text) -> {
+            String known = SiteFolder.knownAs(name);
+            String objection = known == null ? SiteFolder.objectionToStray(name) : null;
+            if (tidy.put(known == null ? name : known, Spelling.composed(text)) != null) {
+                objection = "this is a second " + known + "; remove one";
+            }
+            if (objection != null && (known != null || !isRules(name))) {
+                mistakes.stricter().add(name, 0, objection);
+            }
+        });
+        return new SiteFiles(tidy);
     }
 
     static boolean isRules(String name) {
@@ -64,24 +81,6 @@ public record SiteFiles(SortedMap<String, String> files) {
                 failure instanceof CharacterCodingException
                         ? "this is not UTF-8 text; save it as UTF-8 (in a spreadsheet, \"CSV UTF-8\")"
                         : "it cannot be read: " + failure);
-    }
-
-    private static List<String> namesIn(Path folder) {
-        List<String> names = new ArrayList<>(List.of(GATEWAYS, DEVICES, POINTS, SETTINGS));
-        Path rules = folder.resolve("rules");
-        if (Files.isDirectory(rules)) {
-            // Editors and archivers leave hidden copies, such as ._labs.rules, beside the real files.
-            try (Stream<Path> listing = Files.list(rules)) {
-                listing.map(path -> "rules/" + path.getFileName())
-                        .filter(name -> isRules(name) && !name.startsWith("rules/."))
-                        .sorted()
-                        .forEach(names::add);
-            } catch (IOException e) {
-                throw new SiteMistakes(List.of(unreadable("rules", e)));
-            }
-        }
-        names.removeIf(name -> !Files.isRegularFile(folder.resolve(name)));
-        return names;
     }
 
     private static SiteMistakes mistake(String file, String cause) {

@@ -27,17 +27,28 @@ public final class SiteLoader {
         return load(files, Runnable::run, new Findings(warnings), warnings);
     }
 
-    private static Site load(SiteFiles files, Executor helper, Findings mistakes, Findings warnings) {
+    private static Site load(SiteFiles given, Executor helper, Findings mistakes, Findings warnings) {
+        SiteFiles files = given.tidied(mistakes);
         CompletableFuture<SortedMap<String, RuleFile>> rules =
                 CompletableFuture.supplyAsync(() -> parseRules(files), helper);
         ZoneId timeZone = SiteSettings.timeZone(files, mistakes);
         Inventory inventory = new Inventory(files, mistakes, warnings);
-        RuleBook book = new RuleBook(rules.join(), inventory, mistakes, warnings);
+        RuleBook book = new RuleBook(
+                rules.join(),
+                inventory,
+                new DeadRules(inventory, timeZone != null, mistakes, warnings),
+                mistakes,
+                warnings);
         if (!mistakes.isEmpty()) {
             throw new SiteMistakes(mistakes.inOrder());
         }
         return new Site(
-                inventory.gateways(), inventory.devices(), book.bags(), book.rules(), timeZone, warnings.inOrder());
+                inventory.gateways(),
+                inventory.devices(),
+                book.bags(),
+                book.rules(),
+                timeZone == null ? ZoneId.of("UTC") : timeZone,
+                warnings.inOrder());
     }
 
     private static SortedMap<String, RuleFile> parseRules(SiteFiles files) {

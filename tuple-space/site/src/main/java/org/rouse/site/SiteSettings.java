@@ -11,19 +11,20 @@ import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Names;
 
 /** Reads site.yaml. */
 final class SiteSettings {
     private static final String TIME_ZONE = "time_zone";
-    private static final ZoneId UTC = ZoneId.of("UTC");
 
     private SiteSettings() {}
 
-    static ZoneId timeZone(SiteFiles files, Findings mistakes) {
+    /** Null unless one is set. */
+    static @Nullable ZoneId timeZone(SiteFiles files, Findings mistakes) {
         String text = files.files().get(SETTINGS);
         if (text == null) {
-            return UTC;
+            return null;
         }
         try (JsonParser yaml = new YAMLFactory().createParser(text)) {
             yaml.enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
@@ -34,11 +35,11 @@ final class SiteSettings {
         } catch (IOException e) {
             mistakes.add(SiteFiles.unreadable(SETTINGS, e));
         }
-        return UTC;
+        return null;
     }
 
-    private static ZoneId timeZone(JsonParser yaml, Findings mistakes) throws IOException {
-        ZoneId zone = UTC;
+    private static @Nullable ZoneId timeZone(JsonParser yaml, Findings mistakes) throws IOException {
+        ZoneId zone = null;
         JsonToken first = yaml.nextToken();
         if (first != null && first != JsonToken.START_OBJECT && !yaml.getText().isEmpty()) {
             mistakes.add(SETTINGS, lineOf(yaml), "expected settings such as \"time_zone: Europe/London\"");
@@ -50,7 +51,7 @@ final class SiteSettings {
             yaml.nextToken();
             String value = yaml.getText();
             yaml.skipChildren();
-            if (!key.equals(TIME_ZONE)) {
+            if (!Header.letters(key).equals(Header.letters(TIME_ZONE))) {
                 mistakes.add(
                         SETTINGS,
                         line,

@@ -32,7 +32,7 @@ class PlantWordsTest {
     @Test
     void aPointThatTwoPrioritiesPutIsListedAndOneThatIsHeldIsNot() {
         String rules = WHEN + "do;put b1/fan-1 (\"speed\", 1);hold b1/fan-2 (\"speed\", 1);end\n"
-                + "rule s;when;rd clock (\"hour\", 1);do;put b1/fan-* (\"speed\", 2);end";
+                + "rule s;when;rd b1/fan-2 (\"speed\", 1);do;put b1/fan-* (\"speed\", 2);end";
 
         assertThat(load(rules).warnings())
                 .extracting(Mistake::cause)

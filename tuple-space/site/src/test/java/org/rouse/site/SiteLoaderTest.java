@@ -136,7 +136,7 @@ class SiteLoaderTest {
             points.csv    | b2/door,sign,slot,number    | already has a point
             points.csv    | b2/door,x,slot,number,2,1   | min is above max
             points.csv    | b2/door,x,slot,number,0,1,2 | initial: 2 is above the max
-            site.yaml     | timezone: UTC               | :2: there is no setting 'timezone'; did you mean time_zone?
+            site.yaml     | time_zome: UTC              | :2: there is no setting 'time_zome'; did you mean time_zone?
             site.yaml     | time_zone: UTC              | Duplicate
             rules/a.rules | bag b2/door                 | already the bag of a device
             rules/a.rules | bag b1/lab-2/tokens         | already declared at rules/a.rules:1

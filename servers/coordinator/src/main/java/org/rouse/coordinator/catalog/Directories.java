@@ -23,7 +23,7 @@ public final class Directories {
     static final int MOST_TOKENS = 1000;
     static final int MOST_COORDINATORS = 100;
     private static final Pattern COORDINATOR = Pattern.compile("coordinator-[1-9][0-9]{0,3}");
-    private static final Pattern TOKEN_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,63}");
+    private static final Pattern TOKEN_NAME = Pattern.compile("[\\p{L}\\p{Nd}][\\p{L}\\p{M}\\p{Nd}._@-]{0,63}");
     private static final String ADMIN = "ADMIN";
 
     private Directories() {}

@@ -60,6 +60,7 @@ public final class PlanCommand implements Callable<Integer> {
         if (plan.difference.timeZone() != null) {
             lines.add("Moves the clock that rules read to the time zone " + plan.difference.timeZone() + ".");
         }
+        list(lines, "Has no effect now", "edit", plan.difference.withoutEffect());
         if (lines.isEmpty()) {
             return "Nothing differs from version " + plan.base + ".";
         }

@@ -43,7 +43,7 @@ RANGE    : '..';
 // A list goes on in the next line after a comma.
 COMMA    : ',' (BLANK | [\r\n] | REMARK)*;
 
-VARIABLE : '?' [a-zA-Z0-9_]+;
+VARIABLE : '?' LETTER+;
 NUMBER   : [0-9]+ ('.' [0-9]+)?;
 DURATION : NUMBER [a-zA-Z]+;
 STRING   : UNCLOSED '"';
@@ -56,6 +56,7 @@ SKIPPED  : (BLANK+ | REMARK) -> skip;
 UNKNOWN  : .;
 
 fragment BLANK  : [ \t\u00A0\uFEFF];
+fragment LETTER : [\p{L}\p{M}\p{Nd}_];
 fragment REMARK : '#' ~[\r\n]*;
 fragment PATH   : ~[ \t\u00A0\r\n(),;#"]+;
 
@@ -101,7 +102,7 @@ LABELS_WHEN     : 'when' -> type(WHEN), mode(DEFAULT_MODE);
 LABELS_RELATION : ('=' | '!=') -> type(RELATION);
 LABELS_STRING   : STRING -> type(STRING);
 LABELS_UNCLOSED : UNCLOSED -> type(UNCLOSED);
-LABEL           : [a-zA-Z0-9_.\-]+;
+LABEL           : (LETTER | [.\-])+;
 LABELS_COMMA    : COMMA -> type(COMMA), mode(LOOPS);
 LABELS_SKIPPED  : (BLANK+ | REMARK) -> skip;
 LABELS_NEWLINE  : [\r\n] -> type(NEWLINE), mode(DEFAULT_MODE);

@@ -1,0 +1,122 @@
+package org.rouse.site;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.rouse.rules.Names;
+import org.rouse.rules.Spelling;
+import org.rouse.rules.Where;
+
+/** Judges a {@code where} as its author means it, however the labels were typed or a spreadsheet rewrote them. */
+final class LabelTests {
+    /** Shorter labels, such as "vav" and "cav", differ by one letter on purpose. */
+    private static final int SHORTEST_MISSPELT = 5;
+
+    private final Inventory inventory;
+    private final Findings mistakes;
+    private final Findings warnings;
+    private final Map<String, String> meanings = new HashMap<>();
+    private final Map<Where, Predicate<Device>> compiled = new HashMap<>();
+    private final Set<Place> places = new HashSet<>();
+
+    private record Place(String file, int line, Where where) {}
+
+    LabelTests(Inventory inventory, Findings mistakes, Findings warnings) {
+        this.inventory = inventory;
+        this.mistakes = mistakes;
+        this.warnings = warnings;
+    }
+
+    /** Whether the device with this name passes. */
+    Predicate<String> of(Where where, String file, int line) {
+        if (!where.tests().isEmpty() && places.add(new Place(file, line, where))) {
+            compiled.put(
+                    where,
+                    where.tests().stream()
+                            .map(test -> compile(test, file, line))
+                            .reduce(Predicate::and)
+                            .orElseThrow());
+        }
+        return again(where);
+    }
+
+    /** The same, for a {@code where} that has been through {@link #of}. */
+    Predicate<String> again(Where where) {
+        Predicate<Device> passes = compiled.getOrDefault(where, device -> true);
+        return name -> passes.test(requireNonNull(inventory.device(name)));
+    }
+
+    private Predicate<Device> compile(Where.Label test, String file, int line) {
+        String heading = heading(test.heading(), file, line);
+        String wanted = meaning(test.text());
+        if (inventory.labelHeadings().contains(heading) && !wanted.isEmpty()) {
+            warnOfMisspelling(heading, wanted, test, file, line);
+        }
+        return device -> meaning(device.labels().getOrDefault(heading, "")).equals(wanted) == test.equal();
+    }
+
+    // With !=, a misspelt heading would quietly select every device.
+    private String heading(String written, String file, int line) {
+        List<String> fitting = inventory.labelHeadings().stream()
+                .filter(heading -> Header.letters(heading).equals(Header.letters(written)))
+                .toList();
+        if (fitting.isEmpty()) {
+            mistakes.add(
+                    file,
+                    line,
+                    SiteFiles.DEVICES + " has no label column " + Names.quoted(written)
+                            + Names.suggestion(written, inventory.labelHeadings()));
+        } else if (fitting.size() > 1) {
+            mistakes.stricter()
+                    .add(
+                            file,
+                            line,
+                            SiteFiles.DEVICES + " has the columns " + fitting + ", which read alike; rename one");
+        }
+        return fitting.size() == 1 ? fitting.get(0) : written;
+    }
+
+    private void warnOfMisspelling(String heading, String wanted, Where.Label test, String file, int line) {
+        Set<String> labels = inventory.devices().stream()
+                .map(device -> meaning(device.labels().getOrDefault(heading, "")))
+                .collect(Collectors.toSet());
+        if (!labels.remove(wanted)) {
+            warnings.add(file, line, "no device has " + Names.quoted(test.text()) + " as its " + heading);
+        } else if (wanted.length() >= SHORTEST_MISSPELT) {
+            labels.stream()
+                    .filter(label -> isSlipFor(label, wanted))
+                    .sorted()
+                    .findFirst()
+                    .ifPresent(label -> warnings.add(
+                            file,
+                            line,
+                            "some device has " + Names.quoted(label) + " as its " + heading
+                                    + ", which does not count as " + Names.quoted(test.text())));
+        }
+    }
+
+    /** "ahu-north-2" and "ahu-north-b" are numbered on purpose, so a digit or a last letter that stands alone is no slip. */
+    private static boolean isSlipFor(String label, String wanted) {
+        return Names.isOneEditFrom(label, wanted)
+                && label.replaceAll("\\D", "").equals(wanted.replaceAll("\\D", ""))
+                && !label.replaceAll("[-_ ].$", "").equals(wanted.replaceAll("[-_ ].$", ""));
+    }
+
+    /** A spreadsheet turns 03 into 3, 2.5 into 2,5, and true into TRUE or WAHR. */
+    private String meaning(String label) {
+        return meanings.computeIfAbsent(label, text -> {
+            String folded = Spelling.folded(Header.trimmed(text)).replaceAll("\\s+", " ");
+            if (folded.matches("[0-9]+([.,]0+)?")) {
+                return folded.replaceAll("^0+(?=[0-9])|[.,]0+$", "");
+            }
+            Boolean truth = Row.spreadsheetTruth(folded);
+            return truth != null ? truth.toString() : folded.replaceAll("^([0-9]+),([0-9]+)$", "$1.$2");
+        });
+    }
+}
