@@ -72,10 +72,10 @@ public final class ShardBench {
         clock.advance(SETTLING_US);
         long zeroUs = clock.nowUs();
         List<Stimulus> stimuli = scenario.stimuli();
+        clock.advance(stimuli.isEmpty() ? 0 : stimuli.get(0).atUs());
         int next = 0;
         while (next < stimuli.size()) {
             long endUs = (stimuli.get(next).atUs() / LAP_US + 1) * LAP_US;
-            clock.advance(zeroUs + stimuli.get(next).atUs() - clock.nowUs());
             Lap start = totals();
             for (; next < stimuli.size() && stimuli.get(next).atUs() < endUs; next++) {
                 Stimulus stimulus = stimuli.get(next);
