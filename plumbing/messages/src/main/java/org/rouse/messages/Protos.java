@@ -1,6 +1,7 @@
 package org.rouse.messages;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.rouse.messages.proto.ConditionData;
@@ -42,7 +43,9 @@ public final class Protos {
 
     public static TupleData data(Tuple tuple) {
         TupleData.Builder data = TupleData.newBuilder();
-        tuple.fields().forEach(field -> data.addFields(data(field)));
+        for (int position = 0; position < tuple.size(); position++) {
+            data.addFields(data(tuple.get(position)));
+        }
         return data.build();
     }
 
@@ -66,7 +69,11 @@ public final class Protos {
     }
 
     public static List<ConditionData> data(Pattern pattern) {
-        return pattern.conditions().stream().map(Protos::data).toList();
+        List<ConditionData> data = new ArrayList<>(pattern.conditions().size());
+        for (Condition condition : pattern.conditions()) {
+            data.add(data(condition));
+        }
+        return data;
     }
 
     public static Value value(ValueData data) {

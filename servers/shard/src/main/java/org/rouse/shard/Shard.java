@@ -168,11 +168,7 @@ public final class Shard implements Replica.Machine {
         }
         Capture committed = new Capture(ledger.state());
         long steadyOffsetUs = ledger.steadyUs() - loop.nowUs();
-        Consumer<LogEntry> log = entry -> {
-            // Encoded by the thread that made it, whose cache still holds it.
-            byte[] bytes = entry.toByteArray();
-            office.handBack(() -> propose(term, entry, bytes));
-        };
+        Consumer<LogEntry> log = entry -> office.handBack(() -> propose(term, entry));
         Loop own = office.loop();
         office.open(
                 () -> new Leader(
@@ -213,10 +209,11 @@ public final class Shard implements Replica.Machine {
         office.handBack(() -> propose(order, former.term(), steadyUs));
     }
 
-    private void propose(long term, LogEntry entry, byte[] bytes) {
+    /** The entry is encoded here because the leader's loop, where it has its own, is by far the busier. */
+    private void propose(long term, LogEntry entry) {
         if (term == leadingTerm) {
             proposed.add(entry);
-            requireNonNull(replica).propose(term, bytes);
+            requireNonNull(replica).propose(term, entry.toByteArray());
         }
     }
 

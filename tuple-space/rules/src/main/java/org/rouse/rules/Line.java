@@ -78,6 +78,10 @@ public sealed interface Line {
             return new Put(write, bag, fields, lasts, otherStage, owner);
         }
 
+        public Put withFields(List<Expression> otherFields) {
+            return new Put(write, bag, otherFields, lasts, stage, owner);
+        }
+
         public Put as(String otherOwner) {
             return new Put(write, bag, fields, lasts, stage, otherOwner);
         }

@@ -20,7 +20,7 @@ import org.rouse.shard.proto.StateImage;
 /** What a shard keeps for its operators: what they did, the disabled rules, the cells without a gateway, and what last changed each bag. */
 public final class Notes {
     private final Map<String, Disabled> disabled = new LinkedHashMap<>();
-    final Map<String, Change> changes = new LinkedHashMap<>();
+    final BagMap<Change> changes = new BagMap<>();
     private final Map<String, CellOutage> outages = new LinkedHashMap<>();
     private final ActionLog actions = new ActionLog();
 

@@ -24,10 +24,11 @@ import org.rouse.tuples.Value;
 /** A building's share of the site, parsed. Followers parse it too, so that a new leader need not. */
 public final class Plan {
     private final BuildingPlan source;
-    private final Map<String, DeviceSpec> devices = new LinkedHashMap<>();
+    private final BagNumbers numbers;
+    private final BagMap<DeviceSpec> devices = new BagMap<>();
     private final Map<String, List<String>> namesByCell = new HashMap<>();
     private final Map<Long, Rule> rules = new LinkedHashMap<>();
-    private final Set<String> stores = new LinkedHashSet<>();
+    private final Set<String> stores;
     private final Set<String> exported;
     private final String health;
     private final Map<String, Set<String>> imported = new TreeMap<>();
@@ -42,8 +43,15 @@ public final class Plan {
     Plan(BuildingPlan source, Map<Long, Rule> known) {
         // Names are interned, as in rules, so that a look-up compares references and reads no text from memory.
         BuildingPlan.Builder interned = source.toBuilder().clearDevices();
+        Map<List<PointSpec>, DeviceSpec> models = new HashMap<>();
         for (DeviceSpec given : source.getDevicesList()) {
-            DeviceSpec device = given.toBuilder()
+            // Devices of one model share their list of points, which then stays in the processor's cache.
+            DeviceSpec device = models
+                    .computeIfAbsent(given.getPointsList(), points -> DeviceSpec.newBuilder()
+                            .addAllPoints(points)
+                            .build())
+                    .toBuilder()
+                    .mergeFrom(given.toBuilder().clearPoints().build())
                     .setName(given.getName().intern())
                     .setCell(given.getCell().intern())
                     .build();
@@ -54,13 +62,20 @@ public final class Plan {
                     .add(device.getName());
         }
         this.source = interned.build();
-        source.getBagsList().forEach(bag -> stores.add(bag.getName().intern()));
         health = Names.health(source.getBuilding());
-        stores.addAll(List.of(Names.CLOCK, Names.ALARMS, health));
+        BagMap<Boolean> storeBags = new BagMap<>();
+        source.getBagsList().forEach(bag -> storeBags.put(bag.getName().intern(), true));
+        List.of(Names.CLOCK, Names.ALARMS, health).forEach(bag -> storeBags.put(bag, true));
+        stores = storeBags.keySet();
+        numbers = new BagNumbers(
+                Stream.concat(stores.stream(), devices.keySet().stream()).toList());
+        storeBags.renumber(numbers);
+        devices.renumber(numbers);
         exported = new LinkedHashSet<>(source.getFollowedBagsList());
+        SharedFields shared = new SharedFields();
         for (String text : source.getRulesList()) {
             long hash = Hashes.of(text);
-            Rule rule = known.containsKey(hash) ? known.get(hash) : RuleText.parseRule(text);
+            Rule rule = known.containsKey(hash) ? known.get(hash) : shared.in(RuleText.parseRule(text));
             rules.put(hash, rule);
             for (Line line : rule.when()) {
                 String bag = line.bag();
@@ -81,6 +96,11 @@ public final class Plan {
         byte[] encoded = bytes != null ? bytes : source.toByteArray();
         bytes = encoded;
         return encoded;
+    }
+
+    /** Of the bags that it {@link #owns}. */
+    public BagNumbers numbers() {
+        return numbers;
     }
 
     public Map<String, DeviceSpec> devices() {
@@ -116,7 +136,7 @@ public final class Plan {
     }
 
     public boolean owns(String bag) {
-        return devices.containsKey(bag) || stores.contains(bag);
+        return numbers.of(bag) != BagNumbers.ABSENT;
     }
 
     /** "; did you mean NAME?" for a name that is not a bag. Only so many are compared, since it runs on the shard's loop. */

@@ -30,13 +30,35 @@ public final class Timeline {
         final String device;
         final Usage usage;
         final long number;
-        final TimelineRow.Part.Builder times = TimelineRow.Part.newBuilder();
+        /** The device's next older part that is open. */
+        @Nullable
+        Part older;
+
+        long calledUs;
+        long votedUs;
+        long toldUs;
+        long actedUs;
+        long deliveredUs;
+        boolean votedInReport;
+        boolean released;
 
         Part(Timeline timeline, String device, Usage usage, long number) {
             this.usage = usage;
             this.timeline = timeline;
             this.device = device;
             this.number = number;
+        }
+
+        TimelineRow.Part.Builder row() {
+            return TimelineRow.Part.newBuilder()
+                    .setDevice(device)
+                    .setCalledUs(calledUs)
+                    .setVotedUs(votedUs)
+                    .setVotedInReport(votedInReport)
+                    .setToldUs(toldUs)
+                    .setReleased(released)
+                    .setActedUs(actedUs)
+                    .setDeliveredUs(deliveredUs);
         }
     }
 
@@ -78,7 +100,7 @@ public final class Timeline {
     }
 
     public long begunUs() {
-        return decision == null ? parts.get(0).times.getCalledUs() : decision.getBegunUs();
+        return decision == null ? parts.get(0).calledUs : decision.getBegunUs();
     }
 
     /** All of it if it has this id; only its parts if it is a later stage of that transaction. */
@@ -89,7 +111,7 @@ public final class Timeline {
             return Optional.empty();
         }
         TimelineRow.Builder row = isLater ? TimelineRow.newBuilder().setBegunUs(begunUs()) : summary().toBuilder();
-        parts.forEach(part -> row.addParts(part.times.setDevice(part.device).setLaterStage(isLater)));
+        parts.forEach(part -> row.addParts(part.row().setLaterStage(isLater)));
         return Optional.of(row.build());
     }
 
@@ -118,7 +140,7 @@ public final class Timeline {
     long lastActUs() {
         long lastUs = decision == null ? 0 : decision.getProposedUs();
         for (Part part : parts) {
-            lastUs = Math.max(lastUs, part.times.getDeliveredUs());
+            lastUs = Math.max(lastUs, part.deliveredUs);
         }
         return lastUs;
     }

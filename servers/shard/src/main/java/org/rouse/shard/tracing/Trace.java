@@ -17,6 +17,7 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Verb;
 import org.rouse.messages.proto.WaitRow;
 import org.rouse.platform.Loop;
+import org.rouse.shard.state.BagMap;
 
 /**
  * Notes each step of each device's part. It is on the path of every firing, so a step costs a look-up or two and a
@@ -25,7 +26,6 @@ import org.rouse.platform.Loop;
 public final class Trace {
     static final int MOST_PARTS = 8_192;
     static final int MOST_PARTS_OF_ONE = 1_024;
-    private static final int MOST_OPEN_PARTS_OF_A_DEVICE = 64;
     /** A reading that was logged longer than this before a match first fired did not set it off: a timer or another bag did. */
     private static final long MATCHED_WITHIN_US = 50_000;
 
@@ -35,7 +35,7 @@ public final class Trace {
     private final Loop loop;
     private final long startedUs;
     private final Map<TxnId, Timeline> timelines = new LinkedHashMap<>();
-    private final Map<String, Usage> usages = new HashMap<>();
+    private final BagMap<Usage> usages = new BagMap<>();
     private final Map<String, Attempts> attempts = new HashMap<>();
     private final Waits waits = new Waits();
     private int parts;
@@ -51,10 +51,10 @@ public final class Trace {
 
     /** Asking a part again leaves its first time as it is. */
     public void called(TxnId txn, String device, long number) {
-        if (open(device, number) != null) {
+        Usage usage = usages.computeIfAbsent(device, any -> new Usage());
+        if (usage.open(number) != null) {
             return;
         }
-        Usage usage = usages.computeIfAbsent(device, any -> new Usage());
         usage.parts++;
         if (!txn.getHome().equals(building)) {
             usage.charge("transactions of " + txn.getHome());
@@ -62,14 +62,11 @@ public final class Trace {
         Timeline timeline = timeline(txn);
         if (timeline.parts.size() < MOST_PARTS_OF_ONE) {
             Timeline.Part part = new Timeline.Part(timeline, device, usage, number);
-            part.times.setCalledUs(loop.wallUs());
+            part.calledUs = loop.wallUs();
             parts += timeline.parts.isEmpty() ? 0 : 1;
             timeline.parts.add(part);
             timeline.unfinished++;
-            usage.open.add(part);
-            if (usage.open.size() > MOST_OPEN_PARTS_OF_A_DEVICE) {
-                usage.open.remove();
-            }
+            usage.opened(part);
             forgetOldest();
         }
     }
@@ -77,21 +74,23 @@ public final class Trace {
     public void voted(String device, long number, boolean inReport) {
         Timeline.Part part = open(device, number);
         if (part != null) {
-            part.times.setVotedUs(loop.wallUs()).setVotedInReport(inReport);
+            part.votedUs = loop.wallUs();
+            part.votedInReport = inReport;
         }
     }
 
     public void toldToCommit(String device, long number) {
         Timeline.Part part = open(device, number);
-        if (part != null && part.times.getToldUs() == 0) {
-            part.times.setToldUs(loop.wallUs());
+        if (part != null && part.toldUs == 0) {
+            part.toldUs = loop.wallUs();
         }
     }
 
     public void released(String device, long number) {
         Timeline.Part part = open(device, number);
         if (part != null) {
-            part.times.setReleased(true).setToldUs(loop.wallUs());
+            part.released = true;
+            part.toldUs = loop.wallUs();
             finish(part);
         }
     }
@@ -100,11 +99,8 @@ public final class Trace {
     public void acted(String device, long number, long deliveredAfterUs) {
         Timeline.Part part = open(device, number);
         if (part != null) {
-            long nowUs = loop.wallUs();
-            long toldUs = part.times.getToldUs();
-            part.times
-                    .setActedUs(nowUs)
-                    .setDeliveredUs(toldUs == 0 ? nowUs : Math.min(nowUs, toldUs + deliveredAfterUs));
+            part.actedUs = loop.wallUs();
+            part.deliveredUs = part.toldUs == 0 ? part.actedUs : Math.min(part.actedUs, part.toldUs + deliveredAfterUs);
             finish(part);
         }
     }
@@ -158,8 +154,8 @@ public final class Trace {
     public void keepOnly(Set<String> devices, Set<String> rules) {
         attempts.keySet().retainAll(rules);
         usages.entrySet()
-                .removeIf(usage -> !devices.contains(usage.getKey())
-                        && usage.getValue().open.isEmpty());
+                .removeIf(usage ->
+                        !devices.contains(usage.getKey()) && !usage.getValue().hasOpenParts());
     }
 
     public Collection<Timeline> timelines() {
@@ -196,12 +192,7 @@ public final class Trace {
     }
 
     private Timeline.@Nullable Part open(String device, long number) {
-        for (Timeline.Part part : usage(device).open) {
-            if (part.number == number) {
-                return part;
-            }
-        }
-        return null;
+        return usage(device).open(number);
     }
 
     private Timeline timeline(TxnId txn) {
@@ -219,16 +210,16 @@ public final class Trace {
                     ? usage(op.getBag()).sample(op.getEntry().getId())
                     : null;
             if (sample != null
-                    && sample.loggedUs() <= sinceWallUs
-                    && (op.getVerb() == Verb.GET || sinceWallUs - sample.loggedUs() <= MATCHED_WITHIN_US)) {
-                newestUs = Math.max(newestUs, sample.takenUs());
+                    && sample.loggedUs <= sinceWallUs
+                    && (op.getVerb() == Verb.GET || sinceWallUs - sample.loggedUs <= MATCHED_WITHIN_US)) {
+                newestUs = Math.max(newestUs, sample.takenUs);
             }
         }
         return newestUs == Long.MIN_VALUE ? sinceWallUs : newestUs;
     }
 
     private void finish(Timeline.Part part) {
-        part.usage.open.remove(part);
+        part.usage.closed(part);
         part.timeline.unfinished--;
         endIfConfirmed(part.timeline);
     }

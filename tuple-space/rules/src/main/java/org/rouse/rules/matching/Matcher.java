@@ -122,12 +122,14 @@ public final class Matcher {
     }
 
     private static int operations(Expression expression) {
-        return expression instanceof Expression.Operation operation
-                ? 1
-                        + operation.operands().stream()
-                                .mapToInt(Matcher::operations)
-                                .sum()
-                : 0;
+        int count = 0;
+        if (expression instanceof Expression.Operation operation) {
+            count++;
+            for (int index = 0; index < operation.operands().size(); index++) {
+                count += operations(operation.operands().get(index));
+            }
+        }
+        return count;
     }
 
     private Effect effect(Line.Put line, Tuple tuple) {
