@@ -1,5 +1,7 @@
 package org.rouse.coordinator.history;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,7 +20,8 @@ import org.rouse.platform.Loop;
  * that might have filled one did not answer.
  */
 final class Backfill {
-    private static final long FIRST_AFTER_US = 1_000_000;
+    private static final Logger LOG = LoggerFactory.getLogger(Backfill.class);
+ private static final long FIRST_AFTER_US = 1_000_000;
     private static final long AGAIN_AFTER_US = 30_000_000;
     private static final long STEP_US = 20_000;
     /** Looking over what is here reads some megabytes a step, and is never urgent. */
@@ -30,7 +33,8 @@ final class Backfill {
     /** The blocks for the next file, oldest first. */
     private final ArrayDeque<ByteBuffer> copied = new ArrayDeque<>();
 
-    private boolean walking;
+    private long decisionsCopied;
+ private boolean walking;
     private boolean wantsAnotherWalk;
 
     Backfill(History own, OtherHistories others, Loop loop) {
@@ -57,6 +61,10 @@ final class Backfill {
 
     private void end() {
         walking = false;
+ if (decisionsCopied > 0) {
+ LOG.info("{} decisions of {} were copied from the other members", decisionsCopied, others.building());
+ decisionsCopied = 0;
+ }
         if (wantsAnotherWalk && others.isMember()) {
             walkAfter(AGAIN_AFTER_US);
         }
@@ -103,7 +111,8 @@ final class Backfill {
             copy(Math.max(gap.getNextHeld(), found.best().getNextHeld()) + 1, gap);
             return;
         }
-        Collections.reverse(decisions);
+        decisionsCopied += decisions.size();
+ Collections.reverse(decisions);
         own.pack(
                 Decisions.newBuilder()
                         .addAllDecisions(decisions)

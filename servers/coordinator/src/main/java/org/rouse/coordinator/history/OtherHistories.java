@@ -17,7 +17,8 @@ import org.rouse.platform.Loop;
 public final class OtherHistories {
     private static final long PATIENCE_US = 1_000_000;
 
-    private final Loop loop;
+    private final String building;
+ private final Loop loop;
     private final String self;
     private final Post<HistoryMessage> post;
     private final Supplier<List<String>> members;
@@ -29,7 +30,8 @@ public final class OtherHistories {
     record Found(Stretch best, boolean allAnswered) {}
 
     public OtherHistories(String building, Loop loop, GuardedTransport transport, Supplier<List<String>> members) {
-        this.loop = loop;
+        this.building = building;
+ this.loop = loop;
         this.members = members;
         self = transport.self();
         post = new Post<>(transport, "history/" + building, HistoryMessage.parser());
@@ -57,7 +59,11 @@ public final class OtherHistories {
         });
     }
 
-    boolean isMember() {
+    String building() {
+ return building;
+ }
+
+ boolean isMember() {
         return members.get().contains(self);
     }
 
