@@ -82,6 +82,7 @@ final class Call {
     void withRoom(long bytes, Runnable then) {
         giveUpRoom();
         room.reserve(
+                ResponseRoom.Use.ANSWER,
                 bytes,
                 lease -> thread.runOnContext(turn -> {
                     reserved = lease;
@@ -177,7 +178,7 @@ final class Call {
             response.end(body.slices.isEmpty() ? Buffer.buffer() : body.slices.element());
         } else {
             response.putHeader(HttpHeaders.CONTENT_LENGTH, Long.toString(body.length()));
-            new Outflow(this, room).send(body, reserved, response::end);
+            new Outflow(this, room, ResponseRoom.Use.ANSWER).send(body, reserved, response::end);
         }
     }
 

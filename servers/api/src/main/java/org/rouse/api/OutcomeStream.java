@@ -72,7 +72,7 @@ final class OutcomeStream {
         this.only = only;
         this.cursors = cursors;
         this.room = room;
-        outflow = new Outflow(call, room);
+        outflow = new Outflow(call, room, ResponseRoom.Use.STREAM);
         fromNow = cursors.isEmpty() ? coordinator.buildings() : List.of();
         response = call.begin(200, "text/event-stream").setChunked(true);
     }
@@ -143,6 +143,7 @@ final class OutcomeStream {
                 .build();
         Context thread = call.thread();
         room.reserve(
+                ResponseRoom.Use.STREAM,
                 mostBytes,
                 lease -> thread.runOnContext(granted -> {
                     if (isOver()) {

@@ -17,11 +17,13 @@ final class Outflow {
     private final HttpServerRequest request;
     private final Context thread;
     private final ResponseRoom room;
+    private final ResponseRoom.Use use;
     private final ArrayDeque<Queued> queue = new ArrayDeque<>();
 
     private record Queued(Body body, ResponseRoom.Lease lease, Runnable sent) {}
 
-    Outflow(Call call, ResponseRoom room) {
+    Outflow(Call call, ResponseRoom room, ResponseRoom.Use use) {
+        this.use = use;
         request = call.request();
         thread = call.thread();
         this.room = room;
@@ -33,7 +35,7 @@ final class Outflow {
 
     /** {@code sent} is never run if the connection ends first. */
     void send(Body body, ResponseRoom.@Nullable Lease reserved, Runnable sent) {
-        queue.add(new Queued(body, room.send(body.length(), reserved, this::cutOff), sent));
+        queue.add(new Queued(body, room.send(use, body.length(), reserved, this::cutOff), sent));
         if (queue.size() == 1) {
             writeNext();
         }

@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The heap that all of a node's responses share, from before a leader is asked until the client has taken the last
- * byte. Large responses have one half and small ones the other, so that a flood of large ones holds up nothing else.
- * While a half is short of room, readers that have stalled in it are cut off. Any thread may call.
+ * byte. Large answers, small ones and streams each have a share, so that a flood of one kind holds up no other. While a share is short of room, readers that have stalled in it are cut off. Any thread may call.
  */
 final class ResponseRoom {
     static final long SWEEP_EVERY_MS = 100;
@@ -24,29 +23,36 @@ final class ResponseRoom {
     /** A reader that takes a little now and then never stalls. */
     private static final long TRICKLE_IF_SHORT_NS = TimeUnit.SECONDS.toNanos(15);
 
-    private final long halfBytes;
     private final LongSupplier clockNs;
-    private final Half small = new Half();
-    private final Half large = new Half();
+    private final Share small;
+    private final Share large;
+    private final Share streams;
+
+    enum Use {
+        ANSWER,
+        STREAM
+    }
 
     private record Waiter(long bytes, long sinceNs, Consumer<Lease> granted, Runnable refused) {}
 
     ResponseRoom(long bytes, LongSupplier clockNs) {
-        halfBytes = bytes / 2;
+        large = new Share(bytes / 2);
+        small = new Share(bytes / 4);
+        streams = new Share(bytes / 4);
         this.clockNs = clockNs;
     }
 
     /** One of the two is called, within five seconds and with a lock held, so neither may do more than hand over. */
-    synchronized void reserve(long bytes, Consumer<Lease> granted, Runnable refused) {
-        Half half = halfFor(bytes);
-        half.waiters.add(new Waiter(bytes, clockNs.getAsLong(), granted, refused));
-        half.admit();
+    synchronized void reserve(Use use, long bytes, Consumer<Lease> granted, Runnable refused) {
+        Share share = shareFor(use, bytes);
+        share.waiters.add(new Waiter(bytes, clockNs.getAsLong(), granted, refused));
+        share.admit();
     }
 
     /** For bytes that exist already, and so cannot wait. They may overfill the room, until stalled readers are cut off. */
-    synchronized Lease send(long bytes, @Nullable Lease reserved, Runnable cutOff) {
-        Lease lease = new Lease(halfFor(bytes), bytes, cutOff);
-        lease.half.sending.add(lease);
+    synchronized Lease send(Use use, long bytes, @Nullable Lease reserved, Runnable cutOff) {
+        Lease lease = new Lease(shareFor(use, bytes), bytes, cutOff);
+        lease.share.sending.add(lease);
         if (reserved != null) {
             reserved.release();
         }
@@ -54,31 +60,32 @@ final class ResponseRoom {
     }
 
     synchronized long usedBytes() {
-        return small.usedBytes + large.usedBytes;
+        return small.usedBytes + large.usedBytes + streams.usedBytes;
     }
 
     synchronized void sweep() {
         small.sweep(clockNs.getAsLong());
         large.sweep(clockNs.getAsLong());
+        streams.sweep(clockNs.getAsLong());
     }
 
-    private Half halfFor(long bytes) {
-        return bytes <= SMALL_BYTES ? small : large;
+    private Share shareFor(Use use, long bytes) {
+        return use == Use.STREAM ? streams : bytes <= SMALL_BYTES ? small : large;
     }
 
     /** Room that one response holds. */
     final class Lease {
-        private final Half half;
+        private final Share share;
         private final Runnable cutOff;
         private final long sinceNs = clockNs.getAsLong();
         private volatile long movedNs = sinceNs;
         private long bytes;
 
-        private Lease(Half half, long bytes, Runnable cutOff) {
-            this.half = half;
+        private Lease(Share share, long bytes, Runnable cutOff) {
+            this.share = share;
             this.bytes = bytes;
             this.cutOff = cutOff;
-            half.usedBytes += bytes;
+            share.usedBytes += bytes;
         }
 
         /** Its reader has taken some more. */
@@ -89,30 +96,35 @@ final class ResponseRoom {
         /** It is safe to repeat. */
         void release() {
             synchronized (ResponseRoom.this) {
-                half.sending.remove(this);
-                half.usedBytes -= bytes;
+                share.sending.remove(this);
+                share.usedBytes -= bytes;
                 bytes = 0;
-                half.admit();
+                share.admit();
             }
         }
     }
 
-    private final class Half {
+    private final class Share {
         final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
         final Set<Lease> sending = new LinkedHashSet<>();
+        final long mostBytes;
         long usedBytes;
 
-        /** A response that is larger than the half has it to itself. */
+        Share(long mostBytes) {
+            this.mostBytes = mostBytes;
+        }
+
+        /** A response that is larger than the share has it to itself. */
         void admit() {
-            while (!waiters.isEmpty() && (usedBytes == 0 || usedBytes + waiters.element().bytes <= halfBytes)) {
+            while (!waiters.isEmpty() && (usedBytes == 0 || usedBytes + waiters.element().bytes <= mostBytes)) {
                 Waiter next = waiters.remove();
                 next.granted.accept(new Lease(this, next.bytes, () -> {}));
             }
         }
 
         void sweep(long nowNs) {
-            boolean isShort = !waiters.isEmpty() || (usedBytes > halfBytes && sending.size() > 1);
-            boolean isOverfull = isShort && usedBytes > 2 * halfBytes && sending.size() > 1;
+            boolean isShort = !waiters.isEmpty() || (usedBytes > mostBytes && sending.size() > 1);
+            boolean isOverfull = isShort && usedBytes > 2 * mostBytes && sending.size() > 1;
             long stallNs =
                     isOverfull ? TimeUnit.MILLISECONDS.toNanos(SWEEP_EVERY_MS) : isShort ? STALL_IF_SHORT_NS : STALL_NS;
             for (Lease lease : List.copyOf(sending)) {

@@ -27,6 +27,17 @@ class ResponseRoomTest {
     }
 
     @Test
+    void streamsThatNobodyReadsHoldUpNoAnswer() {
+        for (int stream = 0; stream < 256; stream++) {
+            room.send(ResponseRoom.Use.STREAM, 200_000, null, () -> {});
+        }
+        reserve("small", 1_000);
+        reserve("large", 15 * MIB);
+
+        assertThat(happened).containsExactly("small granted", "large granted");
+    }
+
+    @Test
     void aStalledReaderIsCutOffSoonOnlyIfOthersWaitAndOneThatReadsIsNot() {
         send("stalled", 15 * MIB);
         ResponseRoom.Lease reading = send("reading", 15 * MIB);
@@ -56,10 +67,14 @@ class ResponseRoomTest {
     }
 
     private ResponseRoom.Lease send(String name, long bytes) {
-        return room.send(bytes, null, () -> happened.add(name + " cut off"));
+        return room.send(ResponseRoom.Use.ANSWER, bytes, null, () -> happened.add(name + " cut off"));
     }
 
     private void reserve(String name, long bytes) {
-        room.reserve(bytes, lease -> happened.add(name + " granted"), () -> happened.add(name + " refused"));
+        room.reserve(
+                ResponseRoom.Use.ANSWER,
+                bytes,
+                lease -> happened.add(name + " granted"),
+                () -> happened.add(name + " refused"));
     }
 }

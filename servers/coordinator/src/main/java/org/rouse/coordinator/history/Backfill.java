@@ -1,7 +1,5 @@
 package org.rouse.coordinator.history;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,6 +11,8 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.Recall;
 import org.rouse.platform.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies what this member's history lacks from the others, newest first, so that disks can be replaced one after
@@ -21,7 +21,7 @@ import org.rouse.platform.Loop;
  */
 final class Backfill {
     private static final Logger LOG = LoggerFactory.getLogger(Backfill.class);
- private static final long FIRST_AFTER_US = 1_000_000;
+    private static final long FIRST_AFTER_US = 1_000_000;
     private static final long AGAIN_AFTER_US = 30_000_000;
     private static final long STEP_US = 20_000;
     /** Looking over what is here reads some megabytes a step, and is never urgent. */
@@ -34,7 +34,7 @@ final class Backfill {
     private final ArrayDeque<ByteBuffer> copied = new ArrayDeque<>();
 
     private long decisionsCopied;
- private boolean walking;
+    private boolean walking;
     private boolean wantsAnotherWalk;
 
     Backfill(History own, OtherHistories others, Loop loop) {
@@ -61,10 +61,10 @@ final class Backfill {
 
     private void end() {
         walking = false;
- if (decisionsCopied > 0) {
- LOG.info("{} decisions of {} were copied from the other members", decisionsCopied, others.building());
- decisionsCopied = 0;
- }
+        if (decisionsCopied > 0) {
+            LOG.info("{} decisions of {} were copied from the other members", decisionsCopied, others.building());
+            decisionsCopied = 0;
+        }
         if (wantsAnotherWalk && others.isMember()) {
             walkAfter(AGAIN_AFTER_US);
         }
@@ -112,7 +112,7 @@ final class Backfill {
             return;
         }
         decisionsCopied += decisions.size();
- Collections.reverse(decisions);
+        Collections.reverse(decisions);
         own.pack(
                 Decisions.newBuilder()
                         .addAllDecisions(decisions)

@@ -18,7 +18,7 @@ public final class OtherHistories {
     private static final long PATIENCE_US = 1_000_000;
 
     private final String building;
- private final Loop loop;
+    private final Loop loop;
     private final String self;
     private final Post<HistoryMessage> post;
     private final Supplier<List<String>> members;
@@ -31,7 +31,7 @@ public final class OtherHistories {
 
     public OtherHistories(String building, Loop loop, GuardedTransport transport, Supplier<List<String>> members) {
         this.building = building;
- this.loop = loop;
+        this.loop = loop;
         this.members = members;
         self = transport.self();
         post = new Post<>(transport, "history/" + building, HistoryMessage.parser());
@@ -60,10 +60,10 @@ public final class OtherHistories {
     }
 
     String building() {
- return building;
- }
+        return building;
+    }
 
- boolean isMember() {
+    boolean isMember() {
         return members.get().contains(self);
     }
 
