@@ -44,8 +44,8 @@ import org.rouse.shard.ShardHost;
 import org.rouse.shard.state.Heap;
 
 /**
- * Keeps a node's groups in step with its copy of the directory. It runs on the node's first loop, with the catalog and
- * the heartbeats; what it knows may be read from any thread.
+ * Keeps a node's groups in step with its copy of the directory. It runs on the node's first loop, with the catalog;
+ * what it knows may be read from any thread.
  */
 final class Hosting implements Peers.Node, CatalogHost, ShardHost {
     private static final long FINDING_OTHERS_US = 15_000_000;
@@ -86,7 +86,7 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
         loadByLoop = new long[resources.loops().size()];
         random = new SplittableRandom(resources.random().nextLong());
         transport = new GuardedTransport(resources.transport(), this::isCoordinator);
-        peers = new Peers(resources.loops(), transport, this);
+        peers = new Peers(resources.standIn(), resources.loops(), resources.machineUs(), transport, this);
         shared = new Group.Node(
                 transport,
                 new ReplicaNode(
@@ -280,7 +280,7 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
 
     @Override
     public void offered(Directory offer) {
-        file.offer(offer);
+        loop.execute(() -> file.offer(offer));
     }
 
     @Override

@@ -61,6 +61,7 @@ final class Election {
 
     private long quorateSinceUs;
     private int lastLedTerm;
+    private boolean gaveWay;
 
     /** Hears of a win, and whether it took a recovery quorum. */
     interface Winner {
@@ -91,6 +92,7 @@ final class Election {
         quorateUs = Long.MIN_VALUE;
         lastLedTerm = raft.term();
         leaderHeardUs = seat.nowUs();
+        gaveWay = false;
         dueUs = leaderHeardUs + patience.silenceUs() + turnUs(JITTER_US);
     }
 
@@ -144,14 +146,16 @@ final class Election {
 
     void asked(String candidate, Envelope message) {
         VoteAsk theirs = message.getVoteAsk();
-        boolean justGone = forsakeLeaderIfGone();
+        forsakeLeaderIfGone();
         boolean founding = theirs.getLast().getIndex() == 0;
         boolean granted = (theirs.getInvited() || !isLoyal())
                 && (!founding || raft.voters().contains(seat.self()))
                 && raft.grants(candidate, theirs);
         if (granted && !theirs.getTrial()) {
             waitFor(patience.silenceUs());
-        } else if (granted && (justGone || ask == null)) {
+        } else if (granted && ask == null && !gaveWay) {
+            // Only once, or a member that cannot hear the answers would keep all others from standing.
+            gaveWay = true;
             dueUs = Math.max(dueUs, seat.nowUs() + patience.trialUs() + patience.headStartUs());
         }
         heardOfLog(candidate, theirs.getLast());
@@ -216,15 +220,14 @@ final class Election {
     }
 
     /** If its whole node is gone or silent, there is no more to wait out. Whoever asks first is let go first. */
-    private boolean forsakeLeaderIfGone() {
+    private void forsakeLeaderIfGone() {
         String leader = raft.leader();
         if (leader == null
                 || !(seat.transport().isGone(leader) || seat.transport().isSilent(leader))) {
-            return false;
+            return;
         }
         dueUs = seat.nowUs() + turnUs(0);
         raft.forsakeLeader();
-        return true;
     }
 
     /**

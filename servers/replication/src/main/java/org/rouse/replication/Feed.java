@@ -65,6 +65,10 @@ final class Feed {
         return durableIndex;
     }
 
+    long sentIndex() {
+        return lastSent.getIndex();
+    }
+
     boolean hasRejoined() {
         return rejoined;
     }

@@ -106,9 +106,23 @@ final class GroupMember implements Member {
         later(() -> {
             Leader leader = roles.serving();
             if (leader != null) {
-                leader.handOver(node);
+                leader.handOver(node, Leader.Haste.ONCE_COMMITTED);
             }
         });
+    }
+
+    @Override
+    public void abdicate(String node) {
+        // A timer does not queue behind the messages that have piled up.
+        seat.loop()
+                .after(
+                        0,
+                        () -> step(() -> {
+                            Leader leader = roles.serving();
+                            if (leader != null) {
+                                leader.handOver(node, Leader.Haste.AT_ONCE);
+                            }
+                        }));
     }
 
     @Override

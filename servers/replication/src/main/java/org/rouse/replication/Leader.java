@@ -55,6 +55,14 @@ final class Leader {
     private @Nullable String successor;
     private long handoverEndsUs;
     private boolean successorInvited;
+    private Haste haste = Haste.ONCE_COMMITTED;
+
+    /** When a successor is invited to stand. */
+    enum Haste {
+        /** So that this leader can still give the answers that wait for its entries. */
+        ONCE_COMMITTED,
+        AT_ONCE
+    }
 
     Leader(Outbox outbox, GroupStore store, Patience patience, boolean recovering) {
         this.patience = patience;
@@ -164,9 +172,10 @@ final class Leader {
         }
     }
 
-    void handOver(String node) {
+    void handOver(String node, Haste newHaste) {
         if (successor == null && !node.equals(seat.self()) && raft.voters().contains(node) && ready().contains(node)) {
             successor = node;
+            haste = newHaste;
             successorInvited = false;
             handoverEndsUs = seat.nowUs() + patience.handoverUs();
         }
@@ -218,7 +227,8 @@ final class Leader {
         Feed feed = successor == null || successorInvited ? null : feeds.get(successor);
         if (successor != null
                 && feed != null
-                && Math.min(feed.durableIndex(), raft.commitIndex()) == raft.lastIndex()) {
+                && (haste == Haste.AT_ONCE ? feed.sentIndex() : Math.min(feed.durableIndex(), raft.commitIndex()))
+                        == raft.lastIndex()) {
             successorInvited = true;
             outbox.send(successor, Envelope.newBuilder().setTakeOver(raft.last()));
         }
@@ -237,7 +247,7 @@ final class Leader {
             raft.append(Entry.newBuilder().setMembers(next));
             updateFeeds();
         } else if (next.getLearnersCount() == 0 && !wantedVoters.contains(seat.self())) {
-            wantedVoters.forEach(this::handOver);
+            wantedVoters.forEach(node -> handOver(node, Haste.ONCE_COMMITTED));
         }
     }
 

@@ -19,6 +19,12 @@ public interface Member extends Replica {
     void transferLeadership(String node);
 
     /**
+     * The same, for a leader that is too far behind to wait for acknowledgements. The heir stands as soon as it has been sent
+     * the whole log, and commits the rest itself.
+     */
+    void abdicate(String node);
+
+    /**
      * Makes the leader move the group to exactly these voters, one step at a time: a newcomer, which must have called
      * {@link ReplicaNode#join}, learns first and votes once it has caught up; then those not listed are removed. A new
      * leader forgets the wish, and this one keeps it until it hears another, so keep repeating it.

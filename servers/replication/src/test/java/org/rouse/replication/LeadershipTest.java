@@ -131,6 +131,20 @@ class LeadershipTest {
     }
 
     @Test
+    void aLeaderThatReadsNoAcknowledgementsCanStillAbdicateAndLosesNoEntry() {
+        Cluster cluster = Cluster.running(5, 5, Cluster.SMALL);
+        Host deaf = cluster.leader();
+        Host next = cluster.followers().get(2);
+        int applied = cluster.history().size();
+        cluster.hosts.forEach(other -> cluster.cut(other, deaf));
+        cluster.load(20 * MS, MS, 50);
+        deaf.member().abdicate(next.name);
+        cluster.run(20 * MS);
+        assertThat(next.machine().leadingTerm).isPositive();
+        assertThat(cluster.history().size()).isEqualTo(applied + 20);
+    }
+
+    @Test
     void aProposalForAnEarlierTermIsIgnored() {
         Cluster cluster = Cluster.running(3, 6, Cluster.SMALL);
         int applied = cluster.history().size();

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
@@ -12,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Judges whether this node is too slow to lead, by its link or by its processor. It is slow only beside others that are not:
- * when all are far or starved, a change of leader would cost work and gain nothing. It runs on the node's first loop.
+ * when all are far or starved, a change of leader would cost work and gain nothing. It runs on the heartbeats' loop.
  */
 final class Fitness {
     private static final Logger LOG = LoggerFactory.getLogger(Fitness.class);
@@ -28,9 +29,18 @@ final class Fitness {
 
     private static final long LONGEST_REST_US = 16 * FIRST_REST_US;
 
+    /** A node that lags while it has this much of its machine is behind with its own work, as after a take-over or a start. */
+    private static final double OWN_WORK_SHARE = 0.4;
+
+    private static final long SHARE_OVER_US = 250_000;
+
     private final Transport transport;
+    private final LongSupplier machineUs;
     private final List<LoopWatch> loops;
     private long nearUs;
+    private long measuredUs;
+    private long measuredMachineUs;
+    private long ownWorkUs = Long.MIN_VALUE / 2;
     private long restUs = FIRST_REST_US;
     private long restEndsUs = Long.MIN_VALUE / 2;
 
@@ -42,7 +52,8 @@ final class Fitness {
         STARVED
     }
 
-    Fitness(Transport transport, List<Loop> loops, Runnable starvedNow) {
+    Fitness(Transport transport, List<Loop> loops, LongSupplier machineUs, Runnable starvedNow) {
+        this.machineUs = machineUs;
         this.transport = transport;
         this.loops = loops.stream()
                 .distinct()
@@ -52,6 +63,8 @@ final class Fitness {
 
     void start(long nowUs) {
         nearUs = nowUs;
+        measuredUs = nowUs;
+        measuredMachineUs = machineUs.getAsLong();
         loops.forEach(LoopWatch::start);
     }
 
@@ -68,7 +81,7 @@ final class Fitness {
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
         boolean far = isFar(tripUs, others.values(), nowUs);
-        boolean resting = isResting(processor, others.values(), nowUs);
+        boolean resting = isResting(!hadOwnWork(nowUs) && processor == Processor.STARVED, others.values(), nowUs);
         own.setRoundTripUs(tripUs).setLagging(processor != Processor.PROMPT).setSlow(far || resting);
     }
 
@@ -82,9 +95,23 @@ final class Fitness {
         return nowUs - nearUs >= FAR_FOR_US;
     }
 
-    private boolean isResting(Processor processor, Collection<Heartbeat> others, long nowUs) {
-        long prompt = others.stream().filter(beat -> !beat.getLagging()).count();
-        if (processor == Processor.STARVED && prompt > 0 && 2 * prompt >= others.size()) {
+    /** For as long as the loops' samples may still show it. */
+    private boolean hadOwnWork(long nowUs) {
+        if (nowUs - measuredUs >= SHARE_OVER_US) {
+            long usedUs = machineUs.getAsLong() - measuredMachineUs;
+            ownWorkUs = usedUs > OWN_WORK_SHARE * (nowUs - measuredUs) ? nowUs : ownWorkUs;
+            measuredUs = nowUs;
+            measuredMachineUs += usedUs;
+        }
+        return nowUs - ownWorkUs < LoopWatch.SPAN_US;
+    }
+
+    /** Half of the others must be fit, so trouble that goes round the nodes cannot leave one to lead everything. */
+    private boolean isResting(boolean starved, Collection<Heartbeat> others, long nowUs) {
+        long fit = others.stream()
+                .filter(beat -> !beat.getLagging() && !beat.getSlow())
+                .count();
+        if (starved && fit > 0 && 2 * fit >= others.size()) {
             if (nowUs >= restEndsUs) {
                 restUs = nowUs - restEndsUs < restUs ? Math.min(2 * restUs, LONGEST_REST_US) : FIRST_REST_US;
                 LOG.warn(
@@ -93,10 +120,6 @@ final class Fitness {
                         restUs / 1_000_000);
             }
             restEndsUs = nowUs + restUs;
-        } else if (processor == Processor.PROMPT
-                && 2 * others.stream().filter(Heartbeat::getSlow).count() > others.size()) {
-            // Trouble that went round the nodes in turn must not leave the last one to lead everything.
-            restEndsUs = Math.min(restEndsUs, nowUs);
         }
         return nowUs < restEndsUs;
     }

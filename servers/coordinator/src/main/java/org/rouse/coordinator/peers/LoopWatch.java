@@ -13,6 +13,8 @@ final class LoopWatch {
     private static final int SAMPLES = 14;
     private static final int LATEST_SAMPLES = 4;
 
+    static final long SPAN_US = SAMPLES * SAMPLE_EVERY_US;
+
     /** A firing waits on a loop about eight times, so this much at each doubles the usual wait. */
     private static final long STARVED_US = 10_000;
 
@@ -23,6 +25,10 @@ final class LoopWatch {
     private final Runnable starvedNow;
     private final ArrayDeque<Sample> newestFirst = new ArrayDeque<>();
     private volatile Fitness.Processor state = Fitness.Processor.PROMPT;
+
+    private boolean probing;
+    private long probedUs;
+    private long probeTookUs;
 
     private record Sample(long atUs, long processorUs, long waitedUs) {}
 
@@ -40,12 +46,22 @@ final class LoopWatch {
         return state;
     }
 
-    /** A timer may go before the queue, so the sample then waits its turn in that too. */
+    /** A timer may go before the queue, so a probe goes through that. One that has yet to get through counts already. */
     private void schedule() {
         long dueUs = loop.nowUs() + SAMPLE_EVERY_US;
         loop.after(SAMPLE_EVERY_US, () -> {
             schedule();
-            loop.execute(() -> note(new Sample(loop.nowUs(), loop.processorUs(), loop.nowUs() - dueUs)));
+            long nowUs = loop.nowUs();
+            long queuedUs = Math.max(probeTookUs, probing ? nowUs - probedUs : 0);
+            note(new Sample(nowUs, loop.processorUs(), Math.max(nowUs - dueUs, queuedUs)));
+            if (!probing) {
+                probing = true;
+                probedUs = nowUs;
+                loop.execute(() -> {
+                    probing = false;
+                    probeTookUs = loop.nowUs() - nowUs;
+                });
+            }
         });
     }
 

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Gossip;
@@ -14,7 +15,7 @@ import org.rouse.platform.Loop;
 
 /**
  * Heartbeats between all coordinators. They say who is up, who leads what and who is unfit to, and a node that hears of a newer
- * directory fetches it from the sender, so none of this needs the catalog. It runs on the node's first loop.
+ * directory fetches it from the sender, so none of this needs the catalog. It runs on a loop that has no other work, so that a node that is far behind can still say so.
  */
 public final class Peers {
     private static final long BEAT_US = 300_000;
@@ -31,7 +32,7 @@ public final class Peers {
     private boolean beatQueued;
     private volatile String apiUrl = "";
 
-    /** The node that the heartbeats speak for. */
+    /** The node that the heartbeats speak for. It is called from their loop. */
     public interface Node {
         Directory directory();
 
@@ -46,19 +47,23 @@ public final class Peers {
         void offered(Directory directory);
     }
 
-    public Peers(List<Loop> loops, GuardedTransport transport, Node node) {
+    /** {@code loops} are the ones that do the work. */
+    public Peers(Loop loop, List<Loop> loops, LongSupplier machineUs, GuardedTransport transport, Node node) {
         this.transport = transport;
-        loop = loops.get(0);
-        fitness = new Fitness(transport, loops, this::announce);
+        this.loop = loop;
+        fitness = new Fitness(transport, loops, machineUs, this::announce);
         this.node = node;
         self = transport.self();
         post = new Post<>(transport, "peers", Gossip.parser());
     }
 
+    /** Any thread may call it. */
     public void start() {
-        post.listen(loop, this::received);
-        fitness.start(loop.nowUs());
-        tick();
+        loop.execute(() -> {
+            post.listen(loop, this::received);
+            fitness.start(loop.nowUs());
+            tick();
+        });
     }
 
     public void advertise(String url) {

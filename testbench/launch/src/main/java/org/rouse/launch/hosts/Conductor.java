@@ -29,6 +29,7 @@ import org.rouse.record.RecordLine;
 import org.rouse.record.Recorder;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.ScenarioFolder;
+import org.rouse.scenario.Settings;
 import org.rouse.simulation.play.Cluster;
 import org.rouse.simulation.play.Play;
 
@@ -91,6 +92,10 @@ final class Conductor {
         if (!scenario.settings().faults().isEmpty() || scenario.readsClock()) {
             throw new IllegalArgumentException("on separate machines a scenario can neither list faults nor read the"
                     + " clock bag; cause faults from outside and note them with 'rouse faults', or use 'rouse run'");
+        }
+        if (!scenario.settings().wire().equals(Settings.Wire.PERFECT)) {
+            throw new IllegalArgumentException(
+                    "on separate machines the wire is real; remove wire_delay and wire_loss, and slow the network from outside");
         }
         if (Files.exists(share.out().resolve(RecordFolder.PARTS)) || RecordFolder.isMerged(share.out())) {
             throw new IllegalArgumentException(share.out() + " holds a record already. The runner cannot resume a run,"

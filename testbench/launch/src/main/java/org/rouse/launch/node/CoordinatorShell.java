@@ -90,7 +90,8 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
                         mesh,
                         settings.rigging().around(disk),
                         Threads.freshRandom(),
-                        Runtime.getRuntime().maxMemory()),
+                        Runtime.getRuntime().maxMemory(),
+                        Threads::machineUs),
                 listener);
         ApiServer api = ApiServer.start(node, settings.api(), credentials);
         String host = settings.coordinators()

@@ -30,6 +30,17 @@ public final class Threads implements AutoCloseable {
         return Runtime.getRuntime().availableProcessors();
     }
 
+    /** The processor time that this process has used, for each core. */
+    static long machineUs() {
+        return ProcessHandle.current()
+                        .info()
+                        .totalCpuDuration()
+                        .orElse(Duration.ZERO)
+                        .toNanos()
+                / 1_000
+                / cores();
+    }
+
     /** Boot nonces and session numbers come from it, so no two starts may share a seed. */
     static SplittableRandom freshRandom() {
         return new SplittableRandom(new SecureRandom().nextLong());
