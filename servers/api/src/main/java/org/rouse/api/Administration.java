@@ -96,6 +96,13 @@ final class Administration {
         confirm(call, coordinator.removeCoordinator(call.path("name"), by.name()));
     }
 
+    void setReplicas(Call call, Token by) {
+        int replicas = (int) Fields.positive("count", call.path("count"), Integer.MAX_VALUE);
+        call.await(
+                coordinator.setReplicas(replicas, by.name()),
+                done -> call.reply(200, json -> json.writeNumberField("replicas", replicas)));
+    }
+
     private CompletableFuture<AppliedSite> apply(Buffer body, Token token) {
         Fields fields = Fields.ofBody(body, List.of("files", "files_of", "why", "base"));
         String why = Fields.why(Objects.requireNonNullElse(fields.optionalText("why"), ""));

@@ -24,6 +24,9 @@ final class ClusterMetrics {
     static void writeStatus(PrometheusPage page, ClusterStatus cluster) {
         page.family("rouse_coordinator_up", "gauge", "Whether the coordinator answered this node");
         cluster.coordinators().forEach(node -> page.sample(node.up() ? 1 : 0, "coordinator", node.name()));
+        page.family(
+                "rouse_failures_to_spare", "gauge", "How many more coordinators may fail with every building going on");
+        page.sample(cluster.margin().failuresToSpare());
         page.family("rouse_building_up", "gauge", "Whether the building has a leader that answered");
         Map<String, ShardStatus> led = new LinkedHashMap<>();
         for (ClusterStatus.Building building : cluster.buildings()) {

@@ -96,6 +96,7 @@ final class Routes {
         router.delete("/v1/tokens/:name").handler(forRole(ADMIN, admin::revokeToken));
         router.put("/v1/coordinators/:name").handler(forRole(ADMIN, admin::addCoordinator));
         router.delete("/v1/coordinators/:name").handler(forRole(ADMIN, admin::removeCoordinator));
+        router.put("/v1/replicas/:count").handler(forRole(ADMIN, admin::setReplicas));
         router.get("/metrics").handler(forRole(VIEWER, (call, token) -> health.metrics(call)));
         router.get("/health/live").handler(forAnyone(health::live));
         router.get("/health/ready").handler(forAnyone(health::ready));

@@ -78,12 +78,16 @@ final class Views {
     static void status(JsonGenerator json, ClusterStatus status) throws IOException {
         json.writeNumberField("site_version", status.siteVersion());
         json.writeStringField("catalog_leader", status.catalogLeader());
+        json.writeNumberField("replicas", status.margin().replicas());
+        json.writeNumberField("failures_to_spare", status.margin().failuresToSpare());
         Json.objects(json, "coordinators", status.coordinators(), node -> {
             json.writeStringField("name", node.name());
             json.writeBooleanField("up", node.up());
             json.writeBooleanField("leaving", node.leaving());
             json.writeNumberField("replicas", node.replicas());
             json.writeNumberField("leads", node.leads());
+            json.writeBooleanField(
+                    "safe_to_restart", status.margin().safeToRestart().contains(node.name()));
             Json.textOrNull(json, "url", node.apiUrl());
         });
         Json.objects(json, "buildings", status.buildings(), building -> {

@@ -425,6 +425,19 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/replicas/{count}:
+    parameters:
+      - {name: count, in: path, required: true, example: 5, description: 3 or 5., schema: {type: integer}}
+    put:
+      operationId: setReplicas
+      summary: Start to give every shard this many replicas. Needs the role admin.
+      responses:
+        "200":
+          description: The change is logged, and replicas move by themselves.
+          content:
+            application/json:
+              schema: {type: object, properties: {replicas: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:
       operationId: metrics
@@ -710,6 +723,8 @@ components:
         rejoined: {type: boolean, description: Whether this node has a site and votes in every group that it holds.}
         site_version: {type: integer, format: int64}
         catalog_leader: {type: string, nullable: true}
+        replicas: {type: integer, description: How many each shard is meant to have.}
+        failures_to_spare: {type: integer, description: How many more coordinators may fail with every shard going on.}
         coordinators: {type: array, items: {$ref: "#/components/schemas/Coordinator"}}
         buildings: {type: array, items: {$ref: "#/components/schemas/Building"}}
     Coordinator:
@@ -720,6 +735,7 @@ components:
         leaving: {type: boolean}
         replicas: {type: integer}
         leads: {type: integer}
+        safe_to_restart: {type: boolean, description: "Whether every shard would go on if this one, and no other, were restarted now."}
         url: {type: string, nullable: true, description: "Where it serves this API, while it is up."}
     Building:
       type: object

@@ -114,7 +114,8 @@ final class FakeCoordinator implements Coordinator {
                 List.of(new ClusterStatus.Node(name(), true, false, 2, 1, "")),
                 List.of(
                         new ClusterStatus.Building("b1", List.of(name()), led, ""),
-                        new ClusterStatus.Building("b2", List.of(name()), null, "a majority"))));
+                        new ClusterStatus.Building("b2", List.of(name()), null, "a majority")),
+                new ClusterStatus.Margin(1, 0, List.of())));
     }
 
     @Override
@@ -142,6 +143,11 @@ final class FakeCoordinator implements Coordinator {
     @Override
     public CompletableFuture<Void> addCoordinator(String node, String by) {
         return failedFuture(new UnavailableException("the catalog has no leader"));
+    }
+
+    @Override
+    public CompletableFuture<Void> setReplicas(int replicas, String by) {
+        return completedFuture(null);
     }
 
     @Override

@@ -6,7 +6,20 @@ import org.rouse.messages.proto.ShardStatus;
 
 /** What one node could learn of the cluster. {@code siteVersion} is zero before the first site. */
 public record ClusterStatus(
-        long siteVersion, @Nullable String catalogLeader, List<Node> coordinators, List<Building> buildings) {
+        long siteVersion,
+        @Nullable String catalogLeader,
+        List<Node> coordinators,
+        List<Building> buildings,
+        Margin margin) {
+
+    /**
+     * What the cluster can bear just now.
+     *
+     * @param replicas how many each shard is meant to have
+     * @param failuresToSpare how many more coordinators may fail with every shard, and the catalog, going on
+     * @param safeToRestart the coordinators of which any one may be restarted without stopping a shard
+     */
+    public record Margin(int replicas, int failuresToSpare, List<String> safeToRestart) {}
 
     /** A coordinator, with how many shards it holds and leads. One that is {@code leaving} is being removed. Its URL is empty while it is down. */
     public record Node(String name, boolean up, boolean leaving, int replicas, int leads, String apiUrl) {}

@@ -81,6 +81,9 @@ public interface Coordinator {
     /** Starts to move the node's replicas away. It is gone from {@link #status} when it holds none. */
     CompletableFuture<Void> removeCoordinator(String node, String by);
 
+    /** Starts to give every shard, and the catalog, this many members. They go on serving meanwhile. */
+    CompletableFuture<Void> setReplicas(int replicas, String by);
+
     /** Gives away every leadership of this node, and takes no more. It completes when none is left. */
     CompletableFuture<Void> handOver();
 }

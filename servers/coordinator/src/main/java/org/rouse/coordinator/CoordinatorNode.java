@@ -209,6 +209,11 @@ public final class CoordinatorNode implements Coordinator {
     }
 
     @Override
+    public CompletableFuture<Void> setReplicas(int replicas, String by) {
+        return change(CatalogRequest.newBuilder().setBy(by).setSetReplicas(replicas));
+    }
+
+    @Override
     public CompletableFuture<Void> handOver() {
         CompletableFuture<Void> done = new CompletableFuture<>();
         hosting.beginStopping();

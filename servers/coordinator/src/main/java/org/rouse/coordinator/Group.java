@@ -43,6 +43,7 @@ final class Group {
     private volatile @Nullable ReplicatedService service;
     private volatile @Nullable Member member;
     private long directoryVersion;
+    private long appliedBytes;
 
     /** What the groups of one node share. */
     record Node(GuardedTransport transport, ReplicaNode replicas, Peers peers) {}
@@ -126,6 +127,11 @@ final class Group {
         return directoryVersion;
     }
 
+    /** Only on the loop. It measures the group's work, whichever node leads and however fast that is. */
+    long appliedBytes() {
+        return appliedBytes;
+    }
+
     /** Whether this node votes in the group, or is not meant to. */
     boolean hasRejoined() {
         Member held = member;
@@ -170,6 +176,7 @@ final class Group {
 
         @Override
         public void apply(long index, long term, byte[] entry) {
+            appliedBytes += entry.length;
             service.apply(index, term, entry);
         }
 

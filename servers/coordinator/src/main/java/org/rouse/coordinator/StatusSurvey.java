@@ -85,8 +85,19 @@ final class StatusSurvey {
                     (int) leads,
                     beat == null ? "" : beat.getApiUrl()));
         }
-        done.complete(
-                new ClusterStatus(directory.getSiteVersion(), catalogLeader(), nodes, List.copyOf(buildings.values())));
+        done.complete(new ClusterStatus(
+                directory.getSiteVersion(), catalogLeader(), nodes, List.copyOf(buildings.values()), margin()));
+    }
+
+    private ClusterStatus.Margin margin() {
+        Redundancy redundancy = new Redundancy(directory, hosting::heartbeat);
+        return new ClusterStatus.Margin(
+                directory.getCatalog().getWantedCount(),
+                redundancy.failuresToSpare(),
+                directory.getCoordinatorsList().stream()
+                        .map(Seat::getNode)
+                        .filter(redundancy::isSafeToRestart)
+                        .toList());
     }
 
     private @Nullable String catalogLeader() {

@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 final class Steering {
     private static final Logger LOG = LoggerFactory.getLogger(Steering.class);
     private static final long STEER_US = 100_000;
+    private static final long LOAD_OVER_US = 5_000_000;
     // A node that has only just come back may be about to fail again, and its code is not yet compiled.
     private static final long PROBATION_US = 10_000_000;
 
@@ -37,6 +38,9 @@ final class Steering {
     private final long term;
     private volatile @Nullable Lead lead;
     private long unfitUntilUs;
+    private long load;
+    private long countedUs;
+    private long countedBytes;
     private Loop.Timer timer = () -> {};
 
     Steering(Group group, Loop loop, Group.Node node, Member member, ReplicatedService service, long term) {
@@ -47,6 +51,8 @@ final class Steering {
         this.term = term;
         peers = node.peers();
         self = node.transport().self();
+        countedUs = loop.nowUs();
+        countedBytes = group.appliedBytes();
         unfitUntilUs = loop.nowUs() + PROBATION_US;
     }
 
@@ -62,6 +68,11 @@ final class Steering {
         lead = Lead.newBuilder()
                 .setGroup(group.name())
                 .setTerm(term)
+                .setLoad(load())
+                .addAllVoters(member.members())
+                .addAllReady(member.status().ready().stream()
+                        .filter(member.members()::contains)
+                        .toList())
                 .setSettledIn(steerMembers(placement) ? group.directoryVersion() : 0)
                 .build();
         timer = loop.after(STEER_US, this::steer);
@@ -75,13 +86,25 @@ final class Steering {
             peers.announce();
         }
         String successor = successor(placement.getWanted(0));
-        if (successor != null && (service.isHung() || service.drain())) {
+        if (successor != null && says(self, Heartbeat::getSlow) && says(self, Heartbeat::getLagging)) {
+            member.abdicate(successor);
+        } else if (successor != null && (service.isHung() || service.drain())) {
             member.transferLeadership(successor);
         }
     }
 
     void stop() {
         timer.cancel();
+    }
+
+    private long load() {
+        long spanUs = loop.nowUs() - countedUs;
+        if (spanUs >= LOAD_OVER_US) {
+            load = (group.appliedBytes() - countedBytes) * 1_000_000 / spanUs;
+            countedUs += spanUs;
+            countedBytes = group.appliedBytes();
+        }
+        return load;
     }
 
     /** True if a move is over for good. */

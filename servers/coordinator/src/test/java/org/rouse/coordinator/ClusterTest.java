@@ -1,6 +1,7 @@
 package org.rouse.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.rouse.coordinator.TestCluster.SECOND_US;
 import static org.rouse.coordinator.TestCluster.name;
 import static org.rouse.coordinator.TestCluster.number;
@@ -131,6 +132,82 @@ class ClusterTest {
 
         assertThat(cluster.status(2).coordinators().get(0).leads()).isZero();
         assertThat(cluster.status(2).catalogLeader()).isIn(name(2), name(3));
+    }
+
+    @Test
+    void threeReplicasGrowToFiveAndShrinkAgainWhileTheShardsCommit() {
+        TestCluster cluster = started(3, 3, 4);
+        assertCommits(cluster, 1, "b1", "three");
+        assertThatThrownBy(() -> cluster.await(cluster.node(1).setReplicas(5, "admin")))
+                .hasMessageContaining("add more first");
+        for (int number = 4; number <= 5; number++) {
+            cluster.start(number);
+            cluster.await(cluster.node(1).addCoordinator(name(number), "admin"));
+        }
+
+        cluster.await(cluster.node(1).setReplicas(5, "admin"));
+        assertCommits(cluster, 2, "b1", "growing");
+        cluster.runUntil(() -> cluster.status(1).margin().failuresToSpare() == 2, 30);
+        cluster.kill(1);
+        cluster.kill(2);
+        assertCommits(cluster, 5, "b1", "five");
+
+        cluster.start(1);
+        cluster.start(2);
+        cluster.await(cluster.node(3).setReplicas(3, "admin"));
+        cluster.runUntil(
+                () -> cluster.status(3).buildings().stream()
+                        .allMatch(building -> building.members().size() == 3),
+                30);
+        assertThat(cluster.status(3).margin().replicas()).isEqualTo(3);
+        assertThat(notes(cluster, 4, "b1")).isEqualTo(3);
+    }
+
+    @Test
+    void statusCountsTheFailuresToSpareAndSaysWhoMayBeRestarted() {
+        TestCluster cluster = started(5, 5, 3);
+        cluster.clock.advance(SECOND_US);
+        assertThat(cluster.status(3).margin().failuresToSpare()).isEqualTo(2);
+
+        cluster.kill(1);
+        cluster.clock.advance(2 * SECOND_US);
+        assertThat(cluster.status(3).margin().failuresToSpare()).isOne();
+        assertThat(cluster.status(3).margin().safeToRestart()).hasSize(5);
+
+        cluster.kill(2);
+        cluster.losesTo = (node, mailbox) -> node.equals(name(2)) && mailbox.startsWith("raft/");
+        cluster.start(2);
+        cluster.clock.advance(2 * SECOND_US);
+        assertThat(cluster.status(3).coordinators().get(1).up()).isTrue();
+        assertThat(cluster.status(3).margin().failuresToSpare()).isZero();
+        assertThat(cluster.status(3).margin().safeToRestart()).containsExactly(name(1), name(2));
+
+        cluster.kill(4);
+        cluster.clock.advance(3 * SECOND_US);
+        assertThat(cluster.status(3).margin().safeToRestart()).isEmpty();
+    }
+
+    @Test
+    void twoBusyBuildingsStopSharingALeadersNodeAfterAMinute() {
+        TestCluster cluster = started(3, 3, 6);
+        int first = leader(cluster, "b1");
+        String other = cluster.node(1).buildings().stream()
+                .filter(building -> !building.equals("b1") && leader(cluster, building) == first)
+                .findFirst()
+                .orElseThrow();
+        String lines = "put %1$s/notes (\"" + "x".repeat(4_000) + "\")\nget %1$s/notes (_)";
+
+        for (int tenth = 0; tenth < 900; tenth++) {
+            for (String building : List.of("b1", other)) {
+                var unused = cluster.submit(1, building, "k" + tenth, lines.formatted(building));
+            }
+            cluster.clock.advance(SECOND_US / 10);
+            if (tenth == 500) {
+                assertThat(leader(cluster, other)).isEqualTo(leader(cluster, "b1"));
+            }
+        }
+
+        assertThat(leader(cluster, other)).isNotEqualTo(leader(cluster, "b1"));
     }
 
     @Test

@@ -74,7 +74,7 @@ class CommandLineTest {
         Path folder = scratch.resolve("credentials");
         Ran first = rouse("init", folder, "--site", site);
         String token = Credentials.open(folder).adminToken();
-        assertThat(first.out()).contains("3 coordinators and 2 gateways").doesNotContain(token);
+        assertThat(first.out()).contains("5 coordinators and 2 gateways").doesNotContain(token);
         assertThat(NodeCredentials.load(Credentials.gatewayFolder(folder, "b1/gw-a"))
                         .cellSecrets())
                 .containsOnlyKeys("b1/gw-a");
@@ -82,7 +82,7 @@ class CommandLineTest {
                         .cellSecrets())
                 .containsOnlyKeys("b1/gw-a", "b1/gw-b");
 
-        assertThat(rouse("init", folder, "--site", site, "--coordinators", 4).out())
+        assertThat(rouse("init", folder, "--site", site, "--coordinators", 6).out())
                 .contains("1 coordinator and 0 gateways");
         assertThat(Credentials.open(folder).adminToken()).isEqualTo(token);
     }

@@ -218,6 +218,10 @@ public final class RouseClient {
         callPatiently("PUT", "/v1/coordinators/" + encode(name), Map.of(), Object.class);
     }
 
+    public void setReplicas(int replicas) {
+        callPatiently("PUT", "/v1/replicas/" + replicas, Map.of(), Object.class);
+    }
+
     public void removeCoordinator(String name) {
         callPatiently("DELETE", "/v1/coordinators/" + encode(name), null, Object.class);
     }

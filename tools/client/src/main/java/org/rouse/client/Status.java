@@ -9,6 +9,8 @@ public record Status(
         String node,
         long siteVersion,
         @Nullable String catalogLeader,
+        int replicas,
+        int failuresToSpare,
         List<Coordinator> coordinators,
         List<Building> buildings) {
 
@@ -19,6 +21,7 @@ public record Status(
             boolean leaving,
             int replicas,
             int leads,
+            boolean safeToRestart,
             @Nullable String url) {}
 
     /** A building's shard. Without a leader, its numbers are all zero and {@code waitingFor} says why. {@code health} counts its devices. */

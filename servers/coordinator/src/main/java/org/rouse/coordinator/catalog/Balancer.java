@@ -16,29 +16,37 @@ import org.rouse.coordinator.proto.Seat;
 
 /**
  * Decides where each group should live and who should lead it. The counts of replicas, and of leaders, end up within
- * one of each other on all nodes. A placement that is already even is left as it is, since every move costs a snapshot
+ * one of each other on all nodes; once loads have been measured, {@link LeadsByLoad} places the leaders. A placement that is already even is left as it is, since every move costs a snapshot
  * and every change of leader aborts what is undecided.
  */
 final class Balancer {
     private final List<String> nodes;
     private final int replicas;
+    private final boolean countsLeads;
     private final List<List<String>> shards = new ArrayList<>();
     private final Map<String, Integer> held = new HashMap<>();
     private final Map<String, Integer> led = new HashMap<>();
 
-    private Balancer(List<String> nodes, int replicas) {
+    private Balancer(List<String> nodes, int replicas, boolean countsLeads) {
+        this.countsLeads = countsLeads;
         this.nodes = nodes;
         this.replicas = replicas;
     }
 
     /** A shard that has no founders yet is given them. */
     static Directory balance(Directory directory) {
+        return balance(directory, directory.getCatalog().getWantedCount());
+    }
+
+    static Directory balance(Directory directory, int replicas) {
+        boolean measured = directory.getShardsList().stream().anyMatch(shard -> shard.getLoad() > 0);
         Balancer balancer = new Balancer(
                 directory.getCoordinatorsList().stream()
                         .filter(seat -> !seat.getLeaving())
                         .map(Seat::getNode)
                         .toList(),
-                directory.getCatalog().getWantedCount());
+                replicas,
+                !measured);
         directory.getShardsList().forEach(shard -> balancer.shards.add(balancer.staying(shard)));
         balancer.spread();
         List<String> catalog = balancer.staying(directory.getCatalog());
@@ -47,7 +55,7 @@ final class Balancer {
         for (int i = 0; i < directory.getShardsCount(); i++) {
             next.setShards(i, placed(directory.getShards(i), balancer.shards.get(i)));
         }
-        return next.build();
+        return measured ? LeadsByLoad.spread(next.build()) : next.build();
     }
 
     private static Placement placed(Placement before, List<String> wanted) {
@@ -82,13 +90,18 @@ final class Balancer {
         boolean moved = true;
         while (moved) {
             moved = moveReplica()
-                    || nodes.stream()
-                            .sorted(Comparator.comparingInt(node -> -led(node)))
-                            .anyMatch(this::passLeadOn);
+                    || (countsLeads
+                            && nodes.stream()
+                                    .sorted(Comparator.comparingInt(node -> -led(node)))
+                                    .anyMatch(this::passLeadOn));
         }
     }
 
+    /** To the number of replicas, up or down. The leader stays. */
     private void fill(List<String> members) {
+        while (members.size() > replicas) {
+            members.remove(Collections.max(members.subList(1, members.size()), Comparator.comparingInt(this::held)));
+        }
         while (members.size() < replicas) {
             members.add(nodes.stream()
                     .filter(node -> !members.contains(node))

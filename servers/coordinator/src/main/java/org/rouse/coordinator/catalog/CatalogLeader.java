@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -45,6 +46,7 @@ final class CatalogLeader {
     private final Loop loop;
     private final CatalogHost host;
     private final Installer installer;
+    private final LoadWatch loadWatch;
     private final SiteEditor editor;
     private final Deque<Change> queue = new ArrayDeque<>();
     private final List<Waiter> waiters = new ArrayList<>();
@@ -58,6 +60,7 @@ final class CatalogLeader {
         this.loop = loop;
         this.host = host;
         installer = new Installer(state, host);
+        loadWatch = new LoadWatch(host);
         editor = new SiteEditor(state, this, host, loop, background);
     }
 
@@ -88,6 +91,7 @@ final class CatalogLeader {
                 change(request, d -> Directories.withCoordinator(d, request.getAddCoordinator()), result);
             case REMOVE_COORDINATOR ->
                 change(request, d -> Directories.withLeaving(d, request.getRemoveCoordinator()), result);
+            case SET_REPLICAS -> change(request, d -> Directories.withReplicas(d, request.getSetReplicas()), result);
             case KIND_NOT_SET -> result.accept(mistakes(List.of("the catalog's leader does not know this request")));
         }
     }
@@ -216,6 +220,10 @@ final class CatalogLeader {
             if (!tidy.equals(state.directory())) {
                 change(0, directory -> tidy, null, result -> {});
             }
+        }
+        Map<String, Long> loads = loadWatch.look(state.directory(), loop.nowUs());
+        if (loads != null) {
+            change(0, directory -> LeadsByLoad.spread(LoadWatch.withLoads(directory, loads)), null, result -> {});
         }
         tickAfter(waiters.isEmpty() ? TICK_US : BUSY_TICK_US);
     }

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.rouse.coordinator.plans.CompiledSite;
 import org.rouse.coordinator.proto.Directory;
+import org.rouse.coordinator.proto.DirectoryOrBuilder;
 import org.rouse.coordinator.proto.Placement;
 import org.rouse.coordinator.proto.Seat;
 import org.rouse.coordinator.proto.StoredPlan;
@@ -133,11 +134,29 @@ public final class Directories {
         Directory.Builder next = directory.toBuilder();
         next.getCoordinatorsBuilder(index).setLeaving(true);
         int replicas = directory.getCatalog().getWantedCount();
-        if (next.getCoordinatorsList().stream().filter(s -> !s.getLeaving()).count() < replicas) {
+        if (staying(next) < replicas) {
             throw new Objection(
                     "each shard has " + replicas + " replicas, so add another coordinator before removing " + node);
         }
         return Balancer.balance(next.build());
+    }
+
+    static Directory withReplicas(Directory directory, int replicas) {
+        if (replicas != 3 && replicas != 5) {
+            throw new Objection("a shard has 3 or 5 replicas, not " + Integer.toUnsignedString(replicas));
+        }
+        long staying = staying(directory);
+        if (staying < replicas) {
+            throw new Objection(replicas + " replicas need as many coordinators, and the cluster has " + staying
+                    + "; add more first");
+        }
+        return Balancer.balance(directory, replicas);
+    }
+
+    private static long staying(DirectoryOrBuilder directory) {
+        return directory.getCoordinatorsList().stream()
+                .filter(seat -> !seat.getLeaving())
+                .count();
     }
 
     /** Lets former members drop their replicas of the groups that have moved on. */

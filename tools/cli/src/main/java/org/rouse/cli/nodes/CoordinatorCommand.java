@@ -49,9 +49,9 @@ public final class CoordinatorCommand implements Callable<Integer> {
     @Option(
             names = "--replicas",
             paramLabel = "N",
-            defaultValue = "3",
-            description = "Members of each shard, the same on every node: 3 (the default), 5, or 1 for a lone node.")
-    private int replicas;
+            description =
+                    "Members of each shard when the cluster is founded, the same on every node: 5, 3, or 1 for a lone node. The default is 5, or 3 if fewer coordinators are listed.")
+    private @Nullable Integer replicas;
 
     @Option(
             names = "--listen",
@@ -89,7 +89,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
                         credentials,
                         data,
                         coordinators,
-                        replicas,
+                        replicas != null ? replicas : coordinators.size() >= 5 ? 5 : 3,
                         own,
                         Addresses.parse(api),
                         CoordinatorShell.Rigging.NONE),

@@ -29,6 +29,9 @@ import picocli.CommandLine.Parameters;
         footer = "%nRun it again on the same folder to issue for more coordinators or gateways.")
 @SuppressWarnings("NullAway.Init")
 public final class InitCommand implements Callable<Integer> {
+    /** With three, one failure and one restart stop every building. */
+    private static final int USUAL_COORDINATORS = 5;
+
     private static final int MOST_COORDINATORS = 1_000;
 
     @Parameters(paramLabel = "DIR", defaultValue = "credentials", description = "Where (./${DEFAULT-VALUE}).")
@@ -37,9 +40,8 @@ public final class InitCommand implements Callable<Integer> {
     @Option(
             names = "--coordinators",
             paramLabel = "N",
-            defaultValue = "3",
-            description = "How many (${DEFAULT-VALUE}).")
-    private int coordinators;
+            description = "How many (" + USUAL_COORDINATORS + " in a new folder).")
+    private @Nullable Integer coordinators;
 
     @Option(names = "--site", paramLabel = "SITE", description = "Issue for each gateway of this site.")
     private @Nullable Path site;
@@ -62,7 +64,7 @@ public final class InitCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (coordinators < 1 || coordinators > MOST_COORDINATORS) {
+        if (coordinators != null && (coordinators < 1 || coordinators > MOST_COORDINATORS)) {
             throw Exit.badInput("--coordinators must be from 1 to " + MOST_COORDINATORS);
         }
         Set<Integer> wanted = new TreeSet<>(renewed);
@@ -73,7 +75,8 @@ public final class InitCommand implements Callable<Integer> {
 
         boolean created = !Credentials.exist(folder);
         Credentials credentials = created ? Credentials.create(folder, Token::hash) : Credentials.open(folder);
-        for (int number = 1; number <= coordinators; number++) {
+        int count = coordinators != null ? coordinators : created ? USUAL_COORDINATORS : 0;
+        for (int number = 1; number <= count; number++) {
             if (!credentials.hasCoordinator(number)) {
                 wanted.add(number);
             }

@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "member", description = "Add a coordinator to the cluster, or remove one.")
+@Command(name = "member", description = "Add or remove a coordinator, or change the number of replicas.")
 public final class MemberCommand {
     @Command(description = "Let a coordinator in. Replicas then move to it by themselves.")
     int add(
@@ -28,6 +28,20 @@ public final class MemberCommand {
         cluster.client().removeCoordinator(name);
         output.result(
                 Map.of("name", name), () -> name + " is leaving; stop it once 'rouse status' no longer lists it.");
+        return Exit.FINE;
+    }
+
+    @Command(description = "Give every shard this many replicas, while it goes on serving.")
+    int replicas(
+            @Parameters(paramLabel = "N", description = "5 or 3.") int replicas,
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output)
+            throws IOException {
+        cluster.client().setReplicas(replicas);
+        output.result(
+                Map.of("replicas", replicas),
+                () -> "Every shard is moving to " + replicas
+                        + " replicas; 'rouse status' shows how many failures the cluster can bear.");
         return Exit.FINE;
     }
 }

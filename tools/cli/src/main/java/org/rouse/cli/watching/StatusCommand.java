@@ -36,16 +36,22 @@ public final class StatusCommand implements Callable<Integer> {
     }
 
     private static String text(Status status) {
-        Columns nodes = new Columns("coordinator", "state", "replicas", "leads");
+        Columns nodes = new Columns("coordinator", "state", "replicas", "leads", "safe to restart");
         for (Status.Coordinator node : status.coordinators()) {
             nodes.add(
                     node.name(),
                     (node.up() ? "up" : "DOWN") + (node.leaving() ? ", leaving" : ""),
                     node.replicas(),
-                    node.leads());
+                    node.leads(),
+                    node.safeToRestart() ? "yes" : "NO");
         }
         String heading = "As " + status.node() + " sees it. The catalog's leader is "
-                + Objects.requireNonNullElse(status.catalogLeader(), "UNKNOWN") + ".\n\n" + nodes + "\n\n";
+                + Objects.requireNonNullElse(status.catalogLeader(), "UNKNOWN") + ".\nWith "
+                + Output.count(status.replicas(), "replica") + " of each shard, the cluster can bear "
+                + (status.failuresToSpare() == 0
+                        ? "NO more failures"
+                        : Output.count(status.failuresToSpare(), "more failure"))
+                + ".\n\n" + nodes + "\n\n";
         return status.siteVersion() == 0
                 ? heading + "There is no site yet; use 'rouse apply'."
                 : heading + "Site version " + status.siteVersion() + "\n" + buildings(status) + notes(status);

@@ -1,0 +1,70 @@
+package org.rouse.coordinator;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.rouse.coordinator.catalog.Directories;
+import org.rouse.coordinator.proto.Directory;
+import org.rouse.coordinator.proto.Heartbeat;
+import org.rouse.coordinator.proto.Lead;
+import org.rouse.coordinator.proto.Placement;
+import org.rouse.coordinator.proto.Seat;
+
+/** How many coordinators the cluster could lose just now, going by what each group's leader says of its voters. */
+final class Redundancy {
+    private final List<Placement> leaderless = new ArrayList<>();
+    private final List<Voters> led = new ArrayList<>();
+
+    private record Voters(int majority, List<String> ready) {
+        int spare() {
+            return ready.size() - majority;
+        }
+    }
+
+    /** {@code heartbeats} gives null for a node that is down. */
+    Redundancy(Directory directory, Function<String, @Nullable Heartbeat> heartbeats) {
+        Map<String, Lead> leads = new HashMap<>();
+        Set<String> staying = new HashSet<>();
+        for (Seat seat : directory.getCoordinatorsList()) {
+            Heartbeat beat = heartbeats.apply(seat.getNode());
+            if (beat != null) {
+                beat.getLeadsList()
+                        .forEach(lead -> leads.merge(
+                                lead.getGroup(), lead, BinaryOperator.maxBy(Comparator.comparingLong(Lead::getTerm))));
+                if (!beat.getStopping()) {
+                    staying.add(seat.getNode());
+                }
+            }
+        }
+        for (Placement group : Directories.placements(directory)) {
+            Lead lead = leads.get(group.getGroup());
+            if (lead == null) {
+                leaderless.add(group);
+            } else {
+                led.add(new Voters(
+                        lead.getVotersCount() / 2 + 1,
+                        lead.getReadyList().stream().filter(staying::contains).toList()));
+            }
+        }
+    }
+
+    /** Whichever nodes they hit. */
+    int failuresToSpare() {
+        return leaderless.isEmpty()
+                ? Math.max(0, led.stream().mapToInt(Voters::spare).min().orElse(0))
+                : 0;
+    }
+
+    /** A restart counts as a failure, because the node votes again only after a majority of the others has let it in. */
+    boolean isSafeToRestart(String node) {
+        return leaderless.stream().noneMatch(group -> group.getHoldersList().contains(node))
+                && led.stream().noneMatch(voters -> voters.ready.contains(node) && voters.spare() < 1);
+    }
+}
