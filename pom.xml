@@ -18,6 +18,7 @@
     <module>radio/wire</module>
     <module>radio/device</module>
     <module>radio/gateway</module>
+    <module>equipment/modbus</module>
     <module>servers/replication</module>
     <module>servers/shard</module>
     <module>servers/coordinator</module>
@@ -104,6 +105,11 @@
         <version>1.87</version>
       </dependency>
       <dependency>
+        <groupId>com.digitalpetri.modbus</groupId>
+        <artifactId>modbus-tcp</artifactId>
+        <version>2.1.4</version>
+      </dependency>
+      <dependency>
         <groupId>io.vertx</groupId>
         <artifactId>vertx-web</artifactId>
         <version>5.2.3</version>
@@ -156,6 +162,11 @@
       <dependency>
         <groupId>org.rouse</groupId>
         <artifactId>rouse-gateway</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.rouse</groupId>
+        <artifactId>rouse-modbus</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -84,7 +84,7 @@ class InstalledTest(unittest.TestCase):
 
     def start_gateway(self):
         (folder,) = (self.work / "credentials/gateways").iterdir()
-        return self.start_unit("gateway", f"gateways/{folder.name}", f"--radio {self.radio}")
+        return self.start_unit("gateway", f"gateways/{folder.name}", f"--radio {self.radio}", "state")
 
     def start_devices(self, *options):
         return self.start("devices", self.launcher, "devices", "site", "--data", "flash", "--radio", self.radio,

@@ -32,5 +32,10 @@
       <artifactId>rouse-network</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.rouse</groupId>
+      <artifactId>rouse-modbus</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

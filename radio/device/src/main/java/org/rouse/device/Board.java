@@ -1,8 +1,6 @@
 package org.rouse.device;
 
 import java.util.List;
-import java.util.Optional;
-import org.rouse.tuples.Value;
 import org.rouse.wire.Frame;
 
 /**
@@ -11,7 +9,7 @@ import org.rouse.wire.Frame;
  * <p>The board is awake while it listens, wakes, writes flash, or has frames that wait or are being sent. Otherwise it
  * sleeps, except in its scheduled windows, when it listens by itself. Firmware's own code takes no time.
  */
-public interface Board {
+public interface Board extends Chassis {
     int FLASH_BYTES = 32 * 1024;
     /** What flash that has never been written reads as. */
     byte BLANK = 0;
@@ -19,11 +17,6 @@ public interface Board {
     int TIMERS = 16;
     /** A sleeping board needs this long to wake. */
     long WAKING_US = 2_000;
-
-    Provisioning provisioning();
-
-    /** Time since power came on, by the board's own clock, which drifts by up to 50 ppm. */
-    long uptimeUs();
 
     /**
      * Sets a one-shot timer, in place of its earlier setting. If it finds the board asleep, {@link Firmware#timer}
@@ -41,21 +34,8 @@ public interface Board {
     /** Turns the receiver off, outside the scheduled windows. */
     void sleep();
 
-    /** The most that a frame's payload may hold. */
-    int payloadLimitBytes();
-
     /** Queues a frame for the gateway. {@link Firmware#sent} follows. */
     void send(Frame frame);
-
-    /** Reads what finished writes have left. */
-    byte[] readFlash(int offset, int length);
-
-    /**
-     * Queues a write, which takes 1 ms for each 32 bytes begun. Writes finish in order, each with a {@link
-     * Firmware#flashWritten}. A power cut drops the queued ones, and leaves any mix of old, new and garbled bytes in
-     * the range of the one in progress.
-     */
-    void writeFlash(int offset, byte[] bytes);
 
     /** Sets the wake-up receiver's groups, at most four. A power cut clears them. */
     void setWakeGroups(List<Integer> groups);
@@ -63,27 +43,8 @@ public interface Board {
     /** Masks or unmasks the wake-up receiver's interrupt. It is unmasked at boot; a masked one misses every call. */
     void hearWakeCalls(boolean hear);
 
-    /** What a sensor shows now, if it has ever shown anything. */
-    Optional<Reading> sense(int point);
-
-    /** Moves an actuator's output, which keeps its position without power. */
-    void drive(int point, Value value);
-
-    /** Where an actuator's output stands, if it has a position. */
-    Optional<Value> position(int point);
-
-    Fitness fitness();
-
-    /** False while the device is faulty or in manual override. */
-    default boolean isFit() {
-        return fitness().takesPart();
-    }
-
     /** From the hardware's random number generator. */
     long random();
-
-    /** The uptime at which the next scheduled window opens. It lasts 1% of the wake period. */
-    long nextWindowUs();
 
     boolean isInWindow();
 
@@ -95,6 +56,4 @@ public interface Board {
 
     /** The time awake outside the scheduled windows since power came on. */
     long extraAwakeUs();
-
-    DeviceLog log();
 }

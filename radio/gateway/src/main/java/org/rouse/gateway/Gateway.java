@@ -33,6 +33,7 @@ public final class Gateway {
     private final Directory directory;
     private final Map<String, Attached> cells = new TreeMap<>();
     private long droppedMessages;
+    private Session.Wired wired = Session.Wired.NONE;
 
     private record Attached(Cell cell, Map<String, Session> sessions) {}
 
@@ -60,6 +61,11 @@ public final class Gateway {
         });
         cells.put(cell, new Attached(attached, new TreeMap<>()));
         follow(directory.current());
+    }
+
+    /** Before {@link #start}. */
+    public void host(Session.Wired equipment) {
+        wired = equipment;
     }
 
     public void start() {
@@ -130,7 +136,7 @@ public final class Gateway {
                 attached.sessions()
                         .computeIfAbsent(
                                 shard.getBuilding(),
-                                building -> new Session(building, attached.cell(), loop, transport))
+                                building -> new Session(building, attached.cell(), wired, loop, transport))
                         .setMembers(shard.getMembersList());
             }
         }

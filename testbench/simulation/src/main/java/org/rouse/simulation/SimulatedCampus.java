@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
@@ -22,6 +23,7 @@ import org.rouse.coordinator.NodeSettings;
 import org.rouse.coordinator.Token;
 import org.rouse.gateway.Gateway;
 import org.rouse.gateway.Protocol;
+import org.rouse.gateway.shards.Session;
 import org.rouse.hardware.Bench;
 import org.rouse.hardware.DeviceSetup;
 import org.rouse.hardware.FirmwareImage;
@@ -70,6 +72,7 @@ public final class SimulatedCampus implements Cluster {
     private final Map<String, CellSecret> secrets = new HashMap<>();
     private final byte[] campusSecret = new byte[SECRET_BYTES];
     private final CompletableFuture<Long> zeroWallUs = new CompletableFuture<>();
+    private BiFunction<String, Loop, Session.Wired> equipment = (gateway, loop) -> Session.Wired.NONE;
     private BiConsumer<String, String> onFatal = (node, why) -> {
         throw new IllegalStateException(node + " stopped itself: " + why);
     };
@@ -159,14 +162,16 @@ public final class SimulatedCampus implements Cluster {
         }
         List<String> names = List.copyOf(coordinators.keySet());
         served.forEach((name, itsCells) -> gateways.put(
-                name,
-                new GatewayMachine(
-                        name,
-                        clock,
-                        network,
-                        itsCells,
-                        this::secret,
-                        (loop, transport) -> new Gateway(loop, transport, random.split(), names, protocol))));
+                name, new GatewayMachine(name, clock, network, itsCells, this::secret, (loop, transport) -> {
+                    Gateway gateway = new Gateway(loop, transport, random.split(), names, protocol);
+                    gateway.host(equipment.apply(name, loop));
+                    return gateway;
+                })));
+    }
+
+    /** Gives each gateway that starts from now on, by its name and loop, something to run its wired devices. */
+    void wire(BiFunction<String, Loop, Session.Wired> hosts) {
+        equipment = hosts;
     }
 
     /** The loop on which tests may schedule more faults. */

@@ -39,7 +39,7 @@ class ReleasedDataTest {
 
     @BeforeEach
     void unpack(@TempDir Path folder) throws IOException {
-        stored = new StoredCampus("0.1.0", folder);
+        stored = StoredCampus.of("0.1.0", folder);
     }
 
     @Test

@@ -35,6 +35,7 @@ class ArchitectureTest {
             messages: rules wire
             device: wire
             gateway: wire messages platform
+            modbus: device gateway
             replication: platform
             shard: messages replication
             coordinator: shard site
@@ -46,21 +47,33 @@ class ArchitectureTest {
             hardware: device platform scenario record
             verification: scenario record
             simulation: coordinator gateway hardware verification
-            launch: api client simulation
+            launch: api client modbus simulation
             mqtt: client
             cli: launch mqtt
             """;
 
-    private static final String[] PROTOCOL =
-            packages("tuples", "rules", "wire", "device", "gateway", "replication", "shard", "coordinator", "hardware");
+    private static final String[] PROTOCOL = packages(
+            "tuples",
+            "rules",
+            "wire",
+            "device",
+            "gateway",
+            "modbus",
+            "replication",
+            "shard",
+            "coordinator",
+            "hardware");
 
-    /** A shell that lives beside its interface. It is plugged in from outside, and no protocol class may name it. */
+    /** Shells that live beside their interfaces. They are plugged in from outside, and no protocol class may name them. */
     private static final String REAL_DISK = "org.rouse.replication.disk.file";
+
+    private static final String REAL_BUS = "org.rouse.modbus.io";
 
     private static final Pattern OUTSIDE_TYPES = Pattern.compile(String.join(
             "|",
             "java\\.lang\\.Thread",
             "org\\.rouse\\.replication\\.disk\\.file\\..*",
+            "org\\.rouse\\.modbus\\.io\\..*",
             "java\\.util\\.Timer",
             "java\\.util\\.concurrent\\.(\\w*Executor\\w+|ForkJoin\\w+|ThreadLocalRandom|locks\\.LockSupport)",
             "java\\.security\\.SecureRandom",
@@ -135,7 +148,7 @@ class ArchitectureTest {
                 .that()
                 .resideInAnyPackage(packages)
                 .and()
-                .resideOutsideOfPackage(REAL_DISK)
+                .resideOutsideOfPackages(REAL_DISK, REAL_BUS)
                 .should()
                 .accessTargetWhere(describe("it is a clock, thread, socket or random source", ArchitectureTest::leaks));
     }

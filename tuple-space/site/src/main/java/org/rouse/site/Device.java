@@ -9,7 +9,7 @@ import org.rouse.rules.Names;
 
 /**
  * A row of devices.csv, with its points in the order of points.csv. {@code cell} is its gateway's name. Without a {@code
- * hardwareId} the device's id follows from its name.
+ * hardwareId} the device's id follows from its name. One with a {@code modbus} link is wired.
  */
 public record Device(
         String name,
@@ -20,7 +20,8 @@ public record Device(
         List<Point> points,
         SortedMap<String, String> labels,
         boolean outOfService,
-        @Nullable Long hardwareId) {
+        @Nullable Long hardwareId,
+        @Nullable ModbusLink modbus) {
     public static final double DEFAULT_ALLOWANCE_UA = 6;
 
     public Device {
@@ -35,13 +36,14 @@ public record Device(
             double allowanceUa,
             List<Point> points,
             SortedMap<String, String> labels) {
-        this(name, cell, wakePeriod, onDemand, allowanceUa, points, labels, false, null);
+        this(name, cell, wakePeriod, onDemand, allowanceUa, points, labels, false, null, null);
     }
 
-    Device with(Point another) {
+    Device with(Point another, @Nullable ModbusLink wiring) {
         List<Point> more = new ArrayList<>(points);
         more.add(another);
-        return new Device(name, cell, wakePeriod, onDemand, allowanceUa, more, labels, outOfService, hardwareId);
+        return new Device(
+                name, cell, wakePeriod, onDemand, allowanceUa, more, labels, outOfService, hardwareId, wiring);
     }
 
     public String building() {

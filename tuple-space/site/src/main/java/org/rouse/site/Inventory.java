@@ -23,13 +23,15 @@ import org.rouse.rules.Names;
 final class Inventory {
     private static final Table GATEWAY_TABLE = new Table(GATEWAYS, List.of("gateway"), List.of("backup"));
     private static final Table DEVICE_TABLE = new Table(
-            DEVICES,
-            List.of("device", "gateway", "wake_period_s", "on_demand"),
-            List.of("allowance_ua", "out_of_service", HardwareIds.COLUMN));
+                    DEVICES,
+                    List.of("device", "gateway", "wake_period_s", "on_demand"),
+                    List.of("allowance_ua", "out_of_service", HardwareIds.COLUMN))
+            .alsoWith(ModbusColumns.OF_DEVICES);
     private static final Table POINT_TABLE = new Table(
-            POINTS,
-            List.of("device", "point", "role", "type"),
-            List.of("min", "max", "initial", "expires_s", "deadband", "momentary"));
+                    POINTS,
+                    List.of("device", "point", "role", "type"),
+                    List.of("min", "max", "initial", "expires_s", "deadband", "momentary"))
+            .alsoWith(ModbusColumns.OF_POINTS);
     private static final Duration LONGEST_WAKE_PERIOD = Duration.ofDays(1);
 
     private final Findings mistakes;
@@ -37,6 +39,7 @@ final class Inventory {
     private final Register gatewayNames = new Register(GATEWAYS, "gateway");
     private final Register deviceNames = new Register(DEVICES, "device");
     private final HardwareIds hardwareIds = new HardwareIds();
+    private final ModbusColumns modbus;
     private final List<Gateway> gateways = new ArrayList<>();
     private final Map<String, Device> devices = new LinkedHashMap<>();
     private final Set<String> withUnreadPoints = new HashSet<>();
@@ -46,12 +49,14 @@ final class Inventory {
     Inventory(SiteFiles files, Findings mistakes, Findings warnings) {
         this.mistakes = mistakes;
         this.warnings = warnings;
+        this.modbus = new ModbusColumns(warnings);
         readGateways(files);
         deviceNames.setComplete(read(files, DEVICE_TABLE, this::addDevice));
         pointsWereRead = read(files, POINT_TABLE, this::addPoint);
         for (Device device : devices.values()) {
             if (device.points().isEmpty()) {
-                warnings.add(DEVICES, deviceNames.lineOf(device.name()), device.name() + " has no row in " + POINTS);
+                (device.modbus() == null ? warnings : mistakes)
+                        .add(DEVICES, deviceNames.lineOf(device.name()), device.name() + " has no row in " + POINTS);
             }
         }
     }
@@ -118,16 +123,21 @@ final class Inventory {
             labelHeadings.addAll(row.header().labels().keySet());
         }
         String name = mistakes.cell(DEVICES, row, () -> deviceNames.declare(row, mistakes), "");
+        boolean wired = row.has(ModbusColumns.HOST);
         Device device = new Device(
                 name,
                 mistakes.cell(DEVICES, row, () -> gatewayNames.referTo(row, "gateway"), ""),
-                mistakes.cell(DEVICES, row, () -> row.seconds("wake_period_s", LONGEST_WAKE_PERIOD), Duration.ZERO),
-                mistakes.cell(DEVICES, row, () -> row.truth("on_demand"), true),
+                wired
+                        ? ModbusColumns.POLL_PERIOD
+                        : mistakes.cell(
+                                DEVICES, row, () -> row.seconds("wake_period_s", LONGEST_WAKE_PERIOD), Duration.ZERO),
+                wired || mistakes.cell(DEVICES, row, () -> row.truth("on_demand"), true),
                 mistakes.cell(DEVICES, row, () -> allowanceUa(row), 0.0),
                 List.of(),
                 row.labels(),
                 mistakes.cell(DEVICES, row, () -> row.has("out_of_service") && row.truth("out_of_service"), false),
-                hardwareIds.read(row, mistakes.stricter()));
+                hardwareIds.read(row, mistakes.stricter()),
+                wired ? mistakes.cell(DEVICES, row, () -> ModbusColumns.link(row), ModbusColumns.NOWHERE) : null);
         if (!name.isEmpty()) {
             devices.put(name, device);
         }
@@ -161,6 +171,18 @@ final class Inventory {
             withUnreadPoints.add(device.name());
             throw new BadCell(device.name() + " has more than " + Limits.DEVICE_POINTS + " points");
         }
-        devices.put(device.name(), device.with(point));
+        devices.put(device.name(), device.with(point, device.modbus()));
+        ModbusLink link = device.modbus();
+        if (link != null) {
+            ModbusLink.Place place = modbus.place(row, link, point);
+            devices.put(
+                    device.name(), device.with(ModbusColumns.narrowed(point, place), link.with(point.name(), place)));
+        } else if (row.has("register")) {
+            mistakes.stricter()
+                    .add(
+                            POINTS,
+                            row.line(),
+                            "this point has a register, and " + device.name() + " has no " + ModbusColumns.HOST);
+        }
     }
 }

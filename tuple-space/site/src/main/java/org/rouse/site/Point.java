@@ -71,6 +71,10 @@ public record Point(
         }
     }
 
+    Point within(BigDecimal least, BigDecimal most) {
+        return new Point(name, role, type, least, most, initial, expiry, labels, deadband, momentary);
+    }
+
     /** Why this point cannot hold the value, or null if it can. */
     public @Nullable String objectionTo(Value value) {
         if (Type.of(value) != type) {

@@ -58,6 +58,14 @@ public final class Table {
         return new Table(file, required, columns, true);
     }
 
+    Table alsoWith(List<String> optional) {
+        return new Table(
+                file,
+                required,
+                Stream.concat(columns.stream(), optional.stream()).toList(),
+                pointIsDecimal);
+    }
+
     /** Reads a UTF-8 file as {@link #read(Reader, Consumer, Consumer)} does. */
     public boolean read(Path path, Consumer<Row> rows, Consumer<Mistake> mistakes) {
         try (Reader text = Files.newBufferedReader(path)) {

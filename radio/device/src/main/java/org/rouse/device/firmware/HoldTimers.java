@@ -3,7 +3,7 @@ package org.rouse.device.firmware;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.rouse.device.Board;
+import org.rouse.device.Chassis;
 import org.rouse.device.Uptime;
 import org.rouse.device.memory.Change;
 import org.rouse.device.memory.ChangeLog;
@@ -14,17 +14,17 @@ import org.rouse.tuples.HoldTerms;
  * Ends timed holds. A board cannot tell how long it was without power, so a boot ends the brief ones. Of a long one it
  * writes down now and then what is left, and goes on from there. That is never too little, and the shard ends it on time.
  */
-final class HoldTimers {
+public final class HoldTimers {
     private static final int NOTES_A_HOLD = 20;
     private static final long LONGEST_BETWEEN_NOTES_MS = 300_000;
 
-    private final Board board;
+    private final Chassis board;
     private final Memory memory;
     private final ChangeLog changes;
     private final Map<Long, Long> dueUsById = new HashMap<>();
     private long nextUs = Uptime.NEVER;
 
-    HoldTimers(Board board, Memory memory, ChangeLog changes) {
+    public HoldTimers(Chassis board, Memory memory, ChangeLog changes) {
         this.board = board;
         this.memory = memory;
         this.changes = changes;
@@ -33,7 +33,7 @@ final class HoldTimers {
                 .forEach(hold -> dueUsById.put(hold.id(), 0L));
     }
 
-    void tick() {
+    public void tick() {
         nextUs = Uptime.NEVER;
         if (memory.holds().all().isEmpty() && dueUsById.isEmpty()) {
             return;
@@ -45,7 +45,7 @@ final class HoldTimers {
         timed.forEach(this::tick);
     }
 
-    long nextUs() {
+    public long nextUs() {
         return nextUs;
     }
 

@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.rouse.device.Board;
+import org.rouse.device.Chassis;
 import org.rouse.device.Point;
 import org.rouse.device.memory.Change;
 import org.rouse.device.memory.ChangeLog;
@@ -51,7 +51,7 @@ public final class Journal implements ChangeLog {
     @SuppressWarnings("ArrayRecordComponent") // Private, and never compared or changed.
     private record Checkpoint(long position, byte[] bytes) {}
 
-    private final Board board;
+    private final Chassis board;
     private final Memory memory;
     private final List<Effect> lastEffects;
     private final long lastStamp;
@@ -71,7 +71,7 @@ public final class Journal implements ChangeLog {
     private int checkpointBytesWritten;
     private @Nullable Runnable whenWritten;
 
-    public Journal(Board board, FlashImage image) {
+    public Journal(Chassis board, FlashImage image) {
         this.board = board;
         this.memory = image.memory();
         sealedEnd = image.endPosition;

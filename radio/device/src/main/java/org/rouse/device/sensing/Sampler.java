@@ -8,7 +8,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import org.rouse.device.Board;
+import org.rouse.device.Chassis;
 import org.rouse.device.Fitness;
 import org.rouse.device.Point;
 import org.rouse.device.Reading;
@@ -45,7 +45,7 @@ public final class Sampler {
 
     private record Sensed(Reading reading, long atUptimeUs) {}
 
-    private final Board board;
+    private final Chassis board;
     private final Memory memory;
     private final ChangeLog changes;
     private final Voter voter;
@@ -56,7 +56,7 @@ public final class Sampler {
     private boolean owesBoot;
     private long clockAtBootMs;
 
-    public Sampler(Board board, Memory memory, ChangeLog changes, Voter voter, OwedReadings owedReadings) {
+    public Sampler(Chassis board, Memory memory, ChangeLog changes, Voter voter, OwedReadings owedReadings) {
         this.board = board;
         this.memory = memory;
         this.changes = changes;

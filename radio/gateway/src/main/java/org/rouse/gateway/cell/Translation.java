@@ -15,18 +15,22 @@ import org.rouse.wire.Op;
 import org.rouse.wire.Uplink;
 
 /** Turns a shard's messages into radio items, and back. */
-final class Translation {
+public final class Translation {
     private Translation() {}
 
-    static List<Op> ops(List<DeviceOp> ops) {
+    public static List<Op> ops(List<DeviceOp> ops) {
         if (ops.isEmpty() || ops.size() > Downlink.Prepare.MAX_OPS) {
             throw new IllegalArgumentException("a part cannot have " + ops.size() + " ops");
         }
         return ops.stream().map(Translation::op).toList();
     }
 
-    static Downlink.Welcome welcome(Peer peer, Welcome welcome, long floor) {
-        List<Downlink.Held> tuples = welcome.getTuplesList().stream()
+    public static List<Sample> samples(List<Uplink.Sample> report) {
+        return report.stream().map(Translation::sample).toList();
+    }
+
+    public static List<Downlink.Held> tuples(Welcome welcome) {
+        return welcome.getTuplesList().stream()
                 .map(held -> new Downlink.Held(
                         held.getPoint(),
                         held.getId(),
@@ -35,6 +39,10 @@ final class Translation {
                         held.getOwner(),
                         held.getLastsMs()))
                 .toList();
+    }
+
+    static Downlink.Welcome welcome(Peer peer, Welcome welcome, long floor) {
+        List<Downlink.Held> tuples = tuples(welcome);
         return new Downlink.Welcome(
                 peer.address(),
                 welcome.getNonce(),

@@ -50,6 +50,19 @@ public final class Session {
         void lost(Session session);
     }
 
+    /** Whatever runs the devices of a cell that are on a wire, and not on the radio. */
+    public interface Wired {
+        /** Leaves every device to the radio, which is how a simulation stands in for wired ones. */
+        Wired NONE = new Wired() {};
+
+        /** Gives the roster without the devices that it has taken. */
+        default Roster opened(Session session, Roster roster) {
+            return roster;
+        }
+
+        default void received(Session session, List<ShardItem> items) {}
+    }
+
     private static final long TICK_US = 100_000;
     private static final long HEARTBEAT_US = 200_000;
     private static final long SEEK_AFTER_US = 500_000;
@@ -59,6 +72,7 @@ public final class Session {
     private final String building;
     private final String mailbox;
     private final Served cell;
+    private final Wired wired;
     private final Loop loop;
     private final Transport transport;
     private final List<GatewayItem> outgoing = new ArrayList<>();
@@ -73,7 +87,8 @@ public final class Session {
     private boolean serving;
     private boolean ended;
 
-    public Session(String building, Served cell, Loop loop, Transport transport) {
+    public Session(String building, Served cell, Wired wired, Loop loop, Transport transport) {
+        this.wired = wired;
         this.building = building;
         this.mailbox = "cells/" + building;
         this.cell = cell;
@@ -103,6 +118,7 @@ public final class Session {
     /** The building has no devices in the cell any more. */
     public void end() {
         ended = true;
+        wired.opened(this, Roster.getDefaultInstance());
         cell.hears(this, true);
         fallSilent();
     }
@@ -149,7 +165,7 @@ public final class Session {
         batchesReceived = 0;
         outgoing.clear();
         serving = true;
-        cell.opened(this, roster);
+        cell.opened(this, wired.opened(this, roster));
     }
 
     private void accept(String from, ShardBatch batch) {
@@ -159,6 +175,7 @@ public final class Session {
         heard(from);
         if (batch.getBatch() == ++batchesReceived) {
             cell.received(this, batch.getItemsList());
+            wired.received(this, batch.getItemsList());
         } else {
             reopen();
         }

@@ -114,6 +114,7 @@ public final class PlanCompiler {
                     .addAllClaims(claims.on(device.name()))
                     .setHardwareId(Objects.requireNonNullElse(device.hardwareId(), 0L))
                     .setOutOfService(device.outOfService());
+            ModbusSpecs.addIfWired(device, spec);
             book.fit(spec);
             claimHardware(spec, namesByHardwareId);
             inEarlierOrder(device.points(), book.earlier(spec)).forEach(point -> spec.addPoints(spec(point)));

@@ -11,20 +11,28 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rouse.gateway.Gateway;
 import org.rouse.gateway.Protocol;
 import org.rouse.hardware.datagram.RemoteRadio;
+import org.rouse.modbus.EquipmentHost;
+import org.rouse.modbus.Wiring;
+import org.rouse.modbus.io.RealWiring;
+import org.rouse.network.Credentials;
 import org.rouse.network.Network;
 import org.rouse.network.NodeCredentials;
+import org.rouse.network.ThreadLoop;
 import org.rouse.network.TlsTransport;
 import org.rouse.network.UdpPort;
 import org.rouse.platform.Loop;
 import org.rouse.platform.mesh.Mesh;
 import org.rouse.site.Site;
 import org.rouse.wire.CellSecret;
+import org.slf4j.LoggerFactory;
 
 /** Gateways that share a few loops, each with its own certificate and connections, and its radios at the far end of a UDP port. */
 public final class GatewayShell {
@@ -37,12 +45,22 @@ public final class GatewayShell {
      *
      * @param credentials a folder for each gateway, which also says which cells it serves or backs up
      * @param radios where each cell's radio is
+     * @param data where wired equipment's state is kept; with null, simulated radio devices stand in for it
      */
     public record Settings(
             List<Path> credentials,
             Map<String, InetSocketAddress> coordinators,
             Function<String, InetSocketAddress> radios,
-            Protocol protocol) {}
+            Protocol protocol,
+            @Nullable Path data) {
+        public Settings(
+                List<Path> credentials,
+                Map<String, InetSocketAddress> coordinators,
+                Function<String, InetSocketAddress> radios,
+                Protocol protocol) {
+            this(credentials, coordinators, radios, protocol, null);
+        }
+    }
 
     private GatewayShell() {}
 
@@ -53,6 +71,7 @@ public final class GatewayShell {
         List<Loop> loops = IntStream.range(0, loopCount)
                 .mapToObj(number -> threads.loop("gateways-" + number))
                 .toList();
+        Executor disk = threads.pool("equipment-disk", 1);
         for (Path folder : settings.credentials()) {
             Loop loop = loops.get(shell.transports.size() % loopCount);
             NodeCredentials credentials = NodeCredentials.load(folder);
@@ -67,6 +86,11 @@ public final class GatewayShell {
             for (Map.Entry<String, CellSecret> cell : credentials.cellSecrets().entrySet()) {
                 RemoteRadio radio = radio(threads, loop, cell.getKey(), transport.self(), settings);
                 loop.execute(() -> gateway.attach(cell.getKey(), radio, cell.getValue()));
+            }
+            if (settings.data() != null) {
+                Path own = Credentials.gatewayFolder(settings.data(), transport.self());
+                Wiring wiring = new RealWiring(own, loop, disk, GatewayShell::halt);
+                gateway.host(new EquipmentHost(transport.self(), loop, Threads.freshRandom(), wiring));
             }
             loop.execute(gateway::start);
         }
@@ -102,6 +126,11 @@ public final class GatewayShell {
     static UdpPort portFacing(InetSocketAddress peer) throws IOException {
         InetAddress own = peer.getAddress().isLoopbackAddress() ? peer.getAddress() : null;
         return UdpPort.bind(new InetSocketAddress(own, 0));
+    }
+
+    private static void halt(String why) {
+        LoggerFactory.getLogger(GatewayShell.class).error("this gateway stops: {}", why);
+        Runtime.getRuntime().halt(ThreadLoop.FAILED);
     }
 
     private static RemoteRadio radio(Threads threads, Loop loop, String cell, String gateway, Settings settings)

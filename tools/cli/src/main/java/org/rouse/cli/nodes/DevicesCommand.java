@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -135,7 +136,11 @@ public final class DevicesCommand implements Callable<Integer> {
         List<String> hosted = cells.isEmpty()
                 ? scenario.site().gateways().stream().map(Gateway::name).toList()
                 : cells.stream().distinct().toList();
-        return DevicesShell.hostCells(settings, hosted, Set.copyOf(elsewhere), address, threads);
+        Set<String> absent = new HashSet<>(elsewhere);
+        scenario.site().devices().stream()
+                .filter(wired -> wired.modbus() != null)
+                .forEach(wired -> absent.add(wired.name()));
+        return DevicesShell.hostCells(settings, hosted, absent, address, threads);
     }
 
     private void show(DeviceLine line) {

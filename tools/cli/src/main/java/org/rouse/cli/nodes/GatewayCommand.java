@@ -46,6 +46,13 @@ public final class GatewayCommand implements Callable<Integer> {
             description = "Where a cell's radio is, or every other cell's (${DEFAULT-VALUE}). It may be repeated.")
     private List<String> radios;
 
+    @Option(
+            names = "--data",
+            paramLabel = "DIR",
+            defaultValue = "data",
+            description = "Where it keeps the state of its Modbus equipment, if it has any (./${DEFAULT-VALUE}).")
+    private Path data;
+
     @Mixin
     private ProtocolOption protocol;
 
@@ -56,7 +63,7 @@ public final class GatewayCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Map<String, InetSocketAddress> coordinators = Addresses.readCluster(cluster);
         GatewayShell shell = GatewayShell.start(
-                new GatewayShell.Settings(credentials, coordinators, radios(), protocol.protocol()),
+                new GatewayShell.Settings(credentials, coordinators, radios(), protocol.protocol(), data),
                 new Threads(UnaryOperator.identity()));
         output.result(Map.of("gateways", shell.names()), () -> "running " + String.join(", ", shell.names()));
         ClusterWatch.follow(cluster, coordinators, shell::setCoordinators);

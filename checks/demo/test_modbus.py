@@ -1,0 +1,105 @@
+"""examples/wired-fan on real processes, against pymodbus's server."""
+
+import re
+import shutil
+import signal
+import subprocess
+
+from by_hand import ClusterCase, kill, type_in
+from campus import ROOT, free_port, until
+
+EXAMPLE = ROOT / "examples/wired-fan"
+DEBIANS_PYTHON = "/usr/bin/python3"
+FAN = "h/lab-1/fan"
+BOTH = [f'put {FAN} ("speed", 42.5)', 'put h/lab-1/damper-a ("position", 77)']
+
+
+class ModbusTest(ClusterCase):
+    def setUp(self):
+        super().setUp()
+        self.port = str(free_port())
+        shutil.copytree(EXAMPLE / "site", self.folder / "site")
+        devices = self.folder / "site/devices.csv"
+        devices.write_text(devices.read_text().replace("7700", self.port))
+        self.issue(1)
+        self.start_coordinator(1)
+        self.rouse("apply", "site")
+        self.drive, self.gateway, self.devices = self.start_drive(), self.start_gateways(), self.start_devices()
+        self.await_joined(4)
+        until("the first firing", lambda: self.rouse("status")["buildings"][0]["committed"])
+        self.settle()
+
+    def start_drive(self, *options):
+        return self.start("drive", DEBIANS_PYTHON, EXAMPLE / "drive.py", "--port", self.port, *options)
+
+    def restart_drive(self, *options):
+        kill(self.drive)
+        self.await_health(FAN, "silent")
+        self.drive = self.start_drive(*options)
+
+    def writes(self):
+        return re.findall("^(?:holding|coil) .*", self.drive.text(), re.MULTILINE)
+
+    def settle(self):
+        until("every part to be applied", lambda: not self.rouse("status")["buildings"][0]["pending_parts"])
+
+    def write_as_someone_else(self, address, word):
+        subprocess.run([DEBIANS_PYTHON, "-c", "from pymodbus.client import ModbusTcpClient as Client; "
+                        f"Client('127.0.0.1', {self.port}).write_register({address}, {word}, slave=1)"], check=True)
+
+    def assert_nothing_moves(self, reason):
+        answer = self.rouse("txn", *BOTH)
+        self.assertEqual(answer["reason"], reason)
+        self.assertNotIn("77", self.devices.text())
+        self.assertNotIn("holding 1 425", self.drive.text())
+
+    def state_of_fan(self, key):
+        return {part["device"]: part["state"] for part in self.rouse("outcome", key)["parts"]}[FAN]
+
+    def test_one_rule_moves_the_dampers_and_the_fan_and_someone_elses_write_is_never_fought(self):
+        self.assertIn(["amps", 3.7], self.tuples(FAN))
+        type_in(self.devices, "h/lab-1/co2 ppm 1200")
+        self.drive.printed("holding 1 800\ncoil 0 1")
+        self.devices.printed(r'damper-b act \("position", 100\)')
+        self.settle()
+
+        self.write_as_someone_else(1, 333)
+        self.assert_nothing_moves("nok")
+        self.await_health(FAN, "override")
+        self.assertIn("override", self.run_rouse("alarms").stdout)
+        kill(self.gateway)
+        self.gateway = self.start_gateways()
+        self.gateway.printed("speed is 33.3")
+        self.assertEqual(self.writes()[-1], "holding 1 333")
+
+        self.write_as_someone_else(1, 800)
+        self.await_health(FAN, "ok")
+        self.assertEqual(self.rouse("txn", "--wait", *BOTH)["outcome"], "committed")
+        self.drive.printed("holding 1 425")
+
+    def test_a_drive_that_times_out_or_answers_with_exceptions_stops_the_whole_transaction(self):
+        self.drive.process.send_signal(signal.SIGSTOP)
+        self.assert_nothing_moves("unreachable")
+        self.drive.process.send_signal(signal.SIGCONT)
+        self.await_health(FAN, "ok")
+
+        self.restart_drive("--fault", "lacks-inputs")
+        self.await_health(FAN, "fault")
+        self.assert_nothing_moves("nok")
+
+    def test_a_drive_that_restarts_between_its_vote_and_the_write_is_pending_until_it_shows_the_value(self):
+        self.restart_drive("--fault", "dies-at-a-write")
+        self.await_health(FAN, "ok")
+        self.assertEqual(self.rouse("txn", "--key", "k", *BOTH)["outcome"], "committed")
+        self.drive.process.wait()
+
+        self.restart_drive("--fault", "refuses-writes")
+        self.await_health(FAN, "fault")
+        kill(self.gateway)
+        self.gateway = self.start_gateways()
+        self.gateway.printed("refuses 42.5 for speed")
+        self.assertNotEqual(self.state_of_fan("k"), "applied")
+
+        self.restart_drive()
+        until("the part to be applied", lambda: self.state_of_fan("k") == "applied")
+        self.assertEqual(self.writes(), ["holding 1 425"])

@@ -1,0 +1,75 @@
+package org.rouse.modbus;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+import org.rouse.device.Point;
+import org.rouse.device.Provisioning;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.ModbusSpec;
+import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.RegisterSpec;
+import org.rouse.messages.proto.ValueData;
+import org.rouse.tuples.Value;
+import org.rouse.wire.CellSecret;
+import org.rouse.wire.DeviceKeys;
+
+/** What an installer would burn into a device. For wired equipment it comes from the site, so the two never differ. */
+record Equipment(ModbusSpec modbus, Provisioning provisioning, List<Register> registers) {
+    /** Nothing of this device travels by radio. */
+    private static final DeviceKeys UNUSED_KEYS = new CellSecret(new byte[16]).keysOf(0);
+
+    static Equipment of(DeviceSpec spec) {
+        List<Register> registers = spec.getPointsList().stream()
+                .map(point -> new Register(registerOf(spec, point), point.getType() == PointSpec.Type.BOOLEAN))
+                .toList();
+        List<Point> points = spec.getPointsList().stream()
+                .map(point -> point(point, registerOf(spec, point)))
+                .toList();
+        return new Equipment(
+                spec.getModbus(),
+                new Provisioning(
+                        spec.getName(),
+                        spec.getAddress(),
+                        points,
+                        spec.getWakePeriodMs() * 1_000L,
+                        spec.getOnDemand(),
+                        spec.getAllowanceUa(),
+                        UNUSED_KEYS),
+                registers);
+    }
+
+    /** Changes when the stored state would mean something else, or belong to other equipment. */
+    long layout() {
+        ModbusSpec.Builder places = modbus.toBuilder();
+        places.getRegistersBuilderList().forEach(RegisterSpec.Builder::clearDeadband);
+        CRC32 crc = new CRC32();
+        crc.update(places.build().toByteArray());
+        return crc.getValue() << Integer.SIZE | Integer.toUnsignedLong(provisioning.flashDigest());
+    }
+
+    private static RegisterSpec registerOf(DeviceSpec device, PointSpec point) {
+        return device.getModbus().getRegistersList().stream()
+                .filter(register -> register.getPoint().equals(point.getName()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static Point point(PointSpec point, RegisterSpec register) {
+        return new Point(
+                point.getName(),
+                Point.Role.valueOf(point.getRole().name()),
+                Point.Type.valueOf(point.getType().name()),
+                number(point.hasMin(), point.getMin()),
+                number(point.hasMax(), point.getMax()),
+                point.hasInitial() ? Protos.value(point.getInitial()) : null,
+                0,
+                number(register.hasDeadband(), register.getDeadband()));
+    }
+
+    private static @Nullable BigDecimal number(boolean present, ValueData data) {
+        return present ? ((Value.Decimal) Protos.value(data)).number() : null;
+    }
+}

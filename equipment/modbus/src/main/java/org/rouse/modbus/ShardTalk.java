@@ -1,0 +1,198 @@
+package org.rouse.modbus;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.rouse.device.Uptime;
+import org.rouse.device.flash.Journal;
+import org.rouse.device.memory.Lock;
+import org.rouse.device.memory.Memory;
+import org.rouse.device.sensing.Sampler;
+import org.rouse.gateway.cell.Translation;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Prepare;
+import org.rouse.messages.proto.Sample;
+import org.rouse.messages.proto.ValueData;
+import org.rouse.messages.proto.Vote;
+import org.rouse.wire.Uplink;
+
+/**
+ * What a wired device tells its shard. Nothing leaves before the changes behind it are on disk, and samples go before
+ * votes. Any word counts there as a sign of life, so while the equipment is silent, "silent" is always said last.
+ */
+final class ShardTalk {
+    private static final long REPEAT_US = Uptime.SECOND;
+    private static final long NOT_SOUGHT = Long.MAX_VALUE;
+
+    private final WiredBoard board;
+    private final Memory memory;
+    private final Journal journal;
+    private final Sampler sampler;
+    private final Driver driver;
+    private final Consumer<GatewayItem.Builder> shard;
+    private final Set<Long> toVote = new TreeSet<>();
+    private final List<Vote.Builder> declined = new ArrayList<>();
+    private final Set<Long> toAcknowledge = new TreeSet<>();
+    private final Map<Long, Long> commitCameUs = new HashMap<>();
+
+    /** The samples up to this one were taken before this process began. */
+    private long cut;
+
+    private long reported;
+    private long repeatUs;
+    private long soughtAfterRound = NOT_SOUGHT;
+    private boolean probed;
+    private boolean toldSilent;
+
+    ShardTalk(
+            WiredBoard board,
+            Memory memory,
+            Journal journal,
+            Sampler sampler,
+            Driver driver,
+            Consumer<GatewayItem.Builder> shard) {
+        this.board = board;
+        this.memory = memory;
+        this.journal = journal;
+        this.sampler = sampler;
+        this.driver = driver;
+        this.shard = shard;
+        cut = memory.backlog().newest();
+    }
+
+    void startOver() {
+        repeatUs = 0;
+        reported = 0;
+        sought(driver.hurry(), true);
+    }
+
+    void forget() {
+        cut = 0;
+        repeatUs = 0;
+        toVote.clear();
+        declined.clear();
+        toAcknowledge.clear();
+        commitCameUs.clear();
+    }
+
+    /** The shard wants to know how this round ends. */
+    void sought(long round, boolean byProbe) {
+        soughtAfterRound = Math.min(soughtAfterRound, round);
+        probed |= byProbe;
+    }
+
+    void vote(long number) {
+        toVote.add(number);
+    }
+
+    void decline(Prepare prepare, Uplink.Answer answer) {
+        declined.add(vote(
+                prepare.getNumber(),
+                Vote.Answer.valueOf(answer.name()),
+                prepare.getAsk(),
+                memory.backlog().newest()));
+    }
+
+    void commitCame(long number) {
+        commitCameUs.putIfAbsent(number, board.uptimeUs());
+    }
+
+    /** Once the part is on disk its writes are owed, and it is acknowledged when none is. */
+    void applied(long number) {
+        int incarnation = memory.incarnation();
+        journal.afterWrites(() -> {
+            if (memory.incarnation() == incarnation) {
+                toAcknowledge.add(number);
+            }
+        });
+    }
+
+    void speak(long nonce) {
+        List<GatewayItem.Builder> items = new ArrayList<>();
+        if (driver.answers() && board.uptimeUs() >= repeatUs) {
+            repeatUs = board.uptimeUs() + REPEAT_US;
+            reported = 0;
+            memory.locks().forEach(lock -> toVote.add(lock.number()));
+            if (memory.isBlank()) {
+                items.add(item().setJoin(nonce).setNameplate(nameplate()));
+            }
+        }
+        addSamples(items);
+        addVotes(items);
+        addAcknowledgements(items);
+        addReach(items);
+        if (!items.isEmpty()) {
+            journal.afterWrites(() -> items.forEach(shard));
+        }
+    }
+
+    private void addSamples(List<GatewayItem.Builder> items) {
+        while (Math.max(reported, memory.backlog().logged()) < memory.backlog().newest()) {
+            for (Sample sample : Translation.samples(memory.backlog().report(reported, cut, sampler.nowMs()))) {
+                items.add(item().setSample(
+                                sample.getKind() == Sample.Kind.BOOT
+                                        ? sample.toBuilder()
+                                                .setValue(nameplate())
+                                                .build()
+                                        : sample));
+                reported = sample.getNumber();
+            }
+        }
+    }
+
+    private void addVotes(List<GatewayItem.Builder> items) {
+        for (long number : toVote) {
+            Lock lock = memory.lock(number);
+            if (lock != null && lock.basis() instanceof Lock.Asked asked) {
+                Vote.Answer answer = lock.withdrawn() ? Vote.Answer.WITHDRAWN : Vote.Answer.OK;
+                items.add(item().setVote(vote(number, answer, asked.ask(), lock.sample())));
+            }
+        }
+        declined.forEach(vote -> items.add(item().setVote(vote)));
+        toVote.clear();
+        declined.clear();
+    }
+
+    private void addAcknowledgements(List<GatewayItem.Builder> items) {
+        if (driver.isSettled()) {
+            for (long number : toAcknowledge) {
+                long tookUs = board.uptimeUs() - commitCameUs.getOrDefault(number, board.uptimeUs());
+                items.add(item().setApplied(number).setDeliveredAfterUs(tookUs));
+            }
+            commitCameUs.keySet().removeAll(toAcknowledge);
+            toAcknowledge.clear();
+        }
+    }
+
+    private void addReach(List<GatewayItem.Builder> items) {
+        boolean due = soughtAfterRound <= driver.roundsEnded() && (driver.isSilent() || driver.answers());
+        if (driver.isSilent() && (due || !toldSilent || !items.isEmpty())) {
+            items.add(item().setSilent(true));
+            toldSilent = true;
+        } else if (driver.answers() && (toldSilent || (due && probed))) {
+            items.add(item().setReachableMs(0));
+            toldSilent = false;
+        }
+        if (due) {
+            soughtAfterRound = NOT_SOUGHT;
+            probed = false;
+        }
+    }
+
+    private ValueData nameplate() {
+        return Protos.data(board.provisioning().nameplate().toValue());
+    }
+
+    private GatewayItem.Builder item() {
+        return GatewayItem.newBuilder().setIncarnation(memory.incarnation());
+    }
+
+    private static Vote.Builder vote(long number, Vote.Answer answer, int ask, long sample) {
+        return Vote.newBuilder().setNumber(number).setAnswer(answer).setAsk(ask).setSample(sample);
+    }
+}

@@ -1,0 +1,16 @@
+package org.rouse.modbus;
+
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.ModbusSpec;
+
+/** What a gateway's machine offers to its equipment. */
+public interface Wiring {
+    Bus connect(ModbusSpec equipment);
+
+    /**
+     * Throws {@link java.io.UncheckedIOException} if there is nowhere to keep it.
+     *
+     * @param layout stands for all that gives the stored bytes their meaning; with another, the store begins empty
+     */
+    EquipmentStore open(DeviceSpec device, long layout);
+}

@@ -1,0 +1,5 @@
+/** The real sockets and files behind the equipment of a gateway. */
+@NullMarked
+package org.rouse.modbus.io;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,311 @@
+package org.rouse.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.rouse.coordinator.mending.Repairs;
+import org.rouse.hardware.MemoryFlash;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.PartState;
+import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Urgency;
+import org.rouse.modbus.EquipmentHost;
+import org.rouse.record.FaultLine.Target;
+import org.rouse.scenario.Fault.Action;
+import org.rouse.site.SiteFiles;
+import org.rouse.tuples.Value;
+
+/** A fan on Modbus and a damper on the radio, under one gateway that has a backup. */
+class WiredFanTest {
+    private static final String FAN = "b1/fan";
+    private static final String BOTH = "put b1/fan (\"speed\", 80); put b1/damper (\"position\", 100)";
+    private static final Map<String, String> FILES = Map.of(
+            "gateways.csv", "gateway,backup\nb1/gw,b1/spare\nb1/spare,\n",
+            "devices.csv", """
+            device,gateway,wake_period_s,on_demand,modbus_host
+            b1/co2,b1/gw,5,yes,
+            b1/damper,b1/gw,5,yes,
+            b1/fan,b1/gw,,,drive.example
+            """,
+            "points.csv", """
+            device,point,role,type,max,initial,register,data_type,scale,word_order
+            b1/co2,ppm,sensor,number,,400,,,,
+            b1/damper,position,actuator,number,100,0,,,,
+            b1/fan,speed,actuator,number,100,0,holding 1,,0.1,
+            b1/fan,ready,sensor,boolean,,,input 0,bit 2,,
+            b1/fan,celsius,sensor,number,,,input 1,float32,,low-first
+            """,
+            "rules/a.rules", """
+            rule purge
+            when
+              rd b1/co2 ("ppm", > 1000)
+              rd b1/fan ("ready", true)
+            do
+              put b1/fan ("speed", 55.55)
+              put b1/damper ("position", 60)
+            end
+            """);
+
+    private final FakeDrive drive = new FakeDrive();
+    private final OperatedCampus site = new OperatedCampus(
+            SiteFiles.of(FILES), Instant.parse("2027-01-04T12:00:00Z"), Map.of(), id -> new MemoryFlash());
+
+    @BeforeEach
+    void start() {
+        SplittableRandom random = new SplittableRandom(1);
+        drive.registers.put("INPUT 0", 0b100);
+        site.campus.wire(
+                (gateway, loop) -> new EquipmentHost(gateway, loop, random.split(), drive.wiredTo(gateway, loop)));
+        site.campus.startCoordinators();
+        site.pass(3);
+        site.await(site.campus.apply(SiteFiles.of(FILES)));
+        site.campus.startGateways();
+        site.campus.fault(Target.DEVICE, FAN, Action.KILL, true);
+        site.campus.powerDevicesOn();
+        site.pass(15);
+        assertThat(drive.writes).containsExactly("b1/gw HOLDING 1 [0]");
+        drive.writes.clear();
+    }
+
+    @Test
+    void oneRuleMovesTheWiredFanAndTheWirelessDamper() {
+        site.sample("b1/co2", "ppm", Value.of(1200));
+
+        assertThat(drive.writes).containsExactly("b1/gw HOLDING 1 [556]");
+        assertThat(site.moves("b1/damper")).containsExactly("(\"position\", 60)");
+        assertThat(alarms()).isEmpty();
+    }
+
+    @Test
+    void nothingIsWrittenBeforeTheCommitOrAfterAnAbort() {
+        site.campus.fault(Target.DEVICE, "b1/damper", Action.KILL, true);
+
+        assertThat(decide(BOTH).getReason()).isEqualTo(Reason.UNREACHABLE);
+        assertThat(decide("put b1/fan (\"speed\", -1)").getOutcome()).isNotEqualTo(Outcome.COMMITTED);
+        assertThat(drive.writes).isEmpty();
+    }
+
+    @Test
+    void aDriveThatHasJustDiedIsNotVouchedForAndIsUsedAgainWhenItReturns() {
+        drive.answers = false;
+
+        assertThat(decide(BOTH).getReason()).isEqualTo(Reason.UNREACHABLE);
+        assertThat(site.moves("b1/damper")).isEmpty();
+        assertThat(alarms()).containsExactly("silent");
+
+        drive.answers = true;
+        site.pass(5);
+        assertThat(alarms()).isEmpty();
+        assertThat(decide(BOTH).getOutcome()).isEqualTo(Outcome.COMMITTED);
+    }
+
+    @Test
+    void aDriveThatAnswersWithAnExceptionIsFaulty() {
+        drive.refusesReads = true;
+
+        assertThat(decide(BOTH).getReason()).isEqualTo(Reason.NOK);
+        assertThat(alarms()).containsExactly("fault");
+    }
+
+    @Test
+    void aLockedReadingIsPolledOftenAndWithdrawnWhenItChanges() {
+        site.campus.fault(Target.DEVICE, "b1/damper", Action.JAM, true);
+        CompletableFuture<ShardReply> reply = send("rd b1/fan (\"ready\", true); put b1/damper (\"position\", 1)");
+        site.clock.advance(100_000);
+        drive.readsUs.clear();
+        site.clock.advance(600_000);
+        assertThat(drive.readsUs).as("two requests a survey").hasSizeGreaterThanOrEqualTo(4);
+
+        drive.registers.put("INPUT 0", 0);
+        site.clock.advance(300_000);
+        site.campus.fault(Target.DEVICE, "b1/damper", Action.JAM, false);
+
+        assertThat(site.await(reply).getAnswer().getDecision().getReason()).isEqualTo(Reason.NOK);
+        assertThat(site.moves("b1/damper")).isEmpty();
+    }
+
+    @Test
+    void aCommitIsPendingUntilTheValueIsReadBackFromADriveThatRestarted() {
+        drive.afterWrite = () -> {
+            drive.registers.remove("HOLDING 1");
+            drive.answers = false;
+            drive.afterWrite = () -> {};
+        };
+
+        assertThat(site.await(send(BOTH)).getAnswer().getDecision().getOutcome())
+                .isEqualTo(Outcome.COMMITTED);
+        site.pass(8);
+        assertThat(fansPart()).isEqualTo(PartState.State.PENDING);
+
+        drive.answers = true;
+        site.pass(5);
+        assertThat(drive.holding(1)).isEqualTo(800);
+        assertThat(fansPart()).isEqualTo(PartState.State.APPLIED);
+        assertThat(alarms()).isEmpty();
+    }
+
+    @Test
+    void someoneElsesWriteIsAnOverrideThatNotEvenARestartedGatewayFights() {
+        decide(BOTH);
+        drive.writes.clear();
+        drive.registers.put("HOLDING 1", 123);
+
+        assertThat(decide("put b1/fan (\"speed\", 10)").getReason()).isEqualTo(Reason.NOK);
+        restartGateway();
+        assertThat(alarms()).containsExactly("override");
+        assertThat(drive.writes).isEmpty();
+
+        drive.registers.put("HOLDING 1", 800);
+        site.pass(3);
+        assertThat(decide("put b1/fan (\"speed\", 10)").getOutcome()).isEqualTo(Outcome.COMMITTED);
+    }
+
+    @Test
+    void replacingAnOverriddenDriveTakesItBack() {
+        decide(BOTH);
+        drive.registers.put("HOLDING 1", 123);
+        site.pass(3);
+
+        site.await(new Repairs(site.node()).replace(FAN, 2, "a test"));
+        site.pass(10);
+
+        assertThat(drive.holding(1)).isEqualTo(800);
+        assertThat(alarms()).isEmpty();
+    }
+
+    @Test
+    void aValueThatTheDriveWillNotKeepIsWrittenOnceAndNeverShownAsApplied() {
+        drive.ceiling = 600;
+
+        site.await(send(BOTH));
+        site.pass(20);
+        restartGateway();
+        assertThat(drive.writes).hasSize(1);
+        assertThat(fansPart()).isEqualTo(PartState.State.OVERDUE);
+        assertThat(site.tuples("b1/health")).contains("(\"b1/fan\", \"override\")");
+
+        Map<String, String> narrowed = new HashMap<>(FILES);
+        narrowed.compute("points.csv", (name, text) -> String.valueOf(text).replace("100,0,holding", "60,0,holding"));
+        site.await(site.campus.apply(SiteFiles.of(narrowed)));
+        site.pass(10);
+        assertThat(decide("put b1/fan (\"speed\", 60)").getOutcome()).isEqualTo(Outcome.COMMITTED);
+        assertThat(alarms()).isEmpty();
+    }
+
+    @Test
+    void aRefusedWriteIsAFaultAndIsTriedUntilItIsTaken() {
+        drive.refusesWrites = true;
+        site.await(send(BOTH));
+        site.pass(5);
+        assertThat(alarms()).containsExactly("fault");
+
+        drive.refusesWrites = false;
+        site.pass(3);
+        assertThat(drive.holding(1)).isEqualTo(800);
+        assertThat(fansPart()).isEqualTo(PartState.State.APPLIED);
+    }
+
+    static IntStream moments() {
+        return IntStream.range(0, 30).map(step -> 4 * step);
+    }
+
+    @ParameterizedTest
+    @MethodSource("moments")
+    void aGatewayThatDiesAtAnyMomentLeavesBothMovedOrNeither(int afterMs) {
+        var unused = send(BOTH);
+        site.clock.advance(afterMs * 1_000L);
+        restartGateway();
+
+        boolean committed = site.lookUp("k").getDecision().getOutcome() == Outcome.COMMITTED;
+        assertThat(drive.holding(1)).isEqualTo(committed ? 800 : 0);
+        assertThat(site.moves("b1/damper")).hasSize(committed ? 1 : 0);
+        assertThat(site.lookUp("k").getPartsList()).allMatch(part -> part.getState() == PartState.State.APPLIED);
+        assertThat(decide("put b1/fan (\"speed\", 1)").getOutcome()).isEqualTo(Outcome.COMMITTED);
+    }
+
+    @Test
+    void theBackupServesTheRadioAndNeverWrites() {
+        site.campus.fault(Target.GATEWAY, "b1/gw", Action.KILL, true);
+        site.pass(5);
+
+        assertThat(decide(BOTH).getReason()).isEqualTo(Reason.UNREACHABLE);
+        assertThat(decide("put b1/damper (\"position\", 5)").getOutcome()).isEqualTo(Outcome.COMMITTED);
+        assertThat(drive.writes).isEmpty();
+    }
+
+    @Test
+    void aGatewayThatLosesItsDiskGivesTheFanItsValueAndHoldsAgain() {
+        decide(BOTH);
+        site.submit("b1", Urgency.MANUAL, "hold b1/fan (\"speed\", 20)");
+        drive.disk.clear();
+        drive.registers.put("HOLDING 1", 0);
+
+        restartGateway();
+        assertThat(drive.holding(1)).isEqualTo(200);
+
+        site.submit("b1", Urgency.MANUAL, "release b1/fan (\"speed\")");
+        assertThat(drive.holding(1)).isEqualTo(800);
+    }
+
+    @Test
+    void aTimedHoldEndsWithNoCoordinator() {
+        site.submit("b1", Urgency.MANUAL, "hold b1/fan (\"speed\", 20) for 20s");
+        site.campus.fault(Target.GATEWAY, "b1/gw", Action.ISOLATE, true);
+        assertThat(drive.holding(1)).isEqualTo(200);
+
+        site.pass(16);
+
+        assertThat(drive.holding(1)).isZero();
+    }
+
+    @Test
+    void aFloatIsReadInItsWordOrder() {
+        drive.registers.putAll(Map.of("INPUT 1", 0x999A, "INPUT 2", 0x41AD));
+        site.pass(3);
+        assertThat(site.tuples(FAN)).contains("(\"celsius\", 21.7)");
+    }
+
+    private void restartGateway() {
+        site.campus.fault(Target.GATEWAY, "b1/gw", Action.KILL, true);
+        site.pass(2);
+        site.campus.fault(Target.GATEWAY, "b1/gw", Action.KILL, false);
+        site.pass(40);
+    }
+
+    private CompletableFuture<ShardReply> send(String lines) {
+        return site.send("b1", "k", Urgency.NORMAL, lines);
+    }
+
+    private Decision decide(String lines) {
+        return site.submit("b1", Urgency.NORMAL, lines).getDecision();
+    }
+
+    private PartState.State fansPart() {
+        return site.lookUp("k").getPartsList().stream()
+                .filter(part -> part.getDevice().equals(FAN))
+                .findFirst()
+                .orElseThrow()
+                .getState();
+    }
+
+    private List<String> alarms() {
+        return site.ask("b1", ShardRequest.newBuilder().setStatus(true)).getStatus().getAlarmsList().stream()
+                .filter(alarm -> alarm.getSubject().equals(FAN))
+                .map(Alarm::getKind)
+                .toList();
+    }
+}
