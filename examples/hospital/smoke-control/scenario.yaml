@@ -1,4 +1,4 @@
 # The gateway dies for good while the devices are locked, and its backup takes over.
 duration: 50s
 faults:
-  - {when: locked smoke:h/floor-3, do: kill, target: gateway h/gw}
+  - {when: locked stop-supply:h/floor-3, do: kill, target: gateway h/gw}

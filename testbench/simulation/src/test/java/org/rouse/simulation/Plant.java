@@ -27,15 +27,18 @@ final class Plant {
     private final Map<String, Value> initial = new HashMap<>();
 
     /** Plays it, and insists that every promise held and every expected firing was served. */
-    Plant(String example, String zone, long seed, Path out) {
-        Path folder = Path.of("../../examples/hospital", example);
-        Report report = Simulation.run(folder, out, OptionalLong.of(seed), Protocol.WAKE_AWARE, progress -> {});
-        assertThat(report.violations()).isEmpty();
-        assertThat(report.json().path("served").asInt())
-                .isEqualTo(report.json().path("expected").asInt());
-        this.zone = zone + "/";
-        record = RecordFolder.read(out);
-        Site site = ScenarioFolder.load(folder).site();
+static Plant of(String example, String zone, long seed, Path out) {
+Report report = Simulation.run(folder(example), out, OptionalLong.of(seed), Protocol.WAKE_AWARE, progress -> {});
+assertThat(report.violations()).isEmpty();
+assertThat(report.json().path("served").asInt()).isEqualTo(report.json().path("expected").asInt());
+return new Plant(ScenarioFolder.load(folder(example)).site(), zone, RecordFolder.read(out));
+}
+
+static Path folder(String example) { return Path.of("../../examples/hospital", example); }
+
+Plant(Site site, String zone, RunRecord record) {
+this.zone = zone + "/";
+this.record = record;
         assertThat(site.warnings()).isEmpty();
         for (Device device : site.devices()) {
             for (Point point : device.points()) {
@@ -59,7 +62,7 @@ final class Plant {
 
     void always(String what, Predicate<Outputs> safe) {
         List<DeviceLine> acts = acts();
-        assertThat(acts).isNotEmpty();
+        assertThat(safe.test(after(List.of()))).as(what).isTrue();
         for (int count = 1; count <= acts.size(); count++) {
             assertThat(safe.test(after(acts.subList(0, count))))
                     .as("%s, after %s", what, acts.get(count - 1))
