@@ -24,7 +24,7 @@ final class Mischief {
 
     private final Dice dice;
     private final Premises premises;
-    private final String rules;
+    private final SiteEdits edits;
     private final Victims victims;
     private final List<Prank> pranks = new ArrayList<>();
     private final List<String> badDisks = new ArrayList<>();
@@ -41,7 +41,7 @@ final class Mischief {
     Mischief(Dice dice, Premises premises, String rules, Moments moments, Victims victims) {
         this.dice = dice;
         this.premises = premises;
-        this.rules = rules;
+        this.edits = new SiteEdits(dice.split(), premises, rules, moments);
         this.victims = victims;
         List<Runnable> kinds = List.of(
                 this::loseMessages,
@@ -52,8 +52,7 @@ final class Mischief {
                 this::fillDisk,
                 this::failSync,
                 this::corruptDisk,
-                this::jumpClock,
-                this::editSite);
+                this::jumpClock);
         for (Runnable kind : dice.pick(kinds, dice.pick(List.of(0, 0, 1, 2, 4)))) {
             for (int count = dice.between(1, 3); count > 0; count--) {
                 pranks.add(new Prank(moments.spell(), kind));
@@ -65,6 +64,7 @@ final class Mischief {
     void begin(SimulatedCampus running) {
         campus = running;
         campus.onFatal(this::restart);
+edits.begin(campus);
         for (Prank prank : pranks) {
             after(prank.spell().start(), () -> {
                 length = prank.spell().length();
@@ -161,14 +161,6 @@ final class Mischief {
         String name = stoppable();
         campus.note(COORDINATOR, name, "clock-jump", true);
         campus.jumpWallClock(name, dice.pick(List.of(1, -1)) * dice.pick(List.of(2L, 90L, 86_400L)) * 1_000_000);
-    }
-
-    /** Adds, changes or removes rules beside the scenario's own, which must keep their matches. */
-    private void editSite() {
-        String more = Rulebook.write(dice, premises, "edit", dice.between(0, 2))
-                // The battery check knows of the overdraft only from the scenario's own rules.
-                .replace("priority safety", "priority normal");
-        CompletableFuture<?> unused = campus.apply(premises.files(rules + "\n" + more));
     }
 
     private void restart(String name, String why) {

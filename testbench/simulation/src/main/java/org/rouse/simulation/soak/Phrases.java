@@ -92,9 +92,9 @@ final class Phrases {
         Spot output = draft.spot(ACTUATOR);
         draft.add(
                 draft.dice.chance(0.35)
-                        ? "release " + output.device() + " (\"" + output.point() + "\")"
+                        ? "release " + output.device() + " (\"" + output.point() + "\") as client"
                         : output.line("hold", draft.value())
-                                + draft.dice.pick(List.of("", "", " for 50ms", " for 2s", " for 20s")));
+                                + draft.dice.pick(List.of("", "", " for 50ms", " for 2s", " for 20s", " for 61s")));
     }
 
     static void countInStore(Draft draft) {

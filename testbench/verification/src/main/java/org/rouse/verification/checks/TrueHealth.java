@@ -65,7 +65,11 @@ final class TrueHealth {
         if (fitness == Fitness.SILENT || fitness == Fitness.UNREACHABLE) {
             return true;
         }
-        Spans cutOff = outages.of(device);
+        if (fitness == Fitness.MISMATCH) {
+// A record tells of a device that is installed afresh as of a wipe.
+return outages.on(device, "wipe").touches(-Spans.FOREVER_US, toUs);
+}
+Spans cutOff = outages.of(device);
         if (cutOff.longestGapUs(
                         fromUs - NOTICED_WITHIN_US - Times.micros(device.spec().wakePeriod()), toUs)
                 <= 0) {
