@@ -31,7 +31,8 @@ final class SimulatedDevice implements Station {
     private final long phaseUs;
     private @Nullable Reading[] room = {};
     private @Nullable Value[] outputs = {};
-    private Meter meter = new Meter();
+    private final List<Integer> formerDigests = new ArrayList<>(0);
+private Meter meter = new Meter();
     private @Nullable PoweredBoard board;
     private int powerCuts = 1;
     private int jams;
@@ -61,8 +62,13 @@ final class SimulatedDevice implements Station {
         @Nullable Reading[] oldRoom = room;
         @Nullable Value[] oldOutputs = outputs;
         if (provisioning.flashDigest() != setup.provisioning().flashDigest()) {
-            log.wiped();
-        }
+log.wiped();
+formerDigests.add(provisioning.flashDigest());
+if (formerDigests.contains(setup.provisioning().flashDigest())) {
+// If nothing was written in between, it would remember what the record says that it has lost.
+flash.wipe();
+}
+}
         provisioning = setup.provisioning();
         log.reinstalled(provisioning);
         connect(setup);

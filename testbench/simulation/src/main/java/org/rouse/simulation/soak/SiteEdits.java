@@ -44,7 +44,7 @@ final class SiteEdits {
         this.premises = premises;
         this.rules = rules;
         List<Runnable> kinds = List.of(
-                this::changeRules, this::changeRules, this::sortRows, this::reinstall, this::addOrRemovePoint, this::addOrRemovePoint, this::addOrRemoveDevice);
+                this::changeRules, this::changeRules, this::sortRows, this::reinstall, this::addOrRemovePoint, this::addOrRemovePoint, this::addAndRemoveDevice);
         for (int count = dice.pick(List.of(0, 0, 0, 1, 3, 6)); count > 0; count--) {
             edits.add(new Edit(moments.spell().start(), dice.pick(kinds)));
         }
@@ -107,14 +107,13 @@ final class SiteEdits {
     }
 
     /** One that is never installed. */
-    private void addOrRemoveDevice() {
-        if (spareDevices.isEmpty()) {
-            spareDevices.add(dice.pick(premises.buildings()) + "/a-spare," + dice.pick(premises.gateways()) + ",5,yes,6,,");
-        } else {
-            spareDevices.clear();
-        }
-        apply(this::next);
-    }
+    private void addAndRemoveDevice() {
+spareDevices.add(dice.pick(premises.buildings()) + "/a-spare," + dice.pick(premises.gateways()) + ",5,yes,6,,");
+apply(() -> {
+spareDevices.clear();
+apply(this::next);
+});
+}
 
     private void install(String device) {
         campus.reinstall(requireNonNull(SiteLoader.load(files()).device(device)));
