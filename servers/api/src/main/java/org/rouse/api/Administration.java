@@ -104,9 +104,10 @@ final class Administration {
     }
 
     private CompletableFuture<AppliedSite> apply(Buffer body, Token token) {
-        Fields fields = Fields.ofBody(body, List.of("files", "files_of", "why", "base"));
+        Fields fields = Fields.ofBody(body, List.of("files", "files_of", "why", "base", "abandon_holds"));
         String why = Fields.why(Objects.requireNonNullElse(fields.optionalText("why"), ""));
         long base = fields.number("base", 0, Long.MAX_VALUE);
+        boolean abandonsHolds = fields.truth("abandon_holds");
         long earlier = fields.number("files_of", 0, Long.MAX_VALUE);
         if (earlier != 0 && fields.has("files")) {
             throw Rejection.invalid("give files or files_of, not both");
@@ -114,7 +115,7 @@ final class Administration {
         CompletableFuture<SiteFiles> files = earlier == 0
                 ? CompletableFuture.completedFuture(SiteFiles.of(fields.texts("files")))
                 : coordinator.source(earlier);
-        return files.thenCompose(site -> coordinator.apply(site, token.name(), why, base));
+        return files.thenCompose(site -> coordinator.apply(site, token.name(), why, base, List.of(), abandonsHolds));
     }
 
     private static void confirm(Call call, CompletableFuture<Void> change) {

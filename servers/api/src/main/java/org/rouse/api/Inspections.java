@@ -3,18 +3,22 @@ package org.rouse.api;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.api.Rejection.Kind;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.messages.Figures;
 import org.rouse.messages.proto.DeviceRow;
+import org.rouse.messages.proto.HoldRow;
 import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.Inspect.View;
 import org.rouse.messages.proto.Inspection;
@@ -56,6 +60,23 @@ final class Inspections {
 
     void rules(Call call) {
         list(call, View.RULES, Inspection::getRulesList, Comparator.comparing(RuleRow::getName), "after");
+    }
+
+    /** A page has all the holds of its devices, so that the last one's name can begin the next. */
+    void holds(Call call) {
+        Fields query = call.query(List.of("search", "building", "limit", "after"));
+        int limit = (int) query.number("limit", DEFAULT_ROWS, MOST_ROWS);
+        gather(call, query, request(View.HOLDS, query, limit), gathered -> {
+            Collection<List<HoldRow>> byDevice = gathered.all.getHoldsList().stream()
+                    .collect(Collectors.groupingBy(HoldRow::getDevice, TreeMap::new, Collectors.toList()))
+                    .values();
+            replyWithPage(
+                    call,
+                    gathered,
+                    gathered.all.getTotal(),
+                    byDevice.size() > limit,
+                    byDevice.stream().limit(limit).flatMap(List::stream).toList());
+        });
     }
 
     void locks(Call call) {
@@ -145,20 +166,32 @@ final class Inspections {
         Fields query = call.query(Stream.concat(Stream.of("search", "building", "limit"), Stream.of(extras))
                 .toList());
         int limit = (int) query.number("limit", DEFAULT_ROWS, MOST_ROWS);
-        Inspect.Builder request = Inspect.newBuilder()
+        gather(call, query, request(view, query, limit), gathered -> {
+            List<T> found = rows.apply(gathered.all);
+            replyWithPage(
+                    call,
+                    gathered,
+                    view == View.CELLS ? found.size() : gathered.all.getTotal(),
+                    found.size() > limit,
+                    found.stream().sorted(order).limit(limit).toList());
+        });
+    }
+
+    private static Inspect.Builder request(View view, Fields query, int limit) {
+        return Inspect.newBuilder()
                 .setView(view)
                 .setSearch(bounded("search", query.optionalText("search")))
                 .setAfter(bounded("after", query.optionalText("after")))
                 .setChangedWithinMs(query.number("changed_within_ms", 0, LONGEST_WITHIN_MS))
                 .setLimit(limit + 1);
-        gather(call, query, request, gathered -> {
-            List<T> found = rows.apply(gathered.all);
-            reply(call, gathered, json -> {
-                json.writeNumberField("total", view == View.CELLS ? found.size() : gathered.all.getTotal());
-                json.writeBooleanField("more", found.size() > limit);
-                Json.objects(
-                        json, "rows", found.stream().sorted(order).limit(limit).toList(), row -> Rows.write(json, row));
-            });
+    }
+
+    private static void replyWithPage(
+            Call call, Gathered gathered, long total, boolean more, List<? extends Message> rows) {
+        reply(call, gathered, json -> {
+            json.writeNumberField("total", total);
+            json.writeBooleanField("more", more);
+            Json.objects(json, "rows", rows, row -> Rows.write(json, row));
         });
     }
 

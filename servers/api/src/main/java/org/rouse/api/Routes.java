@@ -74,6 +74,7 @@ final class Routes {
         router.get("/v1/devices").handler(forRole(VIEWER, (call, token) -> inspections.devices(call)));
         router.get("/v1/rules").handler(forRole(VIEWER, (call, token) -> inspections.rules(call)));
         router.get("/v1/locks").handler(forRole(VIEWER, (call, token) -> inspections.locks(call)));
+        router.get("/v1/holds").handler(forRole(VIEWER, (call, token) -> inspections.holds(call)));
         router.get("/v1/batteries").handler(forRole(VIEWER, (call, token) -> inspections.batteries(call)));
         router.get("/v1/cells").handler(forRole(VIEWER, (call, token) -> inspections.cells(call)));
         router.get("/v1/timelines").handler(forRole(VIEWER, (call, token) -> inspections.timelines(call)));

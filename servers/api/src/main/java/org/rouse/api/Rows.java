@@ -6,6 +6,7 @@ import com.google.protobuf.Message;
 import java.io.IOException;
 import java.util.List;
 import org.rouse.messages.proto.TupleData;
+import org.rouse.messages.proto.ValueData;
 
 /** Writes the rows of inspection.proto, whose fields are named for the API. An empty text, and a time of zero, is null. */
 final class Rows {
@@ -32,6 +33,8 @@ final class Rows {
             json.writeEndArray();
         } else if (value instanceof TupleData tuple) {
             Views.tuple(json, tuple);
+        } else if (value instanceof ValueData field) {
+            Views.value(json, field);
         } else if (value instanceof Message row) {
             json.writeStartObject();
             write(json, row);

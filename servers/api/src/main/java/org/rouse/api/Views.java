@@ -67,6 +67,9 @@ final class Views {
         json.writeStringField("bag", bag.getName());
         json.writeNumberField("size", bag.getSize());
         Json.objects(json, "entries", bag.getEntriesList(), entry -> entry(json, entry));
+        if (bag.getHoldsCount() > 0) {
+            Json.objects(json, "holds", bag.getHoldsList(), hold -> Rows.write(json, hold));
+        }
     }
 
     static void token(JsonGenerator json, Token token) throws IOException {
@@ -134,15 +137,19 @@ final class Views {
     static void tuple(JsonGenerator json, TupleData tuple) throws IOException {
         json.writeStartArray();
         for (ValueData value : tuple.getFieldsList()) {
-            switch (value.getKindCase()) {
-                case TEXT -> json.writeString(value.getText());
-                case INTEGER -> json.writeNumber(value.getInteger());
-                case DECIMAL -> json.writeNumber(value.getDecimal());
-                case TRUTH -> json.writeBoolean(value.getTruth());
-                case KIND_NOT_SET -> json.writeNull();
-            }
+            value(json, value);
         }
         json.writeEndArray();
+    }
+
+    static void value(JsonGenerator json, ValueData value) throws IOException {
+        switch (value.getKindCase()) {
+            case TEXT -> json.writeString(value.getText());
+            case INTEGER -> json.writeNumber(value.getInteger());
+            case DECIMAL -> json.writeNumber(value.getDecimal());
+            case TRUTH -> json.writeBoolean(value.getTruth());
+            case KIND_NOT_SET -> json.writeNull();
+        }
     }
 
     static void time(JsonGenerator json, String field, long wallUs) throws IOException {

@@ -147,6 +147,20 @@ paths:
           description: What the leaders that answered know.
           content: {application/json: {schema: {$ref: "#/components/schemas/Devices"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/holds:
+    get:
+      operationId: listHolds
+      summary: Active holds by device, each device's most urgent first. The limit counts devices.
+      parameters:
+        - {$ref: "#/components/parameters/Search"}
+        - {$ref: "#/components/parameters/OnlyBuilding"}
+        - {$ref: "#/components/parameters/Rows"}
+        - {$ref: "#/components/parameters/After"}
+      responses:
+        "200":
+          description: What the leaders that answered know.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Holds"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/rules:
     get:
       operationId: listRules
@@ -513,6 +527,23 @@ components:
         sampled_us: {$ref: "#/components/schemas/TimeUs"}
         locks: {type: integer, format: int64}
         pending: {type: integer, format: int64}
+        outputs: {type: array, description: "Each actuator at its hold in force, or else at its tuple.", items: {type: array, items: {}}}
+        holds: {type: array, items: {$ref: "#/components/schemas/HoldRow"}}
+    Holds:
+      allOf:
+        - {$ref: "#/components/schemas/Listed"}
+        - {type: object, properties: {rows: {type: array, items: {$ref: "#/components/schemas/HoldRow"}}}}
+    HoldRow:
+      type: object
+      properties:
+        device: {type: string}
+        point: {type: string}
+        value: {}
+        priority: {type: string}
+        owner: {type: string, nullable: true}
+        in_force: {type: boolean, description: No other hold stands above it.}
+        since_us: {$ref: "#/components/schemas/TimeUs"}
+        until_us: {$ref: "#/components/schemas/TimeUs"}
     Rules:
       allOf:
         - {$ref: "#/components/schemas/Listed"}
@@ -712,6 +743,7 @@ components:
         bag: {type: string}
         size: {type: integer, format: int64, description: How many tuples it holds in all.}
         entries: {type: array, items: {$ref: "#/components/schemas/Entry"}}
+        holds: {type: array, description: "Of a device, if it has any. Its entries are the base values.", items: {$ref: "#/components/schemas/HoldRow"}}
     Bags:
       type: object
       properties:
@@ -792,6 +824,7 @@ components:
         files_of: {type: integer, format: int64, description: "In place of files: those of this version."}
         why: {type: string, maxLength: 1000}
         base: {type: integer, format: int64, description: "If given, the change is refused unless this version is in force."}
+        abandon_holds: {type: boolean, description: Applies it even if that leaves holds which no rule can end.}
     AppliedSite:
       type: object
       properties:

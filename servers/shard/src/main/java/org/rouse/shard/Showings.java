@@ -23,7 +23,7 @@ final class Showings {
 
     /** The fact is committed, and is about to be applied to this state. */
     void note(Fact fact, ShardState state) {
-        if (fact.hasSampled()) {
+        if (fact.hasSampled() && fact.getSampled().getSample().getPoint() >= 0) {
             String device = fact.getSampled().getDevice();
             long id = DeviceTupleIds.sampled(
                     state.device(device).incarnation(),

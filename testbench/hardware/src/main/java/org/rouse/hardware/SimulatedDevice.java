@@ -32,7 +32,7 @@ final class SimulatedDevice implements Station {
     private @Nullable Reading[] room = {};
     private @Nullable Value[] outputs = {};
     private final List<Integer> formerDigests = new ArrayList<>(0);
-private Meter meter = new Meter();
+    private Meter meter = new Meter();
     private @Nullable PoweredBoard board;
     private int powerCuts = 1;
     private int jams;
@@ -62,13 +62,13 @@ private Meter meter = new Meter();
         @Nullable Reading[] oldRoom = room;
         @Nullable Value[] oldOutputs = outputs;
         if (provisioning.flashDigest() != setup.provisioning().flashDigest()) {
-log.wiped();
-formerDigests.add(provisioning.flashDigest());
-if (formerDigests.contains(setup.provisioning().flashDigest())) {
-// If nothing was written in between, it would remember what the record says that it has lost.
-flash.wipe();
-}
-}
+            log.wiped();
+            formerDigests.add(provisioning.flashDigest());
+            if (formerDigests.contains(setup.provisioning().flashDigest())) {
+                // If nothing was written in between, it would remember what the record says that it has lost.
+                flash.wipe();
+            }
+        }
         provisioning = setup.provisioning();
         log.reinstalled(provisioning);
         connect(setup);

@@ -205,10 +205,13 @@ public final class SimulatedCampus implements Cluster {
 
     /** Asks some coordinator to change the site. The answer may never come. */
     public CompletableFuture<AppliedSite> apply(SiteFiles files) {
-        return client.apply(files); }
+        return client.apply(files);
+    }
 
-/** The same, but only on top of this version, so that a request that comes late changes nothing. */
-public CompletableFuture<AppliedSite> apply(SiteFiles files, long base) { return client.apply(files, base); }
+    /** The same, but only on top of this version, so that a request that comes late changes nothing. */
+    public CompletableFuture<AppliedSite> apply(SiteFiles files, long base) {
+        return client.apply(files, base);
+    }
 
     /** Asks a building's leader through some coordinator. The answer may never come. */
     public CompletableFuture<ShardReply> request(String building, ShardRequest request) {

@@ -40,9 +40,12 @@ final class SimulatedClient {
         this.site = site;
     }
 
-    CompletableFuture<AppliedSite> apply(SiteFiles files) { return apply(files, 0); }
+    CompletableFuture<AppliedSite> apply(SiteFiles files) {
+        return apply(files, 0);
+    }
 
-CompletableFuture<AppliedSite> apply(SiteFiles files, long base) { return ask(healthy(), node -> node.apply(files, "simulation", "the scenario's site", base, List.of(), true));
+    CompletableFuture<AppliedSite> apply(SiteFiles files, long base) {
+        return ask(healthy(), node -> node.apply(files, "simulation", "the scenario's site", base, List.of(), true));
     }
 
     CompletableFuture<ClusterStatus> status() {

@@ -32,7 +32,9 @@ class FailSafeTest {
         /** Unless it is the lost device, or one that it needs is, the output stands there. */
         void stands(String device, int level, int second, String... needs) {
             if (!device.equals(lost) && !List.of(needs).contains(lost)) {
-                assertThat(plant.at(second).of(device)).as("%s at %d s", device, second).isEqualTo(level);
+                assertThat(plant.at(second).of(device))
+                        .as("%s at %d s", device, second)
+                        .isEqualTo(level);
             }
         }
 
@@ -52,7 +54,8 @@ class FailSafeTest {
             loss.stands("damper-2", 0, 25);
             loss.stands("relief", 100, 25);
             loss.stands("extract-fan", 100, 25, "relief");
-            loss.plant.always("the extract fan has a way out", now -> now.of("extract-fan") == 0 || now.of("relief") == 100);
+            loss.plant.always(
+                    "the extract fan has a way out", now -> now.of("extract-fan") == 0 || now.of("relief") == 100);
             assertThat(loss.plant.at(29).of("supply-fan")).isLessThanOrEqualTo(60);
             assertThat(loss.alarms).anyMatch(alarm -> alarm.getText().contains("smoke control has started"));
             loss.isToldIfOneOf("smoke-1", "smoke-2", "supply-fan", "damper-1", "damper-2", "relief", "extract-fan");
@@ -85,7 +88,8 @@ class FailSafeTest {
     @TestFactory
     Stream<DynamicTest> aFanThatWorksRuns() {
         return losses("lead-lag", "h/plant-1", loss -> {
-            assertThat(loss.plant.at(END_S).of(loss.lost.equals("lead") ? "lag" : "lead")).isEqualTo(80);
+            assertThat(loss.plant.at(END_S).of(loss.lost.equals("lead") ? "lag" : "lead"))
+                    .isEqualTo(80);
             loss.isToldIfOneOf("lead", "lag");
         });
     }
@@ -101,8 +105,11 @@ class FailSafeTest {
     @TestFactory
     Stream<DynamicTest> noDoorStaysUnlockedAndTheLimitIsKept() {
         return losses("occupancy", "h/icu", loss -> {
-            assertThat(loss.plant.at(12).of("door-1/latch") + loss.plant.at(12).of("door-2/latch")).isLessThan(2);
-            assertThat(loss.plant.at(END_S).of("door-1/latch") + loss.plant.at(END_S).of("door-2/latch")).isZero();
+            assertThat(loss.plant.at(12).of("door-1/latch") + loss.plant.at(12).of("door-2/latch"))
+                    .isLessThan(2);
+            assertThat(loss.plant.at(END_S).of("door-1/latch")
+                            + loss.plant.at(END_S).of("door-2/latch"))
+                    .isZero();
         });
     }
 
@@ -125,11 +132,10 @@ class FailSafeTest {
 
     private Stream<DynamicTest> losses(String example, String zone, Consumer<Loss> safe) {
         Scenario shipped = ScenarioFolder.load(Plant.folder(example));
-        return shipped.site().devices().stream()
-                .flatMap(device -> Stream.of("kill", "override")
-                        .map(fault -> DynamicTest.dynamicTest(
-                                fault + " " + device.name(),
-                                () -> safe.accept(play(example, shipped, zone, device.name(), fault)))));
+        return shipped.site().devices().stream().flatMap(device -> Stream.of("kill", "override")
+                .map(fault -> DynamicTest.dynamicTest(
+                        fault + " " + device.name(),
+                        () -> safe.accept(play(example, shipped, zone, device.name(), fault)))));
     }
 
     private Loss play(String example, Scenario shipped, String zone, String device, String fault) throws IOException {
@@ -140,7 +146,8 @@ class FailSafeTest {
                 .collect(Collectors.joining());
         Files.writeString(
                 folder.resolve("scenario.yaml"),
-                "%s\nduration: %ds\nfaults: [{at: 1s, do: %s, target: device %s}]\n".formatted(start, END_S, fault, device));
+                "%s\nduration: %ds\nfaults: [{at: 1s, do: %s, target: device %s}]\n"
+                        .formatted(start, END_S, fault, device));
         Scenario scenario = ScenarioFolder.load(folder);
         List<Alarm> alarms = new ArrayList<>();
         RunRecord record = Simulation.run(scenario, Protocol.WAKE_AWARE, progress -> {}, campus -> campus.loop()

@@ -27,18 +27,22 @@ final class Plant {
     private final Map<String, Value> initial = new HashMap<>();
 
     /** Plays it, and insists that every promise held and every expected firing was served. */
-static Plant of(String example, String zone, long seed, Path out) {
-Report report = Simulation.run(folder(example), out, OptionalLong.of(seed), Protocol.WAKE_AWARE, progress -> {});
-assertThat(report.violations()).isEmpty();
-assertThat(report.json().path("served").asInt()).isEqualTo(report.json().path("expected").asInt());
-return new Plant(ScenarioFolder.load(folder(example)).site(), zone, RecordFolder.read(out));
-}
+    static Plant of(String example, String zone, long seed, Path out) {
+        Report report =
+                Simulation.run(folder(example), out, OptionalLong.of(seed), Protocol.WAKE_AWARE, progress -> {});
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.json().path("served").asInt())
+                .isEqualTo(report.json().path("expected").asInt());
+        return new Plant(ScenarioFolder.load(folder(example)).site(), zone, RecordFolder.read(out));
+    }
 
-static Path folder(String example) { return Path.of("../../examples/hospital", example); }
+    static Path folder(String example) {
+        return Path.of("../../examples/hospital", example);
+    }
 
-Plant(Site site, String zone, RunRecord record) {
-this.zone = zone + "/";
-this.record = record;
+    Plant(Site site, String zone, RunRecord record) {
+        this.zone = zone + "/";
+        this.record = record;
         assertThat(site.warnings()).isEmpty();
         for (Device device : site.devices()) {
             for (Point point : device.points()) {

@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.rouse.cli.bags.GetCommand;
+import org.rouse.cli.bags.HoldsCommand;
 import org.rouse.cli.bags.OutcomeCommand;
 import org.rouse.cli.bags.PutCommand;
 import org.rouse.cli.bags.RdCommand;
@@ -98,6 +99,7 @@ public final class Main {
         commands.put("alarms", AlarmsCommand.class);
         commands.put("why", WhyCommand.class);
         commands.put("history", HistoryCommand.class);
+        commands.put("holds", HoldsCommand.class);
         commands.put("batteries", BatteriesCommand.class);
         commands.put("rd", RdCommand.class);
         commands.put("get", GetCommand.class);

@@ -67,16 +67,21 @@ class DailyWorkTest {
     }
 
     @Test
-    void whyShowsTheHoldsThatABagHidesUntilTheyAreReleased() {
+    void aHoldShowsWithItsOwnerUntilItIsReleased() {
         String damper = "b02/c01/lab-2/damper-b";
         rouse("txn", "hold " + damper + " (\"position\", 70)");
         rouse("txn", "--priority", "manual", "hold " + damper + " (\"position\", 90) for 1h");
         assertThat(rouse("why", damper).out())
                 .contains(
-                        "Its health is ok", "70) is held at the priority normal", "90) is held at the priority manual");
+                        "Its health is ok",
+                        "70) is held by client at the priority normal",
+                        "90) is held by client at the priority manual");
+        assertThat(rouse("rd", damper).out()).startsWith("(\"position\", 90)  # held by client at the priority manual");
+        assertThat(rouse("holds", damper).out())
+                .containsPattern("90\\) +client +manual +yes")
+                .containsPattern("70\\) +client +normal +no .* its release");
 
-        rouse("txn", "release " + damper + " (\"position\")");
-        rouse("txn", "--priority", "manual", "release " + damper + " (\"position\")");
+        assertThat(rouse("holds", damper, "--release", "client").out()).contains("Released 2 of the 2 holds");
         assertThat(rouse("why", damper).out()).doesNotContain("is held");
     }
 

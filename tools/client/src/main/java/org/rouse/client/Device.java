@@ -3,7 +3,7 @@ package org.rouse.client;
 import java.util.List;
 
 /** What the log knows of a device. A tuple is a point's name and its value, a String, Boolean or BigDecimal. */
-public record Device(String name, String cell, String health, List<List<Object>> tuples) {
+public record Device(String name, String cell, String health, List<List<Object>> tuples, List<Hold> holds) {
     public Device {
         tuples = tuples.stream().map(Bag::decimals).toList();
     }

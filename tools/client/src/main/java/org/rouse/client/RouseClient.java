@@ -10,6 +10,7 @@ import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -124,17 +125,28 @@ public final class RouseClient {
 
     /** The same, but rejected if {@code base} is not zero and another version is in force. */
     public AppliedSite apply(Map<String, String> files, String why, long base) {
-        return apply("files", files, why, base);
+        return apply(files, why, base, false);
+    }
+
+    /** The same, and if it {@code abandonsHolds}, not rejected for leaving holds that no rule can end. */
+    public AppliedSite apply(Map<String, String> files, String why, long base, boolean abandonsHolds) {
+        return apply("files", files, why, base, abandonsHolds);
     }
 
     /** The same, with the files of a version that is kept, which so need not travel. */
     public AppliedSite rollBack(long version, String why, long base) {
-        return apply("files_of", version, why, base);
+        return rollBack(version, why, base, false);
     }
 
-    private AppliedSite apply(String field, Object files, String why, long base) {
-        Map<String, Object> site =
-                base == 0 ? Map.of(field, files, "why", why) : Map.of(field, files, "why", why, "base", base);
+    public AppliedSite rollBack(long version, String why, long base, boolean abandonsHolds) {
+        return apply("files_of", version, why, base, abandonsHolds);
+    }
+
+    private AppliedSite apply(String field, Object files, String why, long base, boolean abandonsHolds) {
+        Map<String, Object> site = new HashMap<>(Map.of(field, files, "why", why, "abandon_holds", abandonsHolds));
+        if (base != 0) {
+            site.put("base", base);
+        }
         return call("PUT", "/v1/site", site, APPLY_TRY, CATALOG_TRY, AppliedSite.class);
     }
 
@@ -196,6 +208,11 @@ public final class RouseClient {
         return page(
                 "/v1/devices?limit=" + limit + "&after=" + encode(after) + parameter("&building=", building) + within,
                 Device.class);
+    }
+
+    /** The holds of at most so many devices, in order of their names, after this one. */
+    public Rows<Hold> holds(String search, String after, int devices) {
+        return page("/v1/holds?limit=" + devices + "&after=" + encode(after) + "&search=" + encode(search), Hold.class);
     }
 
     public Maintenance maintenance() {

@@ -1,5 +1,6 @@
 package org.rouse.mqtt;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -8,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.rouse.client.Device;
+import org.rouse.client.Hold;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Rows;
 
@@ -29,7 +32,12 @@ final class Readings {
 
     private long lookedNs;
 
-    private record Reading(String health, Map<String, Object> values) {}
+    private record Reading(
+            String health,
+            Map<String, Object> values,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Holder> held) {}
+
+    private record Holder(@Nullable String owner, String priority) {}
 
     Readings(String building, RouseClient cluster, Broker broker) {
         this.building = building;
@@ -84,7 +92,14 @@ final class Readings {
     private void publish(Device device) {
         Map<String, Object> values = new TreeMap<>();
         device.tuples().forEach(tuple -> values.put(tuple.get(0).toString(), tuple.get(1)));
-        byte[] payload = Payloads.write(new Reading(device.health(), values));
+        Map<String, Holder> held = new TreeMap<>();
+        for (Hold hold : device.holds()) {
+            if (hold.inForce()) {
+                values.put(hold.point(), hold.value());
+                held.put(hold.point(), new Holder(hold.owner(), hold.priority()));
+            }
+        }
+        byte[] payload = Payloads.write(new Reading(device.health(), values, held));
         if (!Arrays.equals(published.put(device.name(), payload), payload)) {
             broker.publish(topic(device.name()), payload, true);
         }

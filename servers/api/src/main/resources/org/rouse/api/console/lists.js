@@ -59,6 +59,9 @@ export const rules = list({
   about: 'Choose a rule to see why it has or has not fired. The counts start again when a building changes its leader.',
 });
 
+const owner = hold => hold.owner ?? 'no owner';
+const inForce = (device, base) => device.outputs.find(output => output[0] === base[0]) ?? base;
+
 export const devices = list({
   title: 'Devices',
   path: 'devices',
@@ -68,11 +71,30 @@ export const devices = list({
     ['Device', row => link('why', row.name)],
     ['Cell', row => searchLink('cells', row.cell, row.cell)],
     ['Health', row => [badge(row.health), row.locks > 0 && badge('locked'), row.pending > 0 && badge('pending')]],
-    ['Its bag', row => row.tuples.map(tuple).join(' '), 'code'],
+    ['Stands at', row => row.tuples.map(base => tuple(inForce(row, base))).join(' '), 'code'],
+    ['Held by', row => row.holds.filter(hold => hold.in_force).map(hold => [searchLink('holds', row.name, owner(hold)), ' '])],
     ['Last report', row => ago(row.sampled_us, nowUs), 'number'],
   ],
   ifEmpty: 'The site has no devices.',
-  about: 'This is what the log knows. Looking wakes no device.',
+  about: 'This is what the log knows. An output that is held shows its hold, not its base value. Looking wakes no device.',
+});
+
+export const holds = list({
+  title: 'Holds',
+  path: 'holds',
+  hint: 'Device, point, priority or owner',
+  key: row => [row.device, row.point, row.priority, row.owner].join(' '),
+  columns: nowUs => [
+    ['Device', row => link('why', row.device)],
+    ['Held at', row => tuple([row.point, row.value]), 'code'],
+    ['Owner', owner],
+    ['Priority', row => row.priority],
+    ['State', row => row.in_force ? 'in force' : 'below another'],
+    ['Began', row => ago(row.since_us, nowUs), 'number'],
+    ['Ends', row => row.until_us === null ? 'when released' : row.until_us > nowUs ? `in ${between(nowUs, row.until_us)}` : 'overdue', 'number'],
+  ],
+  ifEmpty: 'Nothing is held.',
+  about: 'An output stands at the newest of its most urgent holds. Only its owner or its time ends a hold.',
 });
 
 export const cellColumns = [

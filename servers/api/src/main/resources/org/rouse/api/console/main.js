@@ -6,11 +6,11 @@ import {otherConsoles, remember} from './coordinators.js';
 import {tag, update} from './dom.js';
 import {count, useZone} from './format.js';
 import {health} from './health.js';
-import {batteries, cells, devices, locks, rules, transactions} from './lists.js';
+import {batteries, cells, devices, holds, locks, rules, transactions} from './lists.js';
 import {timeline} from './timeline.js';
 import {why} from './why.js';
 
-const PAGES = new Map(Object.entries({health, transactions, timeline, locks, rules, why, devices, cells, batteries, alarms}));
+const PAGES = new Map(Object.entries({health, transactions, timeline, locks, rules, why, devices, holds, cells, batteries, alarms}));
 const REFRESH_MS = 1000;
 const TYPING_MS = 120;
 const TROUBLE_STAYS_MS = 6000;

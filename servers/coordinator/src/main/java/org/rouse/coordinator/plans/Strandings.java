@@ -16,7 +16,6 @@ import org.rouse.messages.proto.HoldRow;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.rules.Names;
 import org.rouse.rules.Owners;
-import org.rouse.site.Site;
 
 /** The holds that a change of the site would lose, or leave with no rule to end them. A timed hold ends by itself. */
 public final class Strandings {
@@ -34,13 +33,6 @@ public final class Strandings {
                 compare(Packing.plan(old).getDevicesList(), Packing.plan(plan).getDevicesList());
             }
         }
-    }
-
-    /** The same for two sites, without the cluster's own plans. */
-    public static Strandings between(Site before, Site after) {
-        CompiledSite first = PlanCompiler.compile(before, 1, List.of(), List.of(), List.of());
-        CompiledSite second = PlanCompiler.compile(after, 2, first.changedPlans(), first.book(), List.of());
-        return new Strandings(first.changedPlans(), second.changedPlans());
     }
 
     /** Where such holds could be. */

@@ -2,7 +2,6 @@ package org.rouse.shard.state;
 
 import java.math.BigDecimal;
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
@@ -19,7 +18,7 @@ import org.rouse.tuples.Value;
  * which either has them means nothing. A device that comes to fit again must join again, since the shard has passed over
  * its samples meanwhile, and may have changed its bag.
  */
-final class Fittings {
+public final class Fittings {
     private Fittings() {}
 
     static void fit(ShardState state, Fitted fitted) {
@@ -45,16 +44,21 @@ final class Fittings {
         }
     }
 
-    static Fitting compare(DeviceSpec spec, ValueData told) {
+    /** What the nameplate of a device with these points says of them. */
+    public static int pointsDigest(DeviceSpec spec) {
+        return Nameplate.of(spec.getPointsList().stream().map(Fittings::rating).toList(), 0)
+                .points();
+    }
+
+    private static Fitting compare(DeviceSpec spec, ValueData told) {
         Nameplate nameplate = Nameplate.of(Protos.value(told));
-        List<Nameplate.Rating> points =
-                spec.getPointsList().stream().map(Fittings::rating).toList();
+
         Fitting.Builder fitting = Fitting.newBuilder()
                 .setNameplate(told)
-                .setOtherPoints(nameplate.points() != Nameplate.of(points, 0).points())
+                .setOtherPoints(nameplate.points() != pointsDigest(spec))
                 .setOtherSettings(spec.getSettings() != 0 && spec.getSettings() != nameplate.settings());
-        int[] places =
-                nameplate.placesIn(points.stream().map(Nameplate.Rating::name).toList());
+        int[] places = nameplate.placesIn(
+                spec.getPointsList().stream().map(PointSpec::getName).toList());
         if (!fitting.getOtherPoints()
                 && !Arrays.equals(places, IntStream.range(0, places.length).toArray())) {
             Arrays.stream(places).forEach(fitting::addPlaces);

@@ -8,7 +8,6 @@ import static org.rouse.simulation.SimulatedNetwork.USUAL_JITTER_US;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.generation.Dice;
@@ -64,7 +63,7 @@ final class Mischief {
     void begin(SimulatedCampus running) {
         campus = running;
         campus.onFatal(this::restart);
-edits.begin(campus);
+        edits.begin(campus);
         for (Prank prank : pranks) {
             after(prank.spell().start(), () -> {
                 length = prank.spell().length();

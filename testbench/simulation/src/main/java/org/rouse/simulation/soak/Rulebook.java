@@ -22,11 +22,12 @@ final class Rulebook {
             Rulebook::anyRule,
             Rulebook::tokenPair,
             Rulebook::opposedOrders,
-            Rulebook::sharedHolds, Rulebook::crowd,
+            Rulebook::sharedHolds,
+            Rulebook::crowd,
             Rulebook::fight);
 
     private static final List<String> PRIORITIES = List.of("safety", "manual", "normal", "normal", "comfort");
-private static final int MOST_DRAFTS = 100;
+    private static final int MOST_DRAFTS = 100;
 
     private final Dice dice;
     private final Premises premises;
@@ -110,19 +111,23 @@ private static final int MOST_DRAFTS = 100;
     }
 
     /** Owners that hold one output at one priority, each while a sensor of its own is high. */
-private void sharedHolds() {
-Draft draft = new Draft(dice, premises);
-Spot output = draft.spot(ACTUATOR);
-String priority = dice.pick(PRIORITIES);
-for (int owners = dice.between(2, 3); owners > 0; owners--) {
-Spot sensor = draft.spot(SENSOR);
-String owner = prefix + rules.size();
-add(priority, "when", "  " + sensor.line("rd", "> 4"), "  " + output.line("hold", draft.value()));
-add(priority, "when", "  " + sensor.line("rd", "<= 4"), "  release %s (\"%s\") as %s".formatted(output.device(), output.point(), owner));
-}
-}
+    private void sharedHolds() {
+        Draft draft = new Draft(dice, premises);
+        Spot output = draft.spot(ACTUATOR);
+        String priority = dice.pick(PRIORITIES);
+        for (int owners = dice.between(2, 3); owners > 0; owners--) {
+            Spot sensor = draft.spot(SENSOR);
+            String owner = prefix + rules.size();
+            add(priority, "when", "  " + sensor.line("rd", "> 4"), "  " + output.line("hold", draft.value()));
+            add(
+                    priority,
+                    "when",
+                    "  " + sensor.line("rd", "<= 4"),
+                    "  release %s (\"%s\") as %s".formatted(output.device(), output.point(), owner));
+        }
+    }
 
-/** Many rules on one hot counter. */
+    /** Many rules on one hot counter. */
     private void crowd() {
         Draft draft = new Draft(dice, premises);
         dice.<Consumer<Draft>>pick(List.of(Phrases::countInStore, Phrases::countInSlot))
@@ -152,9 +157,9 @@ add(priority, "when", "  " + sensor.line("rd", "<= 4"), "  release %s (\"%s\") a
 
     private void add(String heading, String when, String actions) {
         add(dice.pick(PRIORITIES), heading, when, actions);
-}
+    }
 
-private void add(String priority, String heading, String when, String actions) {
+    private void add(String priority, String heading, String when, String actions) {
         String deadline = dice.pick(List.of("2s", "5s", "5s", "5s", "12s"));
         rules.add("rule %s%d\n  priority %s\n  deadline %s\n%s\n%s\ndo\n%s\nend\n"
                 .formatted(prefix, rules.size(), priority, deadline, heading, when, actions));

@@ -44,7 +44,13 @@ final class SiteEdits {
         this.premises = premises;
         this.rules = rules;
         List<Runnable> kinds = List.of(
-                this::changeRules, this::changeRules, this::sortRows, this::reinstall, this::addOrRemovePoint, this::addOrRemovePoint, this::addAndRemoveDevice);
+                this::changeRules,
+                this::changeRules,
+                this::sortRows,
+                this::reinstall,
+                this::addOrRemovePoint,
+                this::addOrRemovePoint,
+                this::addAndRemoveDevice);
         for (int count = dice.pick(List.of(0, 0, 0, 1, 3, 6)); count > 0; count--) {
             edits.add(new Edit(moments.spell().start(), dice.pick(kinds)));
         }
@@ -108,12 +114,12 @@ final class SiteEdits {
 
     /** One that is never installed. */
     private void addAndRemoveDevice() {
-spareDevices.add(dice.pick(premises.buildings()) + "/a-spare," + dice.pick(premises.gateways()) + ",5,yes,6,,");
-apply(() -> {
-spareDevices.clear();
-apply(this::next);
-});
-}
+        spareDevices.add(dice.pick(premises.buildings()) + "/a-spare," + dice.pick(premises.gateways()) + ",5,yes,6,,");
+        apply(() -> {
+            spareDevices.clear();
+            apply(this::next);
+        });
+    }
 
     private void install(String device) {
         campus.reinstall(requireNonNull(SiteLoader.load(files()).device(device)));
@@ -129,22 +135,25 @@ apply(this::next);
     private void apply(Runnable then) {
         SiteFiles files = files();
         CompletableFuture<Long> applied = new CompletableFuture<>();
-        CompletableFuture<?> unused = applied.thenAccept(newVersion -> campus.loop().execute(() -> {
-            version = newVersion;
-            then.run();
-        }));
+        CompletableFuture<?> unused =
+                applied.thenAccept(newVersion -> campus.loop().execute(() -> {
+                    version = newVersion;
+                    then.run();
+                }));
         askUntil(applied, files, version);
     }
 
     private void askUntil(CompletableFuture<Long> applied, SiteFiles files, long base) {
         if (!applied.isDone()) {
-            CompletableFuture<?> unused = campus.apply(files, base).thenAccept(site -> applied.complete(site.version()));
+            CompletableFuture<?> unused =
+                    campus.apply(files, base).thenAccept(site -> applied.complete(site.version()));
             campus.loop().after(ASK_AGAIN_US, () -> askUntil(applied, files, base));
         }
     }
 
     private SiteFiles files() {
-        SortedMap<String, String> files = new TreeMap<>(premises.files(rules + "\n" + moreRules).files());
+        SortedMap<String, String> files =
+                new TreeMap<>(premises.files(rules + "\n" + moreRules).files());
         files.compute(SiteFiles.DEVICES, (name, table) -> shuffled(requireNonNull(table), spareDevices));
         files.compute(SiteFiles.POINTS, (name, table) -> shuffled(requireNonNull(table), sparePoints));
         return new SiteFiles(files);

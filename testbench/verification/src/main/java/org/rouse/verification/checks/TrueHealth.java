@@ -66,10 +66,10 @@ final class TrueHealth {
             return true;
         }
         if (fitness == Fitness.MISMATCH) {
-// A record tells of a device that is installed afresh as of a wipe.
-return outages.on(device, "wipe").touches(-Spans.FOREVER_US, toUs);
-}
-Spans cutOff = outages.of(device);
+            // A record tells of a device that is installed afresh as of a wipe.
+            return outages.on(device, "wipe").touches(-Spans.FOREVER_US, toUs);
+        }
+        Spans cutOff = outages.of(device);
         if (cutOff.longestGapUs(
                         fromUs - NOTICED_WITHIN_US - Times.micros(device.spec().wakePeriod()), toUs)
                 <= 0) {

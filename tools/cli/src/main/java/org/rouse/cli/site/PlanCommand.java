@@ -36,7 +36,7 @@ public final class PlanCommand implements Callable<Integer> {
     @Mixin
     private Output output;
 
-    private record Plan(long base, SiteDifference difference, Forecast forecast) {}
+    private record Plan(long base, SiteDifference difference, Upheaval upheaval, Forecast forecast) {}
 
     @Override
     public Integer call() throws IOException {
@@ -44,9 +44,10 @@ public final class PlanCommand implements Callable<Integer> {
         site.warnings().forEach(warning -> output.progress("warning: " + warning));
         RouseClient client = cluster.client();
         long base = client.status().siteVersion();
-        SiteDifference difference =
-                SiteDifference.of(base == 0 ? null : SiteLoader.loadStored(SiteFiles.of(client.source(base))), site);
-        Plan plan = new Plan(base, difference, Forecast.of(site, difference, client));
+        Site inForce = base == 0 ? null : SiteLoader.loadStored(SiteFiles.of(client.source(base)));
+        SiteDifference difference = SiteDifference.of(inForce, site);
+        Upheaval upheaval = inForce == null ? Upheaval.NONE : Upheaval.of(inForce, site, client);
+        Plan plan = new Plan(base, difference, upheaval, Forecast.of(site, difference, client));
         output.result(plan, () -> text(plan));
         return Exit.FINE;
     }
@@ -67,6 +68,10 @@ public final class PlanCommand implements Callable<Integer> {
         if (!plan.difference.bags().removed().isEmpty()) {
             lines.add("The tuples of a removed bag are lost.");
         }
+        list(lines, "Renames", "device", plan.upheaval.renamed());
+        list(lines, "Takes no part until it is installed with its new points", "device", plan.upheaval.otherPoints());
+        list(lines, "Keeps its old settings until it is installed again", "device", plan.upheaval.otherSettings());
+        list(lines, "Cannot be applied until these have ended", "hold", plan.upheaval.strandedHolds());
         List<Forecast.Prospect> rules = plan.forecast.rules();
         list(
                 lines,

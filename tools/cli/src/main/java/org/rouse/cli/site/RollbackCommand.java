@@ -30,6 +30,9 @@ public final class RollbackCommand implements Callable<Integer> {
     private String why;
 
     @Mixin
+    private AbandonOption holds;
+
+    @Mixin
     private ClusterOptions cluster;
 
     @Mixin
@@ -53,7 +56,8 @@ public final class RollbackCommand implements Callable<Integer> {
         AppliedSite applied = client.rollBack(
                 wanted,
                 ("back to version " + wanted + " " + why).strip(),
-                versions.get(versions.size() - 1).version());
+                versions.get(versions.size() - 1).version(),
+                holds.abandonsHolds);
         output.result(
                 applied,
                 () -> "Version " + applied.version() + " is in force, with the files of version " + wanted + ".");

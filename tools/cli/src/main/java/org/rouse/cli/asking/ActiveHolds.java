@@ -1,0 +1,27 @@
+package org.rouse.cli.asking;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.rouse.client.Hold;
+import org.rouse.client.RouseClient;
+import org.rouse.client.Rows;
+
+/** All the holds that fit a search. The buildings that are {@code missing} did not answer. */
+public record ActiveHolds(List<Hold> holds, SortedSet<String> missing) {
+    private static final int DEVICES_A_PAGE = 1_000;
+
+    public static ActiveHolds of(RouseClient client, String search) {
+        List<Hold> holds = new ArrayList<>();
+        SortedSet<String> missing = new TreeSet<>();
+        Rows<Hold> page;
+        do {
+            page = client.holds(
+                    search, holds.isEmpty() ? "" : holds.get(holds.size() - 1).device(), DEVICES_A_PAGE);
+            holds.addAll(page.rows());
+            missing.addAll(page.missing());
+        } while (page.more());
+        return new ActiveHolds(holds, missing);
+    }
+}

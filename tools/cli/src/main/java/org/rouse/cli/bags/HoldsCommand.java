@@ -1,0 +1,104 @@
+package org.rouse.cli.bags;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.rouse.cli.asking.ActiveHolds;
+import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.terminal.Answers;
+import org.rouse.cli.terminal.Columns;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.terminal.Output;
+import org.rouse.client.Answer;
+import org.rouse.client.Hold;
+import org.rouse.client.RouseClient;
+import org.rouse.client.Transaction;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "holds", description = "List the holds on actuators, or end those of one owner.")
+@SuppressWarnings("NullAway.Init")
+public final class HoldsCommand implements Callable<Integer> {
+    private static final Duration RELEASE_DEADLINE = Duration.ofSeconds(5);
+
+    @Parameters(
+            arity = "0..*",
+            paramLabel = "WORD",
+            description = "Only holds that have these in their device, point, priority or owner.")
+    private List<String> words = List.of();
+
+    @Option(
+            names = "--release",
+            paramLabel = "OWNER",
+            description = "End this owner's holds, one after another. A safety hold needs a safety token.")
+    private @Nullable String owner;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException {
+        RouseClient client = cluster.client();
+        ActiveHolds found = ActiveHolds.of(client, String.join(" ", words));
+        boolean done = owner == null ? list(found.holds()) : release(client, found.holds(), owner);
+        if (!found.missing().isEmpty()) {
+            output.progress("No leader answered for " + String.join(", ", found.missing()) + ".");
+        }
+        return done && found.missing().isEmpty() ? Exit.FINE : Exit.FAILED;
+    }
+
+    private boolean list(List<Hold> holds) throws IOException {
+        Columns rows = new Columns("device", "held at", "owner", "priority", "in force", "since", "until");
+        holds.forEach(hold -> rows.add(
+                hold.device(),
+                Answers.tuple(List.of(hold.point(), hold.value())),
+                hold.owner() == null ? "" : hold.owner(),
+                hold.priority(),
+                hold.inForce() ? "yes" : "no",
+                time(hold.sinceUs(), ""),
+                time(hold.untilUs(), "its release")));
+        output.result(Map.of("holds", holds), () -> holds.isEmpty() ? "Nothing is held." : rows.toString());
+        return true;
+    }
+
+    /** Each goes alone, so that a dead device holds up no other. */
+    private boolean release(RouseClient client, List<Hold> holds, String whose) throws IOException {
+        List<Answer> answers = new ArrayList<>();
+        for (Hold hold : holds) {
+            if (whose.equals(hold.owner())) {
+                Answer answer = client.submit(new Transaction(
+                        UUID.randomUUID().toString(), hold.release(), RELEASE_DEADLINE, hold.priority()));
+                output.progress(
+                        hold.release() + ": " + answer.outcome() + (answer.committed() ? "" : ", " + answer.detail()));
+                answers.add(answer);
+            }
+        }
+        long released = answers.stream().filter(Answer::committed).count();
+        output.result(
+                Map.of("answers", answers),
+                () -> "Released " + released + " of the " + Output.count(answers.size(), "hold") + " of " + whose
+                        + ".");
+        return released == answers.size() && released > 0;
+    }
+
+    private static String time(@Nullable Long wallUs, String otherwise) {
+        return wallUs == null
+                ? otherwise
+                : Instant.EPOCH
+                        .plus(wallUs, ChronoUnit.MICROS)
+                        .truncatedTo(ChronoUnit.SECONDS)
+                        .toString();
+    }
+}
