@@ -9,12 +9,20 @@ against its mirror of the device's bag, and that only works while the mirror is 
 | `rd` sees the output, and the device reports each lapse as a sample | An actuator becomes half a sensor. A lapse would withdraw votes, a vote on it would grow stale, and chained parts are checked against "the bag as lower parts will leave it", which a timer cannot promise. Every lapse would also cost a report. |
 | `rd` sees the highest hold that has no time | Exact, but neither the command nor the output: a third thing to explain. |
 | The shard times holds and sends the release | A dead gateway leaves the door open, which is the case that the feature is for. |
-| **`rd` sees the base value** | Chosen. A hold changes no tuple, so matching, the mirror and every older check are untouched. The price is that a rule cannot read a hold. |
+| **`rd` sees the base value** | Chosen. A hold changes no tuple, so matching, the mirror and every older check are untouched. The price is that a rule cannot read a hold. People are shown the output in force. |
 
 None of the other three was built; they were ruled out on paper.
 
-**Power cuts.** A board has no clock without power. Resuming the time that was left would need a flash write every so often,
-and would reopen a door hours later. So a boot ends every timed hold, and the timer needs no flash at all.
+**Power cuts.** A board has no clock without power, and resuming a door's release would reopen it hours later. So at first a boot ended every
+timed hold. That also ended an override of eight hours at a cut of one second, and nothing said so. Now only a hold of a minute or less ends at a
+boot. Of a longer one flash keeps what is left, which errs only on the long side, and the shard releases it when its time is up. The shard does so
+even if the device has not booted: it cannot tell when a late part was applied, and one more transaction for each long hold is cheap.
+
+**Owners.** With one place for each priority, clearing a frost alarm released the hold that smoke had made on the same fan. Owners could live in
+the shard alone, which would send the next value at each release. But a timed hold ends on the device, which must then know what lies below it.
+So the device keeps a hold for each owner, known by four bytes of digest. A hold and its release are mostly in different rules, so the site's check
+works out each release's owner, and refuses to guess between two. It writes the owner into the rule's text. That restarts such rules once after the
+upgrade, and lets a plan from before owners keep its meaning until then.
 
 **Cost.** The two verbs took the last two free codes of an op's three verb bits, and a snapshot's level rides above the bits of
 its point. The radio's test vectors did not change.

@@ -4,7 +4,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,7 @@ public final class Strandings {
     }
 
     /** Where such holds could be. */
-    public SortedSet<String> buildings() {
+    public NavigableSet<String> buildings() {
         return new TreeSet<>(changes.keySet().stream().map(Names::building).toList());
     }
 

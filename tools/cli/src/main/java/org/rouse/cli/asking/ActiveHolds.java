@@ -2,19 +2,19 @@ package org.rouse.cli.asking;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.rouse.client.Hold;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Rows;
 
 /** All the holds that fit a search. The buildings that are {@code missing} did not answer. */
-public record ActiveHolds(List<Hold> holds, SortedSet<String> missing) {
+public record ActiveHolds(List<Hold> holds, NavigableSet<String> missing) {
     private static final int DEVICES_A_PAGE = 1_000;
 
     public static ActiveHolds of(RouseClient client, String search) {
         List<Hold> holds = new ArrayList<>();
-        SortedSet<String> missing = new TreeSet<>();
+        NavigableSet<String> missing = new TreeSet<>();
         Rows<Hold> page;
         do {
             page = client.holds(
