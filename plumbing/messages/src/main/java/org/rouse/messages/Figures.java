@@ -17,6 +17,11 @@ public final class Figures {
     /** About what one report costs: see journal/console.md. */
     public static final double SAMPLE_UC = 150;
 
+    /** Two AA cells, 2,400 mAh. */
+    private static final double BATTERY_UA_YEARS = 2_400_000 / (365.25 * 24);
+    /** 5.5 uA asleep, and 6 mA for the 1% of the time that a device listens by its schedule. */
+    private static final double SCHEDULE_UA = 0.99 * 5.5 + 0.01 * 6_000;
+
     public static final long WAIT_INTERVAL_US = 5_000_000;
     public static final int WAIT_INTERVALS = 60;
     /** Where the buckets of the histogram for Prometheus end. One more has no end. */
@@ -48,6 +53,11 @@ public final class Figures {
 
     public static int bytesInPage(Decision decision) {
         return CodedOutputStream.computeMessageSize(Decisions.DECISIONS_FIELD_NUMBER, decision);
+    }
+
+    /** How long a new battery lasts a device that draws so much beside its schedule. */
+    public static double batteryYears(double extraUa) {
+        return BATTERY_UA_YEARS / (SCHEDULE_UA + extraUa);
     }
 
     /** Each bin ends 5% above the one before it, and the first at 1 ms. */

@@ -76,30 +76,27 @@ class BoundsTest {
     }
 
     @Test
-    void aBucketHoldsOneDayHoweverLongItRested() {
-        story.line(energy(600, DAY_UC + 900_000, 900_000)).passes(Check.BATTERY_BOUND);
-        story.line(energy(864_000, DAY_UC + 900_000, 900_000));
-        story.line(energy(864_600, 2.5 * DAY_UC + 900_000, 900_000)).breaks(Check.BATTERY_BOUND, FAN);
+    void aDeviceWithNoCommitMaySpendAQuarterOfADayInAnHourHoweverLongItRested() {
+        story.line(energy(3_600, 0.24 * DAY_UC))
+                .line(energy(864_000, 0.24 * DAY_UC))
+                .passes(Check.BATTERY_BOUND);
+        story.line(energy(864_600, 0.4 * DAY_UC)).passes(Check.BATTERY_BOUND);
+        story.line(energy(865_200, 0.5 * DAY_UC)).breaks(Check.BATTERY_BOUND, FAN);
     }
 
     @Test
-    void otherRulesMayOnlyFinishWhatIsUnderWay() {
-        story.line(energy(0, DAY_UC + 29_000, 0)).passes(Check.BATTERY_BOUND);
-        story.line(energy(0, DAY_UC + 31_000, 0)).breaks(Check.BATTERY_BOUND, FAN);
+    void commandsMayCostThreeDaysInAnHour() {
+        command(1000, 1010).line(energy(600, 2.99 * DAY_UC)).passes(Check.BATTERY_BOUND);
+        story.line(energy(3_600, 3.01 * DAY_UC)).breaks(Check.BATTERY_BOUND, FAN);
     }
 
     @Test
-    void aSmallBatteryGetsNoSafetyOverdraftForOtherRules() {
-        double dayUc = 8_640;
-        story.line(new Energy(0, FAN, 0, 2 * dayUc, dayUc, 0, 0, 0, 0, 0)).passes(Check.BATTERY_BOUND);
-        story.line(new Energy(0, FAN, 0, 2.9 * dayUc, dayUc, 0, 0, 0, 0, 0)).breaks(Check.BATTERY_BOUND, FAN);
-    }
-
-    @Test
-    void aSafetyRuleMayOverdrawByTwoDays() {
-        Story urgent = new Story(Story.PURGE.replace("when", "  priority safety\nwhen"));
-        urgent.line(energy(600, 3 * DAY_UC, 0)).passes(Check.BATTERY_BOUND);
-        urgent.line(energy(1200, 3.1 * DAY_UC, 0)).breaks(Check.BATTERY_BOUND, FAN);
+    void nothingMayCostMoreThanAWeekInADay() {
+        for (int hour = 1; hour <= 3; hour++) {
+            command(hour * 3_000_000.0, hour * 3_000_000.0 + 10).line(energy(hour * 3_600L, hour * 2.3 * DAY_UC));
+        }
+        story.passes(Check.BATTERY_BOUND);
+        story.line(energy(86_400, 7.1 * DAY_UC)).breaks(Check.BATTERY_BOUND, FAN);
     }
 
     private Story command(double decidedMs, double appliedMs) {
@@ -110,7 +107,7 @@ class BoundsTest {
         return story;
     }
 
-    private static Energy energy(long atS, double extraUc, double unavoidableUc) {
-        return new Energy(atS * 1_000_000, FAN, extraUc / 6, extraUc, DAY_UC, 0, 0, 0, unavoidableUc, 0);
+    private static Energy energy(long atS, double extraUc) {
+        return new Energy(atS * 1_000_000, FAN, extraUc / 6, extraUc, DAY_UC, 0, 0, 0, 0, 0);
     }
 }

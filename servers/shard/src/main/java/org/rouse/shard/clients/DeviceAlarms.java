@@ -1,19 +1,25 @@
 package org.rouse.shard.clients;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Figures;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.SafetyRule;
 import org.rouse.rules.Fitness;
+import org.rouse.shard.battery.Rations;
+import org.rouse.shard.inspect.Batteries;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Pending;
 import org.rouse.shard.proto.CellOutage;
@@ -60,6 +66,7 @@ final class DeviceAlarms {
             }
             troubled.stream().map(this::ofDevice).filter(Objects::nonNull).forEach(alarms::add);
         }
+        tenure.rations().overspending().forEach((device, spending) -> alarms.add(overspending(device, spending)));
         for (SafetyRule rule : tenure.plan().source().getSafetyRulesList()) {
             List<String> unfit = rule.getDevicesList().stream()
                     .filter(device -> !explained.contains(device) && isUnfit(device))
@@ -112,6 +119,29 @@ final class DeviceAlarms {
                 : null;
     }
 
+    private Alarm overspending(String name, Rations.Overspending spending) {
+        DeviceSpec device = requireNonNull(tenure.plan().devices().get(name));
+        double times = spending.percent() / 100.0;
+        String text = String.format(
+                Locale.ROOT,
+                "it spends %.1f times its allowance, most of it on %s; at that rate a 2,400 mAh battery lasts %.1f years instead of %.1f",
+                times,
+                Batteries.row(tenure, device).getDrainedBy(),
+                Figures.batteryYears(times * device.getAllowanceUa()),
+                Figures.batteryYears(device.getAllowanceUa()));
+        return alarm("battery", name, text, spending.sinceUs());
+    }
+
+    private String fault(String device) {
+        DeviceState state = tenure.state().device(device);
+        List<String> points =
+                state.unreadable(requireNonNull(tenure.plan().devices().get(device)));
+        return state.unfit() || points.isEmpty()
+                ? "the device reports a fault"
+                : "it has no reading of " + String.join(", ", points)
+                        + ": the sensor gives no value, or one outside the point's min and max";
+    }
+
     private String safetyRulesOf(List<String> devices) {
         Set<String> lost = new HashSet<>(devices);
         long rules = tenure.plan().source().getSafetyRulesList().stream()
@@ -134,7 +164,7 @@ final class DeviceAlarms {
         String trouble =
                 switch (fitness) {
                     case SILENT -> "the device does not answer";
-                    case FAULT -> "the device reports a fault";
+                    case FAULT -> fault(device);
                     case OVERRIDE -> "the device is in manual override";
                     case MISMATCH ->
                         "it is installed with other points than the site's, and takes no part; install it again, or put its rows in points.csv back";

@@ -50,6 +50,7 @@ public final class HealthBag implements Cells.Listener {
     private final Cells cells;
     private final Participant participant;
     private final Devices devices;
+    private final Heartbeats heartbeats;
     private final Map<String, Service> services = new HashMap<>();
     private final Set<DeviceSpec> news = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -64,6 +65,7 @@ public final class HealthBag implements Cells.Listener {
         this.cells = cells;
         this.participant = participant;
         this.devices = participant.devices();
+        this.heartbeats = new Heartbeats(tenure, cells);
     }
 
     @Override
@@ -92,12 +94,13 @@ public final class HealthBag implements Cells.Listener {
     }
 
     public void followPlan() {
-
+        heartbeats.followPlan();
         beginSweep();
         sweepSome();
     }
 
     public void tick() {
+        heartbeats.tick();
         boolean due = tenure.steadyUs() - sweptUs >= SWEEP_EVERY_US;
         for (CellSpec cell : tenure.plan().source().getCellsList()) {
             boolean served = cells.isServed(cell.getGateway());
@@ -150,6 +153,7 @@ public final class HealthBag implements Cells.Listener {
         Service service = services.getOrDefault(device.getCell(), new Service(false, nowUs));
         long heardUs = state.heardUs();
         if (devices.silentSince().containsKey(device.getName())
+                || heartbeats.isOverdue(device)
                 || (shown == Fitness.SILENT && (heardUs == 0 || heardUs < state.diagnosedUs()))) {
             return Fitness.SILENT;
         }
@@ -162,7 +166,7 @@ public final class HealthBag implements Cells.Listener {
             return hadItsChance ? Fitness.SILENT : state.incarnation() == 0 ? shown : Fitness.UNREACHABLE;
         }
         if (state.loggedSample() > 0) {
-            return state.condition();
+            return state.unreadable(device).isEmpty() ? state.condition() : Fitness.FAULT;
         }
         return shown == Fitness.OUT_OF_SERVICE ? Fitness.UNREACHABLE : shown;
     }

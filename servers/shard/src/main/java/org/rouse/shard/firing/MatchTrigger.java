@@ -50,10 +50,12 @@ final class MatchTrigger extends Trigger {
     private Loop.@Nullable Timer dwell;
     private boolean dating;
     private boolean served;
+    private int gaps;
 
     MatchTrigger(Firings firings, long id, Rule rule) {
         super(firings, rule);
         this.id = id;
+        gaps = gaps();
         Set<String> inActions = new HashSet<>();
         rule.courses().forEach(course -> course.forEach(line -> inActions.addAll(line.variables())));
         used = rule.when().stream()
@@ -70,6 +72,7 @@ final class MatchTrigger extends Trigger {
         if (isUndated(restingUs)) {
             dateRest();
         }
+        forgetUnobservedTime();
         Matcher.Solution solution = match(gone);
         Mark mark = tenure.state().mark(id);
         served |= mark != null && mark.getFired();
@@ -105,6 +108,25 @@ final class MatchTrigger extends Trigger {
         if (firing == null) {
             fireWhenDue(mark, sinceUs, signature, restingUs);
         }
+    }
+
+    /** A match that has yet to last its time begins afresh when one of its devices has been without power. */
+    private void forgetUnobservedTime() {
+        int before = gaps;
+        gaps = gaps();
+        Mark mark = tenure.state().mark(id);
+        if (gaps != before && mark != null && !mark.getFired() && !served) {
+            cancel("one of its devices has been without power, so its time begins again");
+            mark(matching(tenure.steadyUs()).setBeganSteadyUs(tenure.steadyUs()));
+            sinceWallUs = null;
+            lapse();
+        }
+    }
+
+    private int gaps() {
+        return dwellUs() == 0
+                ? 0
+                : watched.stream().mapToInt(tenure.state().shelves()::gaps).sum();
     }
 
     private void endMatch(@Nullable Mark mark) {

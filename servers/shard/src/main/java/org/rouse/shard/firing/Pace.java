@@ -21,6 +21,8 @@ final class Pace {
     private static final long LONGEST_WAIT_FOR_NEWS_US = 60_000_000;
     private static final int LONGEST_CASCADE = 32;
     private static final long THROTTLED_EVERY_US = 1_000_000;
+    /** A loop that wakes devices slows down to this, at which it costs about their allowance. */
+    private static final long SLOWEST_THROTTLE_US = 120_000_000;
 
     private final Tenure tenure;
     private final RandomGenerator random;
@@ -37,6 +39,7 @@ final class Pace {
     /** How many firings in a row, each set off by the one before, have led to this rule's next. */
     private int cascade;
 
+    private long throttledEveryUs = THROTTLED_EVERY_US;
     private long throttledSinceUs;
     private long throttledLastUs = Long.MIN_VALUE / 2;
 
@@ -47,23 +50,34 @@ final class Pace {
         this.onResume = onResume;
     }
 
-    /** Whether a firing may start now. If not, the rule is looked at again when one may. */
-    boolean permits() {
-        long restUs = isThrottled() ? startedUs + THROTTLED_EVERY_US - tenure.steadyUs() : 0;
+    /**
+     * Whether a firing may start now. If not, the rule is looked at again when one may.
+     *
+     * @param rationedUs how long the batteries of its devices ask it to wait
+     */
+    boolean permits(long rationedUs) {
+        long restUs = isThrottled() ? startedUs + throttledEveryUs - tenure.steadyUs() : 0;
         if (pause == null && restUs > 0) {
             pauseFor(restUs);
             throttledSinceUs = throttledSinceUs() != null ? throttledSinceUs : tenure.steadyUs();
             throttledLastUs = tenure.steadyUs();
         }
+        if (pause == null && rationedUs > 0) {
+            pauseFor(rationedUs);
+        }
         if (pause != null) {
             return false;
         }
+        throttledEveryUs = isThrottled() ? throttledEveryUs : THROTTLED_EVERY_US;
         startedUs = tenure.steadyUs();
         return true;
     }
 
     /** Returns the length of the cascade that the firing ended. */
-    int committed() {
+    int committed(boolean reachedDevices) {
+        if (isThrottled() && reachedDevices) {
+            throttledEveryUs = Math.min(throttledEveryUs + throttledEveryUs / 4, SLOWEST_THROTTLE_US);
+        }
         int length = cascade;
         failures = 0;
         cascade = 0;
@@ -109,7 +123,9 @@ final class Pace {
     /** Since when it has been held back for looping, or null if it is not. */
     @Nullable
     Long throttledSinceUs() {
-        return tenure.steadyUs() - throttledLastUs < 10 * THROTTLED_EVERY_US ? throttledSinceUs : null;
+        return tenure.steadyUs() - throttledLastUs < 2 * throttledEveryUs + 8 * THROTTLED_EVERY_US
+                ? throttledSinceUs
+                : null;
     }
 
     private boolean isThrottled() {

@@ -20,6 +20,7 @@ import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.rules.matching.Overlay;
+import org.rouse.shard.battery.Spender;
 import org.rouse.shard.home.Transaction;
 import org.rouse.shard.home.Work;
 import org.rouse.shard.leading.Tenure;
@@ -55,6 +56,8 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     @Nullable
     OwedFiring owed;
 
+    private final List<String> bags;
+    private final Spender spender;
     private Loop.@Nullable Timer enabling;
     private long faultLoggedUs = Long.MIN_VALUE / 2;
     private boolean retired;
@@ -72,6 +75,12 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
                 .distinct()
                 .toList();
         taken = takenBags(rule);
+        bags = rule.lines().stream()
+                .map(Line::bag)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+        spender = Spender.of(rule.name().hashCode(), followsAState(), Protos.urgency(rule.priority()));
         changed = watched.isEmpty() ? "" : watched.get(0);
     }
 
@@ -118,7 +127,12 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         enabling = disabled == null
                 ? null
                 : tenure.agenda().after(disabled.getUntilSteadyUs() - tenure.steadyUs(), () -> firings.review(this));
-        return disabled == null && pace.permits();
+        return disabled == null && pace.permits(tenure.rations().waitUs(bags, spender));
+    }
+
+    @Override
+    public final boolean isOnReadings() {
+        return spender.onReadings();
     }
 
     abstract void follow();
@@ -228,12 +242,19 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
                     gone.add(new Effect.Take(op.getBag(), Protos.entry(op.getEntry())));
                 }
             }
-            firings.committed(decision, pace.committed());
+            firings.committed(decision, pace.committed(transaction.reachedDevices()));
         } else if (decision != null) {
             choice.aborted(decision);
             pace.aborted(decision, transaction.reachedDevices());
         }
         firings.review(this);
+    }
+
+    /** A rule that takes a token beside a reading follows the reading. One that takes events or requests serves each. */
+    private boolean followsAState() {
+        return taken.isEmpty()
+                || (tenure.plan().stores().containsAll(taken)
+                        && watched.stream().anyMatch(tenure.plan().devices()::containsKey));
     }
 
     private void lapse(String why) {
@@ -252,7 +273,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         if (disabled != null) {
             return disabled.getBy() + " has disabled it";
         }
-        return firing != null ? firing.holdup() : "it is held back for firing too often";
+        return firing != null ? firing.holdup() : "it is held back for firing or failing too often";
     }
 
     private @Nullable Disabled disabled() {

@@ -336,6 +336,8 @@ final class Round {
                 .setStaged(script.staged())
                 .setFollowUp(transaction.work.cause().getDecision().hasFollows())
                 .setToken(share.token())
+                .setCause(transaction.work.causeOn(script.homeBags()))
+                .setOnReadings(transaction.work.owner().isOnReadings())
                 .setForClient(!transaction.work.isRule())
                 .setLeftUs(transaction.leftUs())
                 .setOldestVoteUs(Math.max(LEAST_VOTE_AGE_US, oldestVoteUs() - share.tripUs));

@@ -1,6 +1,7 @@
 package org.rouse.shard.home;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
@@ -29,6 +30,11 @@ public record Work(
         /** Its early lines are bound, or have been let go again. */
         default void bindingChanged() {}
 
+        /** Whether it follows a state, so that a later firing does the work of those that were left out. */
+        default boolean isOnReadings() {
+            return false;
+        }
+
         /** Asked just before it would commit. */
         default boolean stillWants() {
             return true;
@@ -36,6 +42,11 @@ public record Work(
 
         /** Its decision has been recorded, though not yet committed. It is null if there was nothing to record. */
         void ended(Transaction transaction, @Nullable Decision decision);
+    }
+
+    /** Equal for the attempts whose failures count together against a battery. */
+    int causeOn(List<String> bags) {
+        return isRule() ? cause.getDecision().getRule().hashCode() : 31 * bags.hashCode() + urgency.getNumber();
     }
 
     /** Whether no client waits for it: it is a firing, or a follow-up. */

@@ -9,13 +9,13 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.tracing.Usage;
 
 /** Devices do not report their charge, so it is estimated from the parts and samples that this leader has counted. */
-final class Batteries {
+public final class Batteries {
     /** Over a shorter time, one firing would look like a steady drain. */
     private static final long SHORTEST_AVERAGE_S = 600;
 
     private Batteries() {}
 
-    static BatteryRow row(Tenure tenure, DeviceSpec device) {
+    public static BatteryRow row(Tenure tenure, DeviceSpec device) {
         Usage usage = tenure.trace().usage(device.getName());
         long countedS = tenure.trace().countedUs() / 1_000_000;
         double samplesUc = usage.samples() * Figures.SAMPLE_UC;

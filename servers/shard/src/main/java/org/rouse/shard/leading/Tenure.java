@@ -6,6 +6,7 @@ import org.rouse.messages.ActionLog;
 import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.platform.Loop;
+import org.rouse.shard.battery.Rations;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
@@ -29,6 +30,7 @@ public final class Tenure {
     private final Wakeups wakeups = new Wakeups();
     private final Indexer indexer;
     private final Trace trace;
+    private final Rations rations;
     private final Lateness lateness;
     private final Gate gate = new Gate(this);
     private long serial;
@@ -57,6 +59,7 @@ public final class Tenure {
         this.steadyOffsetUs = steadyUs - loop.nowUs();
         this.state = state;
         this.heap = heap;
+        this.rations = new Rations(this::steadyUs, () -> state.plan().devices());
         this.lateness = new Lateness(loop);
         this.trace = new Trace(building, loop);
         this.agenda = new Agenda(loop, this::mayStart);
@@ -142,6 +145,10 @@ public final class Tenure {
 
     public Lateness lateness() {
         return lateness;
+    }
+
+    public Rations rations() {
+        return rations;
     }
 
     public Trace trace() {

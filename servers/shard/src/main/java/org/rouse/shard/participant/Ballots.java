@@ -32,7 +32,6 @@ final class Ballots {
     private final Tenure tenure;
     private final Holds holds;
     private final Orders orders;
-    private final Reach reach;
     private final SharedVotes sharing;
     private final Listener listener;
     private final Set<String> beyondTheLog = new TreeSet<>();
@@ -47,11 +46,10 @@ final class Ballots {
         void stop(Branch branch, Progress why);
     }
 
-    Ballots(Tenure tenure, Holds holds, Orders orders, Reach reach, SharedVotes sharing, Listener listener) {
+    Ballots(Tenure tenure, Holds holds, Orders orders, SharedVotes sharing, Listener listener) {
         this.tenure = tenure;
         this.holds = holds;
         this.orders = orders;
-        this.reach = reach;
         this.sharing = sharing;
         this.listener = listener;
     }
@@ -61,7 +59,7 @@ final class Ballots {
         NumberedPart part = holds.numbered(device.getName(), vote.getNumber());
         if (vote.getNumber() == 0 && vote.getAnswer() == Vote.Answer.BUDGET) {
             // It is the answer to a probe: the device cannot afford a meeting.
-            reach.broke(device);
+            tenure.rations().spent(device);
             tenure.wakeups().signal(device.getName());
         } else if (vote.getNumber() >= state.nextNumber()) {
             showsMoreThanTheLog(device);
@@ -183,7 +181,7 @@ final class Ballots {
                 voidVote(part, hold -> hold.branch.stop(status, Reason.NOK, hold.bag, "the device's bag does not fit"));
             }
             case BUDGET -> {
-                reach.broke(part.device);
+                tenure.rations().spent(part.device);
                 voidVote(
                         part,
                         hold -> hold.branch.failed(

@@ -17,6 +17,8 @@ import org.rouse.rules.Names;
 import org.rouse.rules.RuleText;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
+import org.rouse.shard.battery.Rations;
+import org.rouse.shard.battery.Spender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Progress;
 import org.rouse.tuples.Condition;
@@ -127,8 +129,10 @@ final class Binder {
                     return branch.failed(
                             Reason.NOK, effect.bag(), "the device is installed with other points than the site's");
                 }
-                if (branch.urgency != Urgency.SAFETY && reach.isBroke(device)) {
-                    return branch.failed(Reason.BUDGET, effect.bag(), "the device has spent its battery allowance");
+
+                Progress rationed = rationed(branch, device);
+                if (rationed != null) {
+                    return rationed;
                 }
                 devices.put(effect.bag(), device);
             }
@@ -177,6 +181,23 @@ final class Binder {
         return flaw != null
                 ? branch.failed(Reason.INVALID, claim.bag(), flaw)
                 : refusal(branch, device, claim.entry().tuple());
+    }
+
+    /** What an earlier commit has promised is never refused. */
+    private @Nullable Progress rationed(Branch branch, DeviceSpec device) {
+        Rations.Ruling ruling = tenure.rations().rule(device, Spender.of(branch.request), branch.txn);
+        if (ruling.refuses()) {
+            return branch.request.getFollowUp()
+                    ? null
+                    : branch.failed(Reason.BUDGET, device.getName(), "the device has spent its battery allowance");
+        }
+        return ruling.waitUs() == 0
+                ? null
+                : branch.stop(
+                        Progress.Status.UNREADY,
+                        Reason.BUDGET,
+                        device.getName(),
+                        "it is paced to spare the device's battery");
     }
 
     /** A store bag that the branch puts into, if it would leave the shard larger than it was and than it may be. */

@@ -130,6 +130,7 @@ final class Canvasser {
 
     private void askFirst(Hold hold, NumberedPart part) {
         part.firstAskedUs = tenure.steadyUs();
+        hold.paid = true;
         part.urgency = hold.branch.urgency;
         if (!offers.voteFor(hold, part)) {
             part.effects = hold.reader ? sharing.toLock(hold) : hold.toVoteOn();

@@ -129,6 +129,7 @@ public final class Devices implements Cells.Listener {
         } else if (item.getIncarnation() == state.incarnation() && state.incarnation() > 0) {
             switch (item.getKindCase()) {
                 case SAMPLE -> sample(device, state, filter.sound(device.getName(), item.getSample()));
+                case SPENDING -> tenure.rations().heard(device, item.getSpending());
                 case VOTE -> ballots.vote(device, item.getVote());
                 case OFFER -> offers.offered(device, item.getOffer());
                 case APPLIED -> applied(device, state.pending().get(item.getApplied()), item.getDeliveredAfterUs());
@@ -156,6 +157,7 @@ public final class Devices implements Cells.Listener {
             if (!holds.parts(device.getName()).isEmpty() || !state.fits()) {
                 return;
             }
+            tenure.rations().joined(device);
             earlySamples.remove(device.getName());
             for (Entry entry : tenure.state().shelves().entries(device.getName())) {
                 if (tenure.plan().role(device.getName(), entry.tuple()) == PointSpec.Role.EVENT) {

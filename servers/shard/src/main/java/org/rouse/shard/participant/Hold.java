@@ -40,6 +40,9 @@ final class Hold {
     /** A reader only looks at sensors. No transaction changes those, so it conflicts with nobody, and can share a vote. */
     boolean reader;
 
+    /** Whether its device took a lock for this hold, and not only for another that it joined. */
+    boolean paid;
+
     long boundWallUs;
     long madeRoomUs = Long.MIN_VALUE;
 

@@ -16,6 +16,7 @@ import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.Line;
+import org.rouse.shard.battery.Spender;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Peers;
 import org.rouse.shard.leading.Tenure;
@@ -76,7 +77,7 @@ public final class Participant {
                 this::pursueGoal,
                 this::stop);
         sharing = new SharedVotes(tenure, holds, orders);
-        Ballots ballots = new Ballots(tenure, holds, orders, reach, sharing, new News());
+        Ballots ballots = new Ballots(tenure, holds, orders, sharing, new News());
         Offers offers = new Offers(tenure, holds, ballots);
         canvasser = new Canvasser(tenure, holds, orders, offers, sharing);
         devices = new Devices(
@@ -331,12 +332,25 @@ public final class Participant {
             if (hold.sealed && (hold.writes || branch.prepared)) {
                 tenure.wakeups().signal(hold.bag);
             }
+            if (hold.part != null && hold.wasAsked()) {
+                charge(hold, hold.part, commit);
+            }
             if (hold.part != null && commit && hold.writes) {
                 holds.remove(hold.part);
                 orders.commit(hold.part.device, hold.number(), Orders.effort(branch));
             } else if (hold.part != null) {
                 sharing.leave(hold, !commit);
             }
+        }
+    }
+
+    /** A reader that has joined another's vote has cost the sensor nothing. */
+    private void charge(Hold hold, NumberedPart part, boolean commit) {
+        Spender spender = Spender.of(hold.branch.request);
+        if (commit) {
+            tenure.rations().committed(part.device, spender, hold.branch.txn, hold.paid);
+        } else if (hold.paid) {
+            tenure.rations().failed(part.device, spender, hold.branch.txn, tenure.steadyUs() - part.firstAskedUs);
         }
     }
 

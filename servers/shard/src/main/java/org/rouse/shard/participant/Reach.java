@@ -22,7 +22,6 @@ final class Reach {
     private static final long ROUND_US = 500_000;
 
     private static final long RENEW_BELOW_US = 5_500_000;
-    private static final long BROKE_FOR_US = 60_000_000;
     private static final int MEETING_SLACK_MS = 1_000;
 
     private final Tenure tenure;
@@ -31,7 +30,6 @@ final class Reach {
     private final Map<String, Long> silentSince = new LinkedHashMap<>();
     private final Map<String, Long> attentiveUntil = new HashMap<>();
     private final Map<String, Long> probed = new HashMap<>();
-    private final Map<String, Long> brokeUntil = new HashMap<>();
 
     Reach(Tenure tenure, Cells cells, Orders orders) {
         this.tenure = tenure;
@@ -79,14 +77,6 @@ final class Reach {
         }
         probe(device, urgency);
         return true;
-    }
-
-    boolean isBroke(DeviceSpec device) {
-        return brokeUntil.getOrDefault(device.getName(), Long.MIN_VALUE) > tenure.steadyUs();
-    }
-
-    void broke(DeviceSpec device) {
-        brokeUntil.put(device.getName(), tenure.steadyUs() + BROKE_FOR_US);
     }
 
     void silent(DeviceSpec device) {

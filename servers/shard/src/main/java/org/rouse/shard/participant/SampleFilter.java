@@ -9,7 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps out of the log whatever a replica could not apply. A sample with a bad value is logged without it, because the
+ * Keeps out of the log whatever a replica could not apply. A sample with a bad value is logged as no reading, because the
  * device's later samples and votes wait for its number.
  */
 final class SampleFilter {
@@ -33,8 +33,14 @@ final class SampleFilter {
         }
         if (fitsATuple(heard.getValue())) {
             sample.setValue(heard.getValue());
-        } else if (heard.getKind() == Sample.Kind.READING && Long.bitCount(++dropped) == 1) {
-            LOG.warn("{} sent a reading that no tuple can hold; check it and its gateway ({} so far)", device, dropped);
+        } else if (heard.getKind() == Sample.Kind.READING) {
+            sample.setKind(Sample.Kind.NO_READING);
+            if (Long.bitCount(++dropped) == 1) {
+                LOG.warn(
+                        "{} sent a reading that no tuple can hold; check it and its gateway ({} so far)",
+                        device,
+                        dropped);
+            }
         }
         return sample.build();
     }

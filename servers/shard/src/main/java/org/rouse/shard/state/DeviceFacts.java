@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Op;
@@ -19,6 +20,7 @@ import org.rouse.shard.proto.Sampled;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
+import org.rouse.tuples.Value;
 
 /** Applies the facts about one device. */
 final class DeviceFacts {
@@ -77,12 +79,16 @@ final class DeviceFacts {
         if (sample.getKind() == Sample.Kind.BOOT) {
             interruptHolds(state, sampled.getDevice());
         }
+        if (sample.getKind() == Sample.Kind.BOOT && observes(state, sampled.getDevice())) {
+            state.shelves.noteGap(sampled.getDevice());
+        }
         switch (sample.getKind()) {
             case READING -> read(state, sampled.getDevice(), device, sample);
             case BOOT -> device.condition = Sample.Kind.FIT;
             case FIT, UNFIT, OVERRIDDEN, LOW_BATTERY -> device.condition = sample.getKind();
             case OVERFLOW -> device.overflows++;
-            case NO_READING, UNRECOGNIZED -> {}
+            case NO_READING -> loseReading(state, sampled.getDevice(), device, sample);
+            case UNRECOGNIZED -> {}
         }
     }
 
@@ -97,6 +103,11 @@ final class DeviceFacts {
                 Tuple.point(point.getName(), Protos.value(sample.getValue())));
         if (point.getRole() == PointSpec.Role.SENSOR) {
             state.shelves.replace(name, entry);
+            if (!device.unreadable.isEmpty()) {
+                device.unreadable = device.unreadable.stream()
+                        .filter(other -> !other.equals(point.getName()))
+                        .toList();
+            }
         } else if (point.getRole() == PointSpec.Role.EVENT) {
             state.shelves.add(name, entry);
             if (point.getExpiresMs() > 0) {
@@ -121,6 +132,32 @@ final class DeviceFacts {
         device.expiries.clear();
         device.holds = ActuatorHolds.NONE;
         device.fitting = Fitting.getDefaultInstance();
+    }
+
+    private static void loseReading(ShardState state, String name, DeviceState device, Sample sample) {
+        DeviceSpec spec = requireNonNull(state.plan.devices().get(name));
+        if (sample.getPoint() < 0
+                || sample.getPoint() >= spec.getPointsCount()
+                || spec.getPoints(sample.getPoint()).getRole() != PointSpec.Role.SENSOR) {
+            return;
+        }
+        String point = spec.getPoints(sample.getPoint()).getName();
+        device.unreadable = Stream.concat(device.unreadable.stream(), Stream.of(point))
+                .distinct()
+                .toList();
+        for (Entry entry : state.shelves.entries(name)) {
+            if (entry.tuple().get(0).equals(Value.of(point))) {
+                state.shelves.remove(name, entry.id());
+            }
+        }
+    }
+
+    private static boolean observes(ShardState state, String name) {
+        DeviceSpec spec = state.plan.devices().get(name);
+        return spec != null
+                && spec.getPointsList().stream()
+                        .anyMatch(point ->
+                                point.getRole() == PointSpec.Role.SENSOR || point.getRole() == PointSpec.Role.EVENT);
     }
 
     static void claim(ShardState state, Op op, long steadyUs) {

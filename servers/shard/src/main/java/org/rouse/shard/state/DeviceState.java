@@ -7,7 +7,9 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceOp;
+import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.proto.DeviceImage;
@@ -41,6 +43,9 @@ public final class DeviceState {
     ActuatorHolds holds = ActuatorHolds.NONE;
     Fitting fitting = Fitting.getDefaultInstance();
 
+    /** The sensors whose newest sample says that they have no reading. */
+    List<String> unreadable = List.of();
+
     private DeviceState() {}
 
     static DeviceState unheard() {
@@ -61,6 +66,7 @@ public final class DeviceState {
         outageUs = other.outageUs;
         nextNumber = other.nextNumber;
         shown = other.shown;
+        unreadable = other.unreadable;
         knowsShown = other.knowsShown;
         pending.putAll(other.pending);
         expiries.putAll(other.expiries);
@@ -85,6 +91,7 @@ public final class DeviceState {
             holds = holds.after(hold, 0);
         }
         fitting = image.getFitting();
+        unreadable = List.copyOf(image.getUnreadableList());
         image.getPendingList().forEach(part -> pending.put(part.getNumber(), part));
         image.getEventsList().forEach(event -> expiries.put(event.getId(), event.getExpiresSteadyUs()));
     }
@@ -104,6 +111,7 @@ public final class DeviceState {
                 .setNextNumber(nextNumber)
                 .addAllHoldings(holds.all())
                 .setFitting(fitting)
+                .addAllUnreadable(unreadable)
                 .addAllPending(pending.values());
         expiries.forEach((id, atUs) ->
                 image.addEvents(DeviceImage.Event.newBuilder().setId(id).setExpiresSteadyUs(atUs)));
@@ -158,6 +166,16 @@ public final class DeviceState {
 
     public void heard(long steadyUs) {
         heardUs = steadyUs;
+    }
+
+    /** Those of the device's sensors that show no value of their point. */
+    public List<String> unreadable(DeviceSpec spec) {
+        return unreadable.isEmpty()
+                ? unreadable
+                : spec.getPointsList().stream()
+                        .map(PointSpec::getName)
+                        .filter(unreadable::contains)
+                        .toList();
     }
 
     public int pendingCount() {

@@ -217,6 +217,9 @@ public final class ShardState {
                 if (feed.getWhole() || change.getWhole()) {
                     shelves.reset(change.getBag());
                 }
+                if (change.getFollowsGap()) {
+                    shelves.noteGap(change.getBag());
+                }
                 change.getRemovedList().forEach(id -> shelves.remove(change.getBag(), id));
                 change.getAddedList().forEach(entry -> shelves.add(change.getBag(), Protos.entry(entry)));
             }

@@ -2,6 +2,7 @@ package org.rouse.shard.state;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -29,6 +30,7 @@ public final class Shelves implements Bags {
     private long heapBytes = UNWEIGHED;
     Set<String> exported = Set.of();
     private Set<String> changed = new LinkedHashSet<>();
+    private final Map<String, Integer> gaps = new HashMap<>();
     private final Set<String> indexing = new LinkedHashSet<>();
 
     @Override
@@ -42,6 +44,11 @@ public final class Shelves implements Bags {
             indexing.add(bag);
         }
         return search;
+    }
+
+    /** How many times this copy of the state has seen the bag's device come back from a time in which it observed nothing. */
+    public int gaps(String bag) {
+        return gaps.getOrDefault(bag, 0);
     }
 
     public boolean isIndexing() {
@@ -142,6 +149,15 @@ public final class Shelves implements Bags {
             }
         }
         add(name, entry);
+    }
+
+    /** The bag's device has had no power for a while, so its room may have changed and changed back. */
+    void noteGap(String name) {
+        gaps.merge(name, 1, Integer::sum);
+        changed.add(name);
+        if (exported.contains(name)) {
+            feed.add(name, BagChange.newBuilder().setFollowsGap(true));
+        }
     }
 
     /** The feed has none of this bag's latest changes, so it starts afresh there. It goes on unbroken for the others. */

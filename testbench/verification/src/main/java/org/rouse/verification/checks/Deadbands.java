@@ -52,12 +52,15 @@ final class Deadbands {
             DeviceLine after = publishes.get(next);
             boolean forgot = DeviceHistory.countUpTo(device.restores(), after.atUs())
                     > DeviceHistory.countUpTo(device.restores(), before.atUs());
-            if (!forgot && areClose(before, after, deadband)) {
+            if (!forgot && !device.broken().touches(before.atUs(), after.atUs()) && areClose(before, after, deadband)) {
                 findings.add(device.name() + " published a change within its deadband", before, after);
             }
         }
         List<DeviceLine> samples = device.samples(point);
-        if (!samples.isEmpty() && !publishes.isEmpty() && !history.hadFaults()) {
+        if (!samples.isEmpty()
+                && !device.isBroken(samples.get(samples.size() - 1))
+                && !publishes.isEmpty()
+                && !history.hadFaults()) {
             DeviceLine sample = samples.get(samples.size() - 1);
             DeviceLine shown = publishes.get(publishes.size() - 1);
             if (sample.atUs() < history.endUs() - TimeBounds.LOCK_US && !areClose(shown, sample, deadband)) {

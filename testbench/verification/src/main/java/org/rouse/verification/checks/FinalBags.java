@@ -102,6 +102,8 @@ final class FinalBags {
             } else if (seen.event() == DeviceLine.Event.PUBLISH) {
                 Object key = role == Point.Role.SENSOR ? DeviceHistory.point(seen.tuple()) : Long.valueOf(seen.id());
                 expected.put(key, requireNonNull(seen.tuple()));
+            } else if (role == Point.Role.SENSOR && seen.event() == DeviceLine.Event.EXPIRE) {
+                expected.remove(DeviceHistory.point(seen.tuple()));
             } else if (role == Point.Role.EVENT && seen.event() != DeviceLine.Event.SAMPLE) {
                 expected.remove(seen.id());
             }

@@ -17,6 +17,8 @@ import org.rouse.tuples.Value;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
+import org.rouse.verification.history.Lock;
+import org.rouse.verification.history.Part;
 import org.rouse.verification.history.Times;
 
 /** A rule takes events in the order they came, and {@code when for} and {@code at most every} wait their time. */
@@ -91,6 +93,7 @@ final class MatchTiming {
                     && op.verb() != Op.Verb.NONE
                     && groups.get(index).size() == 1
                     && groups.get(index).get(0) instanceof Line.Seek line) {
+                observed(history, rule, commit, op, latestStartUs, findings);
                 DeviceLine start = startOfFit(history, op, line);
                 if (start != null && history.takenUs(start) > latestStartUs) {
                     String lasted = Times.text(commit.decidedUs() - history.takenUs(start));
@@ -99,6 +102,30 @@ final class MatchTiming {
                 }
             }
         }
+    }
+
+    /** Time in which a sensor had no power does not count, unless the match had fired before and only its values are new. */
+    private static void observed(
+            History history, Rule rule, Commit commit, Op op, long latestStartUs, Findings findings) {
+        DeviceHistory device = history.device(op.bag());
+        if (device == null
+                || !device.interrupted()
+                || !device.senses(op.tuple())
+                || !Binding.signature(rule).isEmpty()) {
+            return;
+        }
+        Part part = history.part(commit.attempt().txn(), device.name());
+        Lock lock = part == null ? null : part.lock();
+        // The shard cannot know of a boot that came after the vote.
+        long votedUs = lock == null ? Long.MIN_VALUE : lock.taken().atUs();
+        device.lines().stream()
+                .filter(line ->
+                        line.event() == DeviceLine.Event.BOOT && line.atUs() > latestStartUs && line.atUs() < votedUs)
+                .findFirst()
+                .ifPresent(boot -> findings.add(
+                        rule.name() + " counted time in which " + device.name() + " had no power",
+                        boot,
+                        commit.attempt()));
     }
 
     /** The first of the unbroken run of fitting readings up to the one that the op read, if that can be told. */

@@ -48,10 +48,8 @@ final class NoMatchForgotten {
         this.history = history;
         this.findings = findings;
         this.world = new World(history);
-        Set<String> unpredictable = new HashSet<>();
-        history.record().energy().stream()
-                .filter(energy -> energy.extraUc() > 0.9 * energy.allowanceUcADay())
-                .forEach(energy -> unpredictable.add(energy.device()));
+        Set<String> unpredictable = BatteryBound.strained(history);
+        Map<String, Long> longestPacingUs = BatteryBound.longestPacingUs(history);
         history.devices().stream()
                 .filter(NoMatchForgotten::mayKeepAgelessEvents)
                 .forEach(device -> unpredictable.add(device.name()));
@@ -61,7 +59,7 @@ final class NoMatchForgotten {
         }
         for (Rule rule : history.scenario().site().rules()) {
             if (rule.lines().stream().noneMatch(line -> unpredictable.contains(line.bag()))) {
-                watch(new RuleWatch(history, rule, world));
+                watch(new RuleWatch(history, rule, world, longestPacingUs));
             }
         }
     }

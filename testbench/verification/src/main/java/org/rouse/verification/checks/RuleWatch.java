@@ -1,9 +1,12 @@
 package org.rouse.verification.checks;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,9 @@ final class RuleWatch {
     /** Retries, and probes of a device that was silent, slow down. */
     private static final long BACKOFF_US = 60 * Times.SECOND_US;
 
+    private static final int TURNS_BEFORE_SLOWING = 8;
+    private static final long SLOWEST_LOOP_US = 120 * Times.SECOND_US;
+
     /** Without faults, a sample has reached its shard by then. */
     static final long HEARD_WITHIN_US = 15 * Times.SECOND_US;
 
@@ -51,14 +57,20 @@ final class RuleWatch {
     private final List<Need> needs = new ArrayList<>();
     private final Set<String> signature;
     private final long patienceUs;
+    private final long pacedUs;
+    /** Whether commits write what it watches. */
+    private final boolean mayLoop;
+
     private @Nullable Commit lastFiring;
+    private int firings;
+    private long loopingUs;
     private boolean fired;
     private boolean unsure;
     private long unmetSinceUs = Spans.FOREVER_US;
     private long clearSinceUs;
     private long lastFailureUs = -Spans.FOREVER_US;
 
-    RuleWatch(History history, Rule rule, World world) {
+    RuleWatch(History history, Rule rule, World world, Map<String, Long> longestPacingUs) {
         this.rule = rule;
         this.world = world;
         this.groups = Alternatives.groups(rule.when());
@@ -78,6 +90,18 @@ final class RuleWatch {
                 .mapToLong(device -> Times.micros(device.spec().wakePeriod()))
                 .max()
                 .orElse(0);
+        this.pacedUs = devices.stream()
+                .mapToLong(device -> longestPacingUs.getOrDefault(device.name(), 0L))
+                .max()
+                .orElse(0);
+        this.mayLoop = rule.when().stream()
+                .map(Line::bag)
+                .filter(Objects::nonNull)
+                .map(history::bag)
+                .anyMatch(bag -> bag != null
+                        && bag.lives().stream()
+                                .anyMatch(life -> life.putter() != null
+                                        && life.putter().attempt().rule() != null));
         this.patienceUs = PATIENCE_US + Times.micros(rule.dwell().plus(rule.rest())) + 3 * sleepUs;
     }
 
@@ -99,6 +123,11 @@ final class RuleWatch {
     }
 
     void committed(Commit commit) {
+        // A loop of rules slows down by a quarter or so at each turn, but only after many turns.
+        boolean loops = mayLoop && lastFiring != null && ++firings >= TURNS_BEFORE_SLOWING;
+        loopingUs = loops
+                ? Math.min(2 * (commit.decidedUs() - requireNonNull(lastFiring).decidedUs()), SLOWEST_LOOP_US)
+                : 0;
         lastFiring = commit;
         unmetSinceUs = Spans.FOREVER_US;
         fired = !Binding.consumes(rule);
@@ -191,7 +220,8 @@ final class RuleWatch {
         }
         long troubleUs = clearSinceUs - BACKOFF_US;
         boolean backedOff = lastFailureUs >= troubleUs || obstacles.touches(troubleUs, nowUs);
-        return nowUs - clearSinceUs > patienceUs + (backedOff ? BACKOFF_US : 0);
+        boolean hasFailed = lastFailureUs > (lastFiring == null ? -Spans.FOREVER_US : lastFiring.decidedUs());
+        return nowUs - clearSinceUs > patienceUs + (backedOff ? BACKOFF_US : 0) + (hasFailed ? pacedUs : 0) + loopingUs;
     }
 
     boolean couldHaveCommittedSince(long sinceUs) {

@@ -131,7 +131,9 @@ final class SensedAtDecision {
     private @Nullable DeviceLine latest(String point, long atUs) {
         List<DeviceLine> publishes = device.publishes(point);
         int count = DeviceHistory.countUpTo(publishes, atUs);
-        return count == 0 ? null : publishes.get(count - 1);
+        DeviceLine gone =
+                count == 0 ? null : device.expired(publishes.get(count - 1).id());
+        return count == 0 || (gone != null && gone.atUs() <= atUs) ? null : publishes.get(count - 1);
     }
 
     private long lastWipeUs(long atUs) {

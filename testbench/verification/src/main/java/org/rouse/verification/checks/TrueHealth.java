@@ -78,7 +78,11 @@ final class TrueHealth {
         // A device that was cut off had no way to tell of a change, so the word may be from any earlier time.
         long oldestUs = cutOff.touches(fromUs - TOLD_WITHIN_US, toUs) ? -Spans.FOREVER_US : fromUs - TOLD_WITHIN_US;
         return fitness == Fitness.OK
-                ? outages.on(device, "fault", "override", "low-battery").longestGapUs(oldestUs, toUs) > 0
-                : outages.on(device, fitness.toString()).touches(oldestUs, toUs);
+                ? outages.on(device, "fault", "override", "low-battery")
+                                .union(device.broken())
+                                .longestGapUs(oldestUs, toUs)
+                        > 0
+                : outages.on(device, fitness.toString()).touches(oldestUs, toUs)
+                        || (fitness == Fitness.FAULT && device.broken().touches(oldestUs, toUs));
     }
 }

@@ -44,10 +44,7 @@ public final class Votes {
                     Pattern pattern = history.pattern(op);
                     int taken = DeviceHistory.countUpTo(samples, part.commit().decidedUs());
                     int first = taken;
-                    while (first > 0
-                            && !pattern.fits(
-                                    requireNonNull(samples.get(first - 1).tuple()))
-                            && !Deadbands.hides(device, samples.get(first - 1), pattern)) {
+                    while (first > 0 && contradicts(device, samples.get(first - 1), pattern)) {
                         first--;
                     }
                     if (first < taken) {
@@ -57,6 +54,11 @@ public final class Votes {
             }
         }
         return found;
+    }
+
+    private static boolean contradicts(DeviceHistory device, DeviceLine sample, Pattern pattern) {
+        return device.isBroken(sample)
+                || (!pattern.fits(requireNonNull(sample.tuple())) && !Deadbands.hides(device, sample, pattern));
     }
 
     static void fresh(History history, Findings findings) {

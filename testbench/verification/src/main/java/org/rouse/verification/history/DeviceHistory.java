@@ -1,5 +1,7 @@
 package org.rouse.verification.history;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +32,7 @@ public final class DeviceHistory {
     private final Map<String, List<DeviceLine>> publishes = new HashMap<>();
     private final Map<Long, Op> claims = new HashMap<>();
     private final Set<String> claimedPoints = new HashSet<>();
+    private Spans broken = Spans.NONE;
     private boolean blank;
     private boolean interrupted;
 
@@ -120,6 +123,19 @@ public final class DeviceHistory {
         return publishes.getOrDefault(point, List.of());
     }
 
+    /** Whether the sample is of a sensor, and is no value that its point can hold. */
+    public boolean isBroken(DeviceLine sample) {
+        Point point = spec.point(point(sample.tuple()));
+        return point != null
+                && point.role() == Point.Role.SENSOR
+                && point.objectionTo(requireNonNull(sample.tuple()).get(1)) != null;
+    }
+
+    /** The times in which one of its sensors showed no value of its point. */
+    public Spans broken() {
+        return broken;
+    }
+
     /** Whether it ended the run wiped, with no snapshot yet. */
     public boolean blank() {
         return blank;
@@ -165,6 +181,19 @@ public final class DeviceHistory {
             }
         }
         parts.forEach(Part::reconcile);
+        samples.values().forEach(this::noteBroken);
+    }
+
+    private void noteBroken(List<DeviceLine> ofPoint) {
+        List<Spans.Span> spans = new ArrayList<>(0);
+        for (int index = 0; index < ofPoint.size(); index++) {
+            if (isBroken(ofPoint.get(index))) {
+                long untilUs =
+                        index + 1 < ofPoint.size() ? ofPoint.get(index + 1).atUs() : Spans.FOREVER_US;
+                spans.add(new Spans.Span(ofPoint.get(index).atUs(), untilUs));
+            }
+        }
+        broken = broken.union(new Spans(spans));
     }
 
     private void noteClaim(Op op) {

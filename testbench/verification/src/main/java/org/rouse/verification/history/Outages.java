@@ -63,11 +63,13 @@ public final class Outages {
                                 .union(cells.getOrDefault(device.spec().cell(), shards)));
     }
 
-    /** When a transaction on these devices was bound to fail: an outage, or a manual override. */
+    /** When a transaction on these devices was bound to fail: an outage, a manual override or a broken sensor. */
     public Spans preventing(Collection<DeviceHistory> participants) {
         Spans all = shards;
         for (DeviceHistory device : participants) {
-            all = all.union(of(device)).union(struck(FaultLine.Target.DEVICE, device.name(), "override", "fault"));
+            all = all.union(of(device))
+                    .union(struck(FaultLine.Target.DEVICE, device.name(), "override", "fault"))
+                    .union(device.broken());
         }
         return all;
     }

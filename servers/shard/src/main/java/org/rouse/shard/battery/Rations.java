@@ -1,0 +1,128 @@
+package org.rouse.shard.battery;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.Spending;
+import org.rouse.messages.proto.TxnId;
+
+/**
+ * Decides which attempts may reach this building's devices. The allowance rations waste, not work:
+ *
+ * <pre>
+ * attempts that fail        are paced, once they have wasted an eighth of a day's allowance
+ * rules on readings         are slowed, as the device's level nears two days
+ * events and commands       end with "budget", as it nears three
+ * </pre>
+ *
+ * <p>An urgent attempt after a quiet minute always goes. Nothing here is logged: a new leader hears each level again within
+ * a few parts.
+ */
+public final class Rations {
+    private static final long OVERSPENDS_FOR_US = 3_600_000_000L;
+
+    /**
+     * What becomes of an attempt.
+     *
+     * @param waitUs how long until it may reach the device
+     * @param refuses it should end now instead of waiting
+     */
+    public record Ruling(long waitUs, boolean refuses) {
+        static final Ruling GO = new Ruling(0, false);
+    }
+
+    /** A device that spends beyond its allowance: at what share of it, since when, and when it last said so. */
+    public record Overspending(int percent, long sinceUs, long heardUs) {}
+
+    private final LongSupplier steadyUs;
+    private final Supplier<Map<String, DeviceSpec>> devices;
+    /** Only for devices that have a level or waste worth knowing. */
+    private final Map<String, Ration> byDevice = new HashMap<>();
+
+    private final Map<String, Overspending> overspending = new TreeMap<>();
+
+    public Rations(LongSupplier steadyUs, Supplier<Map<String, DeviceSpec>> devices) {
+        this.steadyUs = steadyUs;
+        this.devices = devices;
+    }
+
+    public void heard(DeviceSpec device, Spending spending) {
+        open(device).heard(spending);
+        long nowUs = steadyUs.getAsLong();
+        overspending.compute(
+                device.getName(),
+                (name, before) -> spending.getPercent() <= 100
+                        ? null
+                        : new Overspending(spending.getPercent(), before == null ? nowUs : before.sinceUs, nowUs));
+    }
+
+    /** The device has answered "budget", so it has spent more than this leader knew. */
+    public void spent(DeviceSpec device) {
+        open(device).spent();
+    }
+
+    /** A new unit, or one with empty flash, starts afresh. */
+    public void joined(DeviceSpec device) {
+        byDevice.remove(device.getName());
+        overspending.remove(device.getName());
+    }
+
+    /** A round that reached the device so long ago has let it go. */
+    public void failed(DeviceSpec device, Spender spender, TxnId txn, long tookUs) {
+        open(device).failed(spender, txn, tookUs);
+    }
+
+    /** {@code paid} is false if it only used a vote that the device had given for another. */
+    public void committed(DeviceSpec device, Spender spender, TxnId txn, boolean paid) {
+        Ration ration = find(device);
+        if (ration != null) {
+            ration.committed(spender, txn, paid);
+        }
+    }
+
+    public Ruling rule(DeviceSpec device, Spender spender, @Nullable TxnId txn) {
+        Ration ration = find(device);
+        return ration == null ? Ruling.GO : ration.rule(spender, txn);
+    }
+
+    /** How long a rule had better wait before it begins an attempt on these bags. */
+    public long waitUs(Collection<String> bags, Spender spender) {
+        long waitUs = 0;
+        for (String bag : bags) {
+            DeviceSpec device = byDevice.containsKey(bag) ? devices.get().get(bag) : null;
+            Ruling ruling = device == null ? Ruling.GO : rule(device, spender, null);
+            waitUs = ruling.refuses ? waitUs : Math.max(waitUs, ruling.waitUs);
+        }
+        return waitUs;
+    }
+
+    /** By device. One that has been thrifty for an hour has nothing more to say. */
+    public Map<String, Overspending> overspending() {
+        overspending
+                .entrySet()
+                .removeIf(device -> steadyUs.getAsLong() - device.getValue().heardUs > OVERSPENDS_FOR_US
+                        || !devices.get().containsKey(device.getKey()));
+        return Collections.unmodifiableMap(overspending);
+    }
+
+    private Ration open(DeviceSpec device) {
+        return byDevice.computeIfAbsent(device.getName(), name -> new Ration())
+                .at(steadyUs.getAsLong(), device.getAllowanceUa());
+    }
+
+    private @Nullable Ration find(DeviceSpec device) {
+        Ration ration = byDevice.get(device.getName());
+        if (ration != null
+                && ration.at(steadyUs.getAsLong(), device.getAllowanceUa()).isIdle()) {
+            byDevice.remove(device.getName());
+            return null;
+        }
+        return ration;
+    }
+}
