@@ -85,6 +85,11 @@ class ConsoleTest(DemoCase):
             self.assertEqual(steps, sorted(steps))
         self.picture("timeline")
 
+    def test_a_commit_whose_devices_are_all_in_another_building_shows_as_committed(self):
+        txn = self.rouse("txn", "--wait", 'none b01/c01/lab-2/state ("x")', 'put b02/c01/lab-2/fan ("speed", 47)')["txn"]
+        self.browser.open(f"{self.console}#timeline/{txn}")
+        self.browser.await_text("#page", r"(?s)^committed .*b02/c01/lab-2/fan")
+
     def test_a_rule_leads_to_the_line_that_is_not_met(self):
         self.visit("rules")
         self.browser.await_text("tbody", "settle")
@@ -177,6 +182,24 @@ class ConsoleTest(DemoCase):
             self.picture("phone-" + page)
             widths = self.browser.evaluate("[...document.querySelectorAll('html, section')].map(e => e.scrollWidth - e.clientWidth)")
             self.assertEqual((page, max(widths), self.browser.evaluate("innerWidth")), (page, 0, 390))
+
+    def test_when_a_building_has_no_gateway_health_is_red_and_the_alarm_keeps_its_start(self):
+        gateways = [int(pid) for pid in re.findall(r"pid (\d+) +b02/c0\d/gw", self.demo.text())]
+        for pid in gateways:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            self.browser.await_text(".tile.bad", r"20\s+of 40 devices ok")
+            self.browser.await_text(".pair tbody", r"0 of 2\s+0 of 20\s+20 unreachable")
+            self.picture("unserved")
+            self.assertEqual(self.unserved(), self.unserved())
+            self.assertEqual(len(self.unserved()), 2)
+        finally:
+            for pid in gateways:
+                os.kill(pid, signal.SIGCONT)
+        until("the alarms to clear", lambda: not self.unserved())
+
+    def unserved(self):
+        return [(alarm["subject"], alarm["since"]) for alarm in self.rouse("alarms")["alarms"] if alarm["kind"] == "unserved"]
 
     def test_when_its_coordinator_is_frozen_the_console_links_to_the_others(self):
         self.browser.await_text("#page a[href^='http']", r"(?s)coordinator-2.*coordinator-3")

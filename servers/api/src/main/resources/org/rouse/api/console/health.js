@@ -31,20 +31,22 @@ async function recentTimeline() {
 function tiles(status, waits) {
   const led = status.buildings.filter(building => building.leader !== null);
   const sum = field => led.reduce((total, building) => total + building[field], 0);
-  const part = (label, some, all, isPartial = false) => tile(isPartial ? `${label} where led` : label,
-    some === all && all > 999 ? `all ${count(all)}` : outOf(some, all), some < all || isPartial);
+  const part = (label, some, all) => tile(label, outOf(some, all), some < all);
+  const allLed = led.length === status.buildings.length;
+  const ok = led.reduce((total, building) => total + building.health.ok, 0);
   const alarms = openAlarms(status).length;
   return tag('div', {class: 'tiles'},
     part('coordinators up', status.coordinators.filter(node => node.up).length, status.coordinators.length),
     part('buildings led', led.length, status.buildings.length),
-    part('devices ok', led.reduce((total, building) => total + building.health.ok, 0), sum('devices'), led.length < status.buildings.length),
+    tile(allLed ? `of ${count(sum('devices'))} devices ok` : 'devices ok where there is a leader', count(ok),
+      !allLed || ok < sum('devices')),
     tile('open alarms', count(alarms), alarms > 0),
     tile('median wait', duration(waits.p50_ms)),
     tile('99th percentile', duration(waits.p99_ms)),
     tile(`aborted of ${count(waits.aborted + waits.committed)} in 5 min`, count(waits.aborted)));
 }
 
-const shortOf = (some, all) => tag('span', {class: some < all ? 'short' : ''}, outOf(some, all));
+const shortOf = (some, all) => some < all ? tag('span', {class: 'short'}, outOf(some, all)) : `all ${count(all)}`;
 
 /** The list of devices goes by the bag "health", which takes some seconds more to call a device unreachable. */
 const unwell = ({name, health}) => Object.entries(health).filter(([state, devices]) => state !== 'ok' && devices > 0)
@@ -65,7 +67,7 @@ export const health = {
       tag('div', {class: 'pair'},
         card('Buildings', table([
           ['Building', building => building.name],
-          ['Leader', building => building.leader ?? [badge('leaderless'), tag('a', {href: '#alarms'}, 'why')]],
+          ['Leader', building => building.leader ?? [badge('leaderless'), tag('a', {href: '#alarms'}, 'why')], 'name'],
           ['Cells served', ifLed(building => shortOf(building.cells_served, building.cells)), 'number'],
           ['Devices ok', ifLed(building => shortOf(building.health.ok, building.devices)), 'number'],
           ['The others', ifLed(unwell), 'others'],
