@@ -17,6 +17,13 @@ frame. The options were to subtract a constant (a guess shown as a measurement),
 best of them if this matters), or to end the wait when the outcome leaves. It is the last, and the page says what that
 leaves out. The demo then showed 89 ms.
 
+That left out both ends, and counted a commit whose fan acted a minute later as quick. The wait now starts at the sample, by the age in
+its report, and ends when the gateway reckons that the last device had the outcome, which it tells along with the acknowledgement.
+It takes the first frame after the device last showed that it lacked the outcome. The last frame before the acknowledgement would count
+every lost acknowledgement as a late action. On real processes, with four cells at the peak and the radio protocol of 0.1.0, the console read
+55 ms at the median and 236 ms at p99, where the devices recorded 74 and 268 ms. The rest is time that no gateway sees, such as a report's
+wait for the channel.
+
 The second screenshot showed a fan as "let go" in a firing that had changed its speed. Its line was after `then`, which
 is a transaction of its own, and those were also counted as waits. They now join their commit's timeline.
 
