@@ -90,7 +90,7 @@ final class Leader {
         peers = new Peers(tenure, transport, host::members, this::fromShard);
         cells = new Cells(tenure, transport, random);
         participant = new Participant(tenure, peers, cells);
-        home = new Home(tenure, peers, participant);
+        home = new Home(tenure, peers, participant, cells);
 
         firings = new Firings(tenure, home, random);
         followUps = new FollowUps(tenure, home, firings::followedUp);
@@ -261,6 +261,7 @@ final class Leader {
         healthBag.tick();
         participant.tick();
         home.tick();
+health.tick();
         followUps.tick();
         holdEndings.tick();
         feeds.tick();

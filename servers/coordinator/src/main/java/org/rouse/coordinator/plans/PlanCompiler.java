@@ -215,7 +215,7 @@ public final class PlanCompiler {
             }
         }
         devicesByBuilding.forEach((building, devices) ->
-                plan(building).addSafetyRulesBuilder().setName(rule.name()).addAllDevices(devices));
+                plan(building).addSafetyRulesBuilder().setName(rule.name()).setDeadlineMs((int) rule.deadline().toMillis()).addAllDevices(devices));
     }
 
     private List<StoredPlan> changedPlans(long version) {

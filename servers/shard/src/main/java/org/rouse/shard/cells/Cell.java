@@ -32,7 +32,8 @@ final class Cell {
     private final Serving serving;
     final CellMonitor monitor;
     private final Map<Integer, DeviceSpec> devices = new LinkedHashMap<>();
-    private final List<ShardItem> outbox = new ArrayList<>();
+    private final Map<Integer, RadioPath> paths = new HashMap<>();
+private final List<ShardItem> outbox = new ArrayList<>();
     private CellSpec spec;
     private @Nullable Session session;
     /** The session whose roster has been sent. It lags {@link #session} by a commit. */
@@ -72,6 +73,7 @@ final class Cell {
             spec = newSpec;
             devices.clear();
             members.forEach(device -> devices.put(device.getAddress(), device));
+paths.keySet().retainAll(devices.keySet());
             session = null;
         }
     }
@@ -84,7 +86,9 @@ final class Cell {
         return List.copyOf(devices.values());
     }
 
-    boolean isServed() {
+    RadioPath path(DeviceSpec device) { return paths.getOrDefault(device.getAddress(), RadioPath.getDefaultInstance()); }
+
+boolean isServed() {
         return session != null && tenure.steadyUs() - heardUs < UNSERVED_AFTER_US;
     }
 
@@ -120,9 +124,7 @@ final class Cell {
         }
         for (GatewayItem item : message.getItemsList()) {
             DeviceSpec device = devices.get(item.getDevice());
-            if (device != null) {
-                listener.heard(device, item);
-            }
+            if (device != null && item.hasPath()) { paths.put(device.getAddress(), item.getPath()); } else if (device != null) { listener.heard(device, item); }
         }
         if (current == sending && outbox.isEmpty() && heardUs - current.sentUs > HEARTBEAT_US) {
             flush(current);

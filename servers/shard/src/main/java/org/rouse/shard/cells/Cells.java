@@ -91,7 +91,13 @@ public final class Cells {
         }
     }
 
-    public boolean isServed(String name) {
+    /** What a gateway has told this leader of the way to the device. It has no hops if none has. */
+public RadioPath path(DeviceSpec device) {
+ Cell cell = cells.get(device.getCell());
+ return cell == null ? RadioPath.getDefaultInstance() : cell.path(device);
+}
+
+public boolean isServed(String name) {
         Cell cell = cells.get(name);
         return cell != null && cell.isServed();
     }

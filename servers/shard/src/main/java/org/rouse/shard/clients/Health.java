@@ -25,18 +25,22 @@ public final class Health {
     private final Tenure tenure;
     private final Cells cells;
     private final DeviceAlarms deviceAlarms;
-    private final Firings firings;
+    private final RadioAlarms radioAlarms;
+private final Firings firings;
     private final Home home;
 
     public Health(Tenure tenure, Cells cells, Firings firings, Home home) {
         this.tenure = tenure;
         this.cells = cells;
         this.deviceAlarms = new DeviceAlarms(tenure);
-        this.firings = firings;
+        radioAlarms = new RadioAlarms(tenure, cells, home.turns());
+this.firings = firings;
         this.home = home;
     }
 
-    public ShardStatus.Builder status() {
+    public void tick() { radioAlarms.tick(); }
+
+public ShardStatus.Builder status() {
         BuildingPlan plan = tenure.plan().source();
         List<String> unserved = cells.unserved();
         ShardStatus.Builder status = ShardStatus.newBuilder()
@@ -87,7 +91,8 @@ public final class Health {
         }
         return status.addAllAlarms(deviceAlarms.list())
                 .addAllAlarms(SiteAlarms.list(tenure, deviceAlarms))
-                .addAllAlarms(tenure.state().alarms().all());
+                .addAllAlarms(radioAlarms.list())
+.addAllAlarms(tenure.state().alarms().all());
     }
 
     public void acknowledge(Acknowledge request, Consumer<ShardReply> reply) {

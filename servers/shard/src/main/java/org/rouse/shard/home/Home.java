@@ -21,10 +21,12 @@ public final class Home {
     final Participant participant;
     final Meanings meanings;
     final Deliveries deliveries;
+final ChannelTurns turns;
     private final Map<TxnId, Transaction> undecided = new LinkedHashMap<>();
     private long counter;
 
-    public Home(Tenure tenure, Peers peers, Participant participant) {
+    public Home(Tenure tenure, Peers peers, Participant participant, Cells cells) {
+turns = new ChannelTurns(tenure, cells);
         this.tenure = tenure;
         this.peers = peers;
         this.participant = participant;
@@ -40,7 +42,9 @@ public final class Home {
         return deliveries;
     }
 
-    public int undecided() {
+    public ChannelTurns turns() { return turns; }
+
+public int undecided() {
         return undecided.size();
     }
 
@@ -99,7 +103,8 @@ public final class Home {
                 round.tick();
             }
         }
-        deliveries.tick();
+        turns.tick();
+deliveries.tick();
     }
 
     void forget(Transaction transaction) {

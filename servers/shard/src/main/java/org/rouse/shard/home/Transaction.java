@@ -44,6 +44,9 @@ public final class Transaction {
     private static final long POLL_LARGE_BAG_US = 100_000;
     private static final int MOST_BACKTRACKS = 1_024;
 
+/** The reasons for which a client's request is refused if it has woken nobody, and what an abort calls each. */
+private static final Map<Reason, Reason> REFUSALS = Map.of(Reason.INVALID, Reason.NOK, Reason.BUDGET, Reason.BUDGET, Reason.OVERLOAD, Reason.DEADLINE);
+
     final TxnId id;
     final Work work;
     private final Home home;
@@ -251,9 +254,8 @@ public final class Transaction {
     private void beginRound() {
         Program wanted = requireNonNullElse(nextCourse, work.program());
         nextCourse = null;
-        if (ended || round != null || (previous != null && previous.takes() == null)) {
-            return;
-        }
+        if (ended || round != null) { return; }
+if (previous != null && previous.takes() == null) { home.turns.leave(this); return; }
         stopWaiting();
         if (previous != null && !previous.rank.isBefore(rank)) {
             rank = new Rank(previous.rank.atUs(), id);
@@ -276,7 +278,9 @@ public final class Transaction {
                     return;
                 }
             }
-            Round started = new Round(home, this, bindsAllEarly ? script.allEarly() : script, ++rounds);
+            Progress crowded = home.turns.take(this, script);
+if (crowded != null) { obstacle = crowded; nextCourse = course; return; }
+Round started = new Round(home, this, bindsAllEarly ? script.allEarly() : script, ++rounds);
             round = started;
             started.proceed();
         }
@@ -306,6 +310,7 @@ public final class Transaction {
     }
 
     private void await(List<String> names, long pollUs) {
+home.turns.leave(this);
         skips.clear();
         backtracks = 0;
         watched = names;
@@ -340,8 +345,8 @@ public final class Transaction {
         for (Transaction each = this; each != null; each = each.next) {
             if (each.round != null) {
                 each.round.release();
-                each.round = null;
-            }
+                each.round = null; }
+home.turns.leave(each);
         }
         work.owner().bindingChanged();
     }
@@ -358,11 +363,8 @@ public final class Transaction {
         }
     }
 
-    private void abort(Progress why) {
-        boolean refused = !work.isRule()
-                && !reachedDevices
-                && (why.getReason() == Reason.INVALID || why.getReason() == Reason.BUDGET);
-        Reason reason = why.getReason() == Reason.INVALID && !refused ? Reason.NOK : why.getReason();
+    void abort(Progress why) { boolean refused = !work.isRule() && !reachedDevices && REFUSALS.containsKey(why.getReason());
+Reason reason = refused ? why.getReason() : REFUSALS.getOrDefault(why.getReason(), why.getReason());
         decide(
                 work.cause().toBuilder().clearMark(),
                 attempt()
@@ -394,7 +396,8 @@ public final class Transaction {
         stopWaiting();
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
             requireNonNull(round).committed();
-            round = null;
+round = null;
+home.turns.leave(this);
         } else {
             endRound();
         }

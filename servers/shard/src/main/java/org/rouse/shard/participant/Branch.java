@@ -57,7 +57,9 @@ final class Branch {
     @Nullable
     Progress end;
 
-    long heardUs;
+    WideRounds.@Nullable Doubt doubt;
+
+long heardUs;
     /** How many younger holders it was last seen to wait for, and since when there have been so many. */
     int youngerHolders;
 
@@ -131,8 +133,8 @@ final class Branch {
     /** What it is waiting for. */
     Progress working() {
         for (Hold hold : holds.values()) {
-            if (hold.awaitsVote()) {
-                return stop(Progress.Status.WORKING, Reason.UNREACHABLE, hold.bag, "the device has not voted");
+            if (hold.awaitsVote()) { return doubt != null ? stop(Progress.Status.WORKING, Reason.DEADLINE, hold.bag, doubt.why())
+ : stop(Progress.Status.WORKING, Reason.UNREACHABLE, hold.bag, "the device has not voted");
             }
         }
         String bag = Stream.concat(unboundBags().stream(), holds.keySet().stream())

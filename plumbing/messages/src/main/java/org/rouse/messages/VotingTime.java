@@ -1,0 +1,101 @@
+package org.rouse.messages;
+
+import java.util.Locale;
+
+/**
+ * How long one cell's channel needs to carry the votes of some devices. The least time counts only the shortest frames
+ * there are, and so holds for any protocol. The likely time adds this protocol's calls and repeats.
+ */
+public final class VotingTime {
+    /** How old a sensor's vote may be when its commit is proposed. The promise of two seconds leaves the rest for the log. */
+    public static final long OLDEST_VOTE_US = 1_800_000;
+
+    private static final double HOP_US = 2_200;
+    private static final double LIKELY_FRAMES_A_VOTE = 1.45;
+
+    /** From one try at a device that has not answered to the next. */
+    private static final double TRY_US = 50_000;
+
+    /** A path that has lost everything so far is a matter of silence, not of time. */
+    private static final int MOST_LOSS_PERCENT = 60;
+
+    private final String cell;
+    private final Tally all = new Tally();
+    private final Tally sensors = new Tally();
+    private double slowestUs;
+
+    private static final class Tally {
+        int devices;
+        double leastUs;
+        double likelyUs;
+
+        void add(double ownLeastUs, double ownLikelyUs) {
+            devices++;
+            leastUs += ownLeastUs;
+            likelyUs += ownLikelyUs;
+        }
+    }
+
+    public VotingTime(String cell) {
+        this.cell = cell;
+    }
+
+    /** The channel time that one vote over this path is likely to take. A path that is not known yet counts as the best. */
+    public static long likelyUs(RadioPath path) {
+        return (long) (hops(path) * HOP_US * LIKELY_FRAMES_A_VOTE / arrival(path, hops(path)));
+    }
+
+    /** {@code sensor} is whether the vote vouches for a reading, and so grows stale. */
+    public void add(RadioPath path, boolean sensor) {
+        double arrival = arrival(path, hops(path));
+        double leastUs = 0;
+        for (int hop = 0; hop < hops(path); hop++) {
+            leastUs += HOP_US * arrival(path, hop) / arrival;
+        }
+        all.add(leastUs, likelyUs(path));
+        if (sensor) {
+            sensors.add(leastUs, likelyUs(path));
+        }
+        slowestUs = Math.max(slowestUs, TRY_US / (arrival * arrival));
+    }
+
+    public long likelyUs() {
+        return (long) (all.likelyUs + slowestUs);
+    }
+
+    /** Why no protocol could gather these votes in that time, and what to do; or null. */
+    public @Nullable String whyImpossible(long withinUs) {
+        return why("at least", all.leastUs, sensors.leastUs, withinUs);
+    }
+
+    /** Why they are unlikely to be gathered in that time, and what to do; or null. */
+    public @Nullable String whyUnlikely(long withinUs) {
+        return why("about", all.likelyUs + slowestUs, sensors.likelyUs, withinUs);
+    }
+
+    private @Nullable String why(String surety, double allUs, double sensorsUs, long withinUs) {
+        if (sensorsUs > OLDEST_VOTE_US) {
+            return "the votes of " + sensors.devices + " sensors in the cell " + cell + " take " + surety + " "
+                    + seconds(sensorsUs) + ", and none may be over " + seconds(OLDEST_VOTE_US)
+                    + " old at the commit; read fewer in one transaction, or give some of them another gateway";
+        }
+        if (allUs > withinUs) {
+            return "the votes of " + all.devices + (all.devices == 1 ? " device" : " devices") + " in the cell " + cell
+                    + " take " + surety + " " + seconds(allUs) + ", and the deadline leaves " + seconds(withinUs)
+                    + "; lengthen the deadline, split the transaction, or add a gateway nearer to them";
+        }
+        return null;
+    }
+
+    private static int hops(RadioPath path) {
+        return Math.max(1, Math.min(path.getHops(), Byte.MAX_VALUE));
+    }
+
+    private static double arrival(RadioPath path, int hops) {
+        return Math.pow(1 - Math.max(0, Math.min(path.getLossPercent(), MOST_LOSS_PERCENT)) / 100.0, hops);
+    }
+
+    private static String seconds(double us) {
+        return String.format(Locale.ROOT, "%.1f s", us / 1e6);
+    }
+}

@@ -1,0 +1,78 @@
+package org.rouse.shard.clients;
+
+/** The alarms that say beforehand what the radio will not manage: a {@code safety} rule's deadline, or a cell's work. */
+final class RadioAlarms {
+    private static final double CROWDED_USE = 0.85;
+    private static final long CROWDED_AFTER_US = 60_000_000;
+    private static final long SHEDDING_REMEMBERED_US = 300_000_000;
+    private static final long LOOK_EVERY_US = 5_000_000;
+
+    private final Tenure tenure;
+    private final Cells cells;
+    private final ChannelTurns turns;
+    private final Map<String, Long> fullSinceUs = new HashMap<>();
+    private Map<String, Alarm> alarms = Map.of();
+    private long lookedUs = Long.MIN_VALUE / 2;
+
+    RadioAlarms(Tenure tenure, Cells cells, ChannelTurns turns) {
+        this.tenure = tenure;
+        this.cells = cells;
+        this.turns = turns;
+    }
+
+    Collection<Alarm> list() {
+        return alarms.values();
+    }
+
+    void tick() {
+        if (tenure.steadyUs() - lookedUs >= LOOK_EVERY_US) {
+            lookedUs = tenure.steadyUs();
+            Map<String, Alarm> standing = new LinkedHashMap<>();
+            for (CellRow cell : cells.rows()) {
+                note(standing, "crowded", cell.getName(), whyCrowded(cell));
+            }
+            for (SafetyRule rule : tenure.plan().source().getSafetyRulesList()) {
+                note(standing, "too-slow", rule.getName(), whyTooSlow(rule));
+            }
+            alarms = standing;
+        }
+    }
+
+    private void note(Map<String, Alarm> standing, String kind, String subject, @Nullable String text) {
+        if (text != null) {
+            String key = kind + " " + subject;
+            Alarm before = alarms.get(key);
+            long sinceUs = before == null ? tenure.loop().wallUs() : before.getSinceUs();
+            standing.put(key, DeviceAlarms.alarmSince(kind, subject, text, sinceUs));
+        }
+    }
+
+    private @Nullable String whyCrowded(CellRow cell) {
+        long nowUs = tenure.steadyUs();
+        Long sinceUs = fullSinceUs.compute(
+                cell.getName(), (any, before) -> cell.getChannelUse() < CROWDED_USE ? null : requireNonNullElse(before, nowUs));
+        String cure = "; give some of its devices another gateway";
+        if (turns.shedUs(cell.getName()) > nowUs - SHEDDING_REMEMBERED_US) {
+            return "transactions have run out of time while they waited for this cell's radio" + cure;
+        }
+        return sinceUs != null && nowUs - sinceUs >= CROWDED_AFTER_US ? "this cell's radio has been full for over a minute" + cure : null;
+    }
+
+    private @Nullable String whyTooSlow(SafetyRule rule) {
+        Map<String, VotingTime> byCell = new LinkedHashMap<>();
+        for (String name : rule.getDevicesList()) {
+            DeviceSpec device = tenure.plan().devices().get(name);
+            if (device != null) {
+                boolean sensor = device.getPointsList().stream().allMatch(point -> point.getRole() == PointSpec.Role.SENSOR);
+                byCell.computeIfAbsent(device.getCell(), VotingTime::new).add(cells.path(device), sensor);
+            }
+        }
+        // A plan that an earlier release compiled has no deadlines.
+        long deadlineUs = rule.getDeadlineMs() > 0 ? rule.getDeadlineMs() * 1000L : Limits.DEADLINE.toNanos() / 1000;
+        return byCell.values().stream()
+                .map(time -> time.whyUnlikely(deadlineUs))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+}

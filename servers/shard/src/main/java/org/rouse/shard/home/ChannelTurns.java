@@ -1,0 +1,172 @@
+package org.rouse.shard.home;
+
+/**
+ * Starts only as many rounds in a cell as its channel can finish soon. The other transactions wait here and hold nothing,
+ * so no vote ages and no device stays locked meanwhile. One that has waited too long to finish is shed before it costs a frame.
+ *
+ * <p>A transaction takes its turn in the cell of its last device in this building. {@code safety} transactions and
+ * follow-ups never wait, but their rounds count.
+ */
+public final class ChannelTurns {
+    /** The channel time that the votes of the rounds under way may need. One round counts for half of it at most. */
+    private static final long MOST_UNDER_WAY_US = 300_000;
+
+    /** A round that takes longer is waiting for something other than the channel. */
+    private static final long LONGEST_TURN_US = 2_000_000;
+
+    /** What a round in a full cell needs. */
+    private static final long LEAST_LEFT_US = 1_000_000;
+
+    private static final List<Urgency> SERVED_FIRST = List.of(Urgency.MANUAL, Urgency.NORMAL, Urgency.COMFORT);
+
+    private final Tenure tenure;
+    private final Cells cells;
+    private final Map<String, Channel> channels = new LinkedHashMap<>();
+    private final Map<Transaction, Turn> turns = new HashMap<>();
+
+    private static final class Channel {
+        final String cell;
+        final Set<Turn> underWay = new LinkedHashSet<>();
+        final TreeSet<Turn> waiting = new TreeSet<>(
+                Comparator.comparingInt((Turn turn) -> SERVED_FIRST.indexOf(turn.transaction.work.urgency()))
+                        .thenComparingLong(turn -> turn.transaction.id.getCounter()));
+        long loadUs;
+        long shedUs = Long.MIN_VALUE;
+
+        Channel(String cell) {
+            this.cell = cell;
+        }
+    }
+
+    private static final class Turn {
+        final Transaction transaction;
+        final Channel channel;
+        final String device;
+        final long costUs;
+        long sinceUs;
+
+        Turn(Transaction transaction, Channel channel, String device, long costUs) {
+            this.transaction = transaction;
+            this.channel = channel;
+            this.device = device;
+            this.costUs = costUs;
+        }
+    }
+
+    ChannelTurns(Tenure tenure, Cells cells) {
+        this.tenure = tenure;
+        this.cells = cells;
+    }
+
+    /** When a transaction was last shed in the cell, on the steady clock. */
+    public long shedUs(String cell) {
+        Channel channel = channels.get(cell);
+        return channel == null ? Long.MIN_VALUE : channel.shedUs;
+    }
+
+    /** Null if a round may begin. Otherwise the transaction is started again when one may, and this says why it waits. */
+    @Nullable
+    Progress take(Transaction transaction, Script script) {
+        Turn turn = turns.get(transaction);
+        if (turn == null) {
+            turn = script.width() == 0 ? null : turnFor(transaction, script);
+            if (turn == null) {
+                return null;
+            }
+            turns.put(transaction, turn);
+            if (neverWaits(transaction.work) || (turn.channel.waiting.isEmpty() && hasRoom(turn.channel))) {
+                begin(turn);
+            } else {
+                turn.channel.waiting.add(turn);
+            }
+        }
+        return turn.channel.underWay.contains(turn) ? null : crowded(turn);
+    }
+
+    /** It needs the channel no more, or not now. */
+    void leave(Transaction transaction) {
+        Turn turn = turns.remove(transaction);
+        if (turn != null && turn.channel.underWay.remove(turn)) {
+            turn.channel.loadUs -= turn.costUs;
+            callNext(turn.channel);
+        } else if (turn != null) {
+            turn.channel.waiting.remove(turn);
+        }
+    }
+
+    void tick() {
+        for (Turn turn : turns.isEmpty() ? List.<Turn>of() : inOrder()) {
+            if (turn.channel.underWay.contains(turn)) {
+                if (tenure.steadyUs() - turn.sinceUs > LONGEST_TURN_US) {
+                    leave(turn.transaction);
+                }
+            } else if (turn.channel.waiting.contains(turn) && isTooLate(turn.transaction)) {
+                turn.channel.shedUs = tenure.steadyUs();
+                turn.transaction.abort(crowded(turn));
+            }
+        }
+    }
+
+    private List<Turn> inOrder() {
+        List<Turn> all = new ArrayList<>();
+        for (Channel channel : channels.values()) {
+            all.addAll(channel.waiting);
+            all.addAll(channel.underWay);
+        }
+        return all;
+    }
+
+    private @Nullable Turn turnFor(Transaction transaction, Script script) {
+        DeviceSpec last = null;
+        long costUs = 0;
+        for (int index = script.homeBags().size() - 1; index >= 0 && costUs < MOST_UNDER_WAY_US / 2; index--) {
+            DeviceSpec device = tenure.plan().devices().get(script.homeBags().get(index));
+            if (device != null && (last == null || last.getCell().equals(device.getCell()))) {
+                last = last == null ? device : last;
+                costUs += VotingTime.likelyUs(cells.path(device));
+            }
+        }
+        return last == null
+                ? null
+                : new Turn(
+                        transaction,
+                        channels.computeIfAbsent(last.getCell(), Channel::new),
+                        last.getName(),
+                        Math.min(costUs, MOST_UNDER_WAY_US / 2));
+    }
+
+    private void callNext(Channel channel) {
+        while (!channel.waiting.isEmpty() && hasRoom(channel)) {
+            Turn next = requireNonNull(channel.waiting.pollFirst());
+            begin(next);
+            next.transaction.start();
+        }
+    }
+
+    private void begin(Turn turn) {
+        turn.sinceUs = tenure.steadyUs();
+        turn.channel.underWay.add(turn);
+        turn.channel.loadUs += turn.costUs;
+    }
+
+    private static boolean hasRoom(Channel channel) {
+        return channel.loadUs < MOST_UNDER_WAY_US;
+    }
+
+    private static boolean neverWaits(Work work) {
+        return work.urgency() == Urgency.SAFETY || work.cause().getDecision().hasFollows();
+    }
+
+    private static boolean isTooLate(Transaction transaction) {
+        return transaction.leftUs() < Math.min(LEAST_LEFT_US, transaction.work.deadline().toNanos() / 1000 / 2);
+    }
+
+    private static Progress crowded(Turn turn) {
+        return Progress.newBuilder()
+                .setReason(Reason.OVERLOAD)
+                .setBag(turn.device)
+                .setDetail("the cell " + turn.channel.cell
+                        + " has more work than its radio can carry; if that lasts, give some of its devices another gateway")
+                .build();
+    }
+}

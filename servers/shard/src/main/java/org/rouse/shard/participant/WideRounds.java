@@ -1,0 +1,76 @@
+package org.rouse.shard.participant;
+
+/**
+ * Turns away a round whose votes the radio cannot carry in time, before any device is woken. One that is only unlikely
+ * to manage is tried. If it then runs out of time, its like are turned away for a while.
+ */
+final class WideRounds {
+    /** Fewer devices fill no channel. If they are slow, it is because one of them hardly answers. */
+    private static final int FEWEST_DEVICES = 16;
+
+    private static final long FAILURE_REMEMBERED_US = 30_000_000;
+
+    /** Another shard's word that the deadline has passed may come a little early by this shard's clock. */
+    private static final long OUT_OF_TIME_US = 100_000;
+
+    private final Tenure tenure;
+    private final Cells cells;
+    private final Map<String, Failure> failures = new HashMap<>();
+
+    /** A branch's votes in one cell, which are unlikely to come in the time that it has. */
+    record Doubt(String cell, String why, long likelyUs, long leftUs) {}
+
+    private record Failure(Doubt doubt, long atUs) {}
+
+    WideRounds(Tenure tenure, Cells cells) {
+        this.tenure = tenure;
+        this.cells = cells;
+    }
+
+    /** For a branch that is bound, and about to ask its devices. */
+    @Nullable
+    Progress objection(Branch branch) {
+        if (branch.holds.size() < FEWEST_DEVICES) {
+            return null;
+        }
+        Map<String, VotingTime> times = new LinkedHashMap<>();
+        Map<String, String> firstDevices = new HashMap<>();
+        for (Hold hold : branch.holds.values()) {
+            if (hold.device != null) {
+                times.computeIfAbsent(hold.device.getCell(), VotingTime::new).add(cells.path(hold.device), hold.senses);
+                firstDevices.putIfAbsent(hold.device.getCell(), hold.bag);
+            }
+        }
+        for (Map.Entry<String, VotingTime> cell : times.entrySet()) {
+            String why = whyNot(branch, cell.getKey(), cell.getValue());
+            if (why != null) {
+                return branch.failed(Reason.DEADLINE, requireNonNull(firstDevices.get(cell.getKey())), why);
+            }
+        }
+        return null;
+    }
+
+    void aborted(Branch branch) {
+        Doubt doubt = branch.doubt;
+        long deadlineUs = branch.requestedUs + branch.request.getLeftUs();
+        if (doubt != null && !branch.reachedGoal && tenure.steadyUs() >= deadlineUs - OUT_OF_TIME_US) {
+            failures.put(doubt.cell, new Failure(doubt, tenure.steadyUs()));
+        }
+    }
+
+    private @Nullable String whyNot(Branch branch, String cell, VotingTime time) {
+        long leftUs = branch.request.getLeftUs();
+        String impossible = time.whyImpossible(leftUs);
+        String unlikely = time.whyUnlikely(leftUs);
+        if (impossible != null || unlikely == null) {
+            return impossible;
+        }
+        branch.doubt = new Doubt(cell, unlikely, time.likelyUs(), leftUs);
+        Failure last = failures.get(cell);
+        boolean failedBefore = last != null
+                && tenure.steadyUs() - last.atUs < FAILURE_REMEMBERED_US
+                && time.likelyUs() >= last.doubt.likelyUs
+                && leftUs <= last.doubt.leftUs + OUT_OF_TIME_US;
+        return failedBefore ? unlikely : null;
+    }
+}

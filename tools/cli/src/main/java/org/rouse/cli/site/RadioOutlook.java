@@ -1,0 +1,79 @@
+package org.rouse.cli.site;
+
+import org.rouse.site.Device;
+import org.rouse.site.Point;
+import org.rouse.client.Status;
+import org.rouse.client.Rows;
+import org.rouse.rules.Priority;
+
+/**
+ * What the radio is unlikely to manage under a site, by the paths that the gateways have seen. A device that is new to
+ * its cell is taken to be as far away as the middle one of those that are there now.
+ */
+record RadioOutlook(List<Worry> tooSlowRules, List<Worry> crowdedCells) {
+    private static final int PAGE = 1_000;
+
+    record Worry(String name, String why) {}
+
+    /** The paths in one cell, by device, and the middle one of them. */
+    private record Paths(Map<String, RadioPath> known, RadioPath usual) {
+        static final Paths NONE = new Paths(Map.of(), RadioPath.getDefaultInstance());
+
+        static Paths of(Map<String, RadioPath> known) {
+            List<RadioPath> nearestFirst = known.values().stream()
+                    .sorted(Comparator.comparingLong(path -> VotingTime.likelyUs(path)))
+                    .toList();
+            return new Paths(known, nearestFirst.get(nearestFirst.size() / 2));
+        }
+    }
+
+    static RadioOutlook of(Site site, Status status, RouseClient client) {
+        List<Rule> rules = site.rules().stream().filter(rule -> rule.priority() == Priority.SAFETY).toList();
+        Map<String, Paths> paths = rules.isEmpty() || status.siteVersion() == 0 ? Map.of() : paths(client);
+        List<Worry> tooSlow = new ArrayList<>();
+        for (Rule rule : rules) {
+            Map<String, VotingTime> byCell = new TreeMap<>();
+            for (Device device : site.devicesOf(rule)) {
+                Paths cell = paths.getOrDefault(device.cell(), Paths.NONE);
+                byCell.computeIfAbsent(device.cell(), VotingTime::new)
+                        .add(
+                                cell.known.getOrDefault(device.name(), cell.usual),
+                                device.points().stream().allMatch(point -> point.role() == Point.Role.SENSOR));
+            }
+            byCell.values().stream()
+                    .map(time -> time.whyUnlikely(rule.deadline().toNanos() / 1000))
+                    .filter(Objects::nonNull)
+                    .forEach(why -> tooSlow.add(new Worry(rule.name(), why)));
+        }
+        return new RadioOutlook(
+                tooSlow,
+                status.buildings().stream()
+                        .flatMap(building -> building.alarms().stream())
+                        .filter(alarm -> alarm.kind().equals("crowded"))
+                        .map(alarm -> new Worry(alarm.subject(), alarm.text()))
+                        .distinct()
+                        .toList());
+    }
+
+    List<String> warnings() {
+        return Stream.concat(
+                        tooSlowRules.stream().map(rule -> "the safety rule " + rule.name + " is unlikely to commit: " + rule.why),
+                        crowdedCells.stream().map(cell -> cell.name + " is crowded: " + cell.why))
+                .toList();
+    }
+
+    private static Map<String, Paths> paths(RouseClient client) {
+        Map<String, Map<String, RadioPath>> byCell = new HashMap<>();
+        for (String after = ""; after != null; ) {
+            Rows<org.rouse.client.Device> page = client.devices(null, after, PAGE, null);
+            for (org.rouse.client.Device device : page.rows()) {
+                if (device.hops() > 0) {
+                    byCell.computeIfAbsent(device.cell(), any -> new HashMap<>())
+                            .put(device.name(), RadioPath.newBuilder().setHops(device.hops()).setLossPercent(device.lossPercent()).build());
+                }
+            }
+            after = page.more() ? page.rows().get(page.rows().size() - 1).name() : null;
+        }
+        return byCell.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, cell -> Paths.of(cell.getValue())));
+    }
+}
