@@ -1,5 +1,7 @@
 package org.rouse.messages;
 
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.RadioPath;
 import java.util.Locale;
 
 /**

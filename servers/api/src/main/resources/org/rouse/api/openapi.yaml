@@ -527,6 +527,8 @@ components:
         sampled_us: {$ref: "#/components/schemas/TimeUs"}
         locks: {type: integer, format: int64}
         pending: {type: integer, format: int64}
+        hops: {type: integer, format: int64, description: As its gateway has seen them. Zero until it has.}
+        loss_percent: {type: integer, format: int64, description: On each hop.}
         outputs: {type: array, description: "Each actuator at its hold in force, or else at its tuple.", items: {type: array, items: {}}}
         holds: {type: array, items: {$ref: "#/components/schemas/HoldRow"}}
     Holds:

@@ -1,5 +1,7 @@
 package org.rouse.shard.cells;
 
+import java.util.HashMap;
+import org.rouse.messages.proto.RadioPath;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,5 +1,6 @@
 package org.rouse.shard.cells;
 
+import org.rouse.messages.proto.RadioPath;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,5 +1,22 @@
 package org.rouse.shard.clients;
 
+import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.CellRow;
+import org.rouse.shard.cells.Cells;
+import org.rouse.shard.home.ChannelTurns;
+import java.util.Collection;
+import org.rouse.messages.proto.DeviceSpec;
+import java.util.HashMap;
+import org.rouse.rules.Limits;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.SafetyRule;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.messages.VotingTime;
+import static java.util.Objects.requireNonNullElse;
 /** The alarms that say beforehand what the radio will not manage: a {@code safety} rule's deadline, or a cell's work. */
 final class RadioAlarms {
     private static final double CROWDED_USE = 0.85;

@@ -1,5 +1,23 @@
 package org.rouse.shard.home;
 
+import java.util.ArrayList;
+import org.rouse.shard.cells.Cells;
+import java.util.Comparator;
+import org.rouse.messages.proto.DeviceSpec;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rouse.shard.proto.Progress;
+import org.rouse.messages.proto.Reason;
+import java.util.Set;
+import org.rouse.shard.leading.Tenure;
+import java.util.TreeSet;
+import org.rouse.messages.proto.Urgency;
+import org.rouse.messages.VotingTime;
+import static java.util.Objects.requireNonNull;
 /**
  * Starts only as many rounds in a cell as its channel can finish soon. The other transactions wait here and hold nothing,
  * so no vote ages and no device stays locked meanwhile. One that has waited too long to finish is shed before it costs a frame.

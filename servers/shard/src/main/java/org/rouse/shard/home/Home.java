@@ -1,5 +1,6 @@
 package org.rouse.shard.home;
 
+import org.rouse.shard.cells.Cells;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

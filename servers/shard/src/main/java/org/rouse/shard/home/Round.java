@@ -1,5 +1,6 @@
 package org.rouse.shard.home;
 
+import org.rouse.messages.VotingTime;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -34,8 +35,8 @@ import org.rouse.shard.state.Ops;
  * could have committed the round.
  */
 final class Round {
-    /** The promise is two seconds from the reading to the commit, which leaves this much for the log. */
-    private static final long OLDEST_VOTE_US = 1_800_000;
+    
+    
 
     private static final long FOR_LATE_STEPS_US = 200_000;
     private static final long LEAST_VOTE_AGE_US = 300_000;
@@ -145,14 +146,18 @@ final class Round {
     void tick() {
         long nowUs = tenure.steadyUs();
         for (Share share : shares.values()) {
-            if (share.awaited && !isHome(share.building) && nowUs - REPEAT_AFTER_US >= share.sentUs) {
-                if (nowUs - share.heardUs >= SILENT_AFTER_US) {
+            if (!share.awaited || isHome(share.building) || nowUs - REPEAT_AFTER_US < share.sentUs) {
+                continue;
+            }
+            long repeatAfterUs = REPEAT_AFTER_US + home.peers.answerUs(share.building);
+            if (nowUs - share.sentUs >= repeatAfterUs) {
+                if (nowUs - share.heardUs >= SILENT_AFTER_US + 3 * (repeatAfterUs - REPEAT_AFTER_US)) {
                     home.peers.suspect(share.building);
                     stop(silence(share.building), -1);
                     return;
                 }
                 PeerMessage.Builder again = PeerMessage.newBuilder().setAdvance(share.request);
-                if (share.heardUs <= share.sentUs && nowUs - share.heardUs > 2 * REPEAT_AFTER_US) {
+                if (share.heardUs <= share.sentUs && nowUs - share.heardUs > 2 * repeatAfterUs) {
                     home.peers.sendAgain(share.building, again);
                 } else {
                     home.peers.send(share.building, again);
@@ -215,6 +220,7 @@ final class Round {
 
     private void done(Share share, Progress progress) {
         share.awaited = false;
+if (isHome(share.building) && share.request.getGoal() == Advance.Goal.VOTE) { home.turns.leave(transaction); }
         share.tripUs = Math.max(0, tenure.steadyUs() - share.requestedUs - progress.getTookUs());
         if (share.step >= 0) {
             if (share.request.getGoal() != Advance.Goal.REHEARSE) {
@@ -289,7 +295,7 @@ final class Round {
     private long oldestVoteUs() {
         boolean beforeLateSteps =
                 nextStep == script.early() && nextStep < script.steps().size();
-        return OLDEST_VOTE_US
+        return VotingTime.OLDEST_VOTE_US
                 - (beforeLateSteps ? FOR_LATE_STEPS_US : 0)
                 - Math.min(tenure.log().lagUs(), MOST_FOR_A_SLOW_LOG_US);
     }

@@ -63,7 +63,14 @@ public final class Peers {
         return !members.apply(building).isEmpty();
     }
 
-    public void send(String building, PeerMessage.Builder builder) {
+    /** How long the network may take over a message to the shard and its answer, as lately measured. */
+public long answerUs(String building) {
+ long worstUs = 0;
+ for (String node : members.apply(building)) { worstUs = Math.max(worstUs, transport.delays(node).answerUs()); }
+ return worstUs;
+}
+
+public void send(String building, PeerMessage.Builder builder) {
         PeerMessage message = builder.build();
         if (building.equals(tenure.building())) {
             tenure.agenda().soon(() -> receiver.accept(building, message));

@@ -51,6 +51,8 @@ final class Branch {
     /** Whether the log has been given its ops with the numbers that they have now. */
     boolean promised;
 
+int unloggedPromises;
+
     /** It has had its turn at long searches, and keeps it for its later lines. */
     boolean searchesLong;
     /** Set once the branch is of no more use. A prepared one keeps its holds until its home concludes it. */

@@ -67,12 +67,21 @@ final class Orders {
     }
 
     void commit(DeviceSpec device, long number, Effort effort) {
-        Commit.Builder commit = Commit.newBuilder().setNumber(number).setEffort(effort);
-        PendingPart part = tenure.state().device(device.getName()).pending().get(number);
-        if (part != null && part.hasValue()) {
-            commit.setValue(part.getValue());
-        }
-        afterCommit(device, ShardItem.newBuilder().setCommit(commit));
+        afterCommit(device, commitItem(device, number, effort));
+    }
+
+    /**
+     * The home's log has the decision and this one has the promise, so the device need not wait for this log to have the
+     * decision too. The second copy is for a session that opens meanwhile.
+     */
+    void commitAsHomeHas(DeviceSpec device, long number, Effort effort) {
+        send(device, commitItem(device, number, effort));
+        ShardItem.Builder again = commitItem(device, number, effort).setFloor(holds.floor(device.getName()));
+        tenure.log().afterCommit(() -> {
+            if (tenure.state().device(device.getName()).pending().containsKey(number)) {
+                send(device, again);
+            }
+        });
     }
 
     void commitAgain(DeviceSpec device, PendingPart part) {
@@ -168,15 +177,26 @@ final class Orders {
         };
     }
 
+    private ShardItem.Builder commitItem(DeviceSpec device, long number, Effort effort) {
+        Commit.Builder commit = Commit.newBuilder().setNumber(number).setEffort(effort);
+        PendingPart part = tenure.state().device(device.getName()).pending().get(number);
+        if (part != null && part.hasValue()) {
+            commit.setValue(part.getValue());
+        }
+        return ShardItem.newBuilder().setCommit(commit);
+    }
+
     private void afterCommit(DeviceSpec device, ShardItem.Builder item) {
         item.setFloor(holds.floor(device.getName()));
-        tenure.log().afterCommit(() -> {
-            if (item.hasCommit()) {
-                tenure.trace().toldToCommit(device.getName(), item.getCommit().getNumber());
-            } else if (item.hasRelease()) {
-                tenure.trace().released(device.getName(), item.getRelease());
-            }
-            cells.send(device, item);
-        });
+        tenure.log().afterCommit(() -> send(device, item));
+    }
+
+    private void send(DeviceSpec device, ShardItem.Builder item) {
+        if (item.hasCommit()) {
+            tenure.trace().toldToCommit(device.getName(), item.getCommit().getNumber());
+        } else if (item.hasRelease()) {
+            tenure.trace().released(device.getName(), item.getRelease());
+        }
+        cells.send(device, item);
     }
 }

@@ -57,6 +57,7 @@ public final class Participant {
     private final Admission admission;
     private final SharedVotes sharing;
     private final Canvasser canvasser;
+private final WideRounds wideRounds;
     private final Devices devices;
     private final Sweeps sweeps;
     private final Map<TxnId, Branch> branches = new LinkedHashMap<>();
@@ -69,6 +70,7 @@ public final class Participant {
         orders = new Orders(tenure, cells, holds);
         reach = new Reach(tenure, cells, orders);
         searches = new Searches(tenure, holds);
+wideRounds = new WideRounds(tenure, cells);
         admission = new Admission(
                 tenure,
                 holds,
@@ -149,8 +151,7 @@ public final class Participant {
             } else {
                 admission.admit(branch);
             }
-        } else if (branch.reachedGoal) {
-            reportDone(branch);
+        } else if (branch.reachedGoal && branch.unloggedPromises == 0) { reportDone(branch);
         } else {
             tell(branch.working());
         }
@@ -218,7 +219,9 @@ public final class Participant {
     }
 
     private void pursueGoal(Branch branch) {
-        if (branch.wantsVotes()) {
+Progress tooWide = branch.wantsVotes() ? wideRounds.objection(branch) : null;
+if (tooWide != null) { stop(branch, tooWide); return; }
+if (branch.wantsVotes()) {
             List<Hold> unasked = new ArrayList<>();
             for (Hold hold : branch.holds.values()) {
                 if (!hold.sealed) {
@@ -245,6 +248,8 @@ public final class Participant {
             branch.prepared = true;
             branch.promised = true;
             tenure.log().record(Fact.newBuilder().setPrepared(branch.promise()));
+branch.unloggedPromises++;
+tenure.log().afterCommit(() -> branch.unloggedPromises--);
         }
         branch.reachedGoal = true;
         reportDone(branch);
@@ -253,9 +258,9 @@ public final class Participant {
     private void reportDone(Branch branch) {
         Progress.Builder done = branch.done(tenure.steadyUs())
                 .setFeedCursor(tenure.state().shelves().feed().cursor());
-        if (branch.prepared) {
-            done.addAllOps(branch.ops());
-            tenure.log().afterCommit(() -> tell(done.build()));
+        if (branch.prepared && branch.unloggedPromises == 0) {
+ tell(done.addAllOps(branch.ops()).build());
+} else if (branch.prepared) { done.addAllOps(branch.ops()); tenure.log().afterCommit(() -> tell(done.build()));
             if (branch.request.getWidth() == 0 || !branch.successors.isEmpty()) {
                 tenure.log().hurry();
             }
@@ -298,7 +303,8 @@ public final class Participant {
         ArrayDeque<Branch> doomed = new ArrayDeque<>(List.of(first));
         while (!doomed.isEmpty()) {
             Branch branch = doomed.remove();
-            resolve(branch, false);
+            wideRounds.aborted(branch);
+resolve(branch, false);
             branch.predecessors.forEach(predecessor -> predecessor.successors.remove(branch));
             for (Branch successor : branch.successors) {
                 if (!successor.restsOn.contains(branch)) {
@@ -337,7 +343,8 @@ public final class Participant {
             }
             if (hold.part != null && commit && hold.writes) {
                 holds.remove(hold.part);
-                orders.commit(hold.part.device, hold.number(), Orders.effort(branch));
+                if (branch.prepared) { orders.commitAsHomeHas(hold.part.device, hold.number(), Orders.effort(branch)); }
+else { orders.commit(hold.part.device, hold.number(), Orders.effort(branch)); }
             } else if (hold.part != null) {
                 sharing.leave(hold, !commit);
             }

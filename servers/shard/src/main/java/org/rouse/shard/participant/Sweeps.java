@@ -70,7 +70,7 @@ public final class Sweeps {
                                         .setTxn(branch.txn)
                                         .setRound(branch.round)
                                         .setToken(branch.token)));
-                if (nowUs - branch.heardUs >= ABANDON_AFTER_US) {
+                if (nowUs - branch.heardUs >= ABANDON_AFTER_US + 2 * peers.answerUs(branch.txn.getHome())) {
                     stop.accept(branch, branch.lost("", "its home went quiet"));
                 }
             }

@@ -14,6 +14,7 @@ import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.RouseClient;
+import org.rouse.client.Status;
 import org.rouse.site.Site;
 import org.rouse.site.SiteDifference;
 import org.rouse.site.SiteFiles;
@@ -36,18 +37,20 @@ public final class PlanCommand implements Callable<Integer> {
     @Mixin
     private Output output;
 
-    private record Plan(long base, SiteDifference difference, Upheaval upheaval, Forecast forecast) {}
+    private record Plan(long base, SiteDifference difference, Upheaval upheaval, Forecast forecast, RadioOutlook radio) {}
 
     @Override
     public Integer call() throws IOException {
         Site site = SiteLoader.load(SiteFiles.read(folder), ForkJoinPool.commonPool());
         site.warnings().forEach(warning -> output.progress("warning: " + warning));
         RouseClient client = cluster.client();
-        long base = client.status().siteVersion();
+        Status status = client.status();
+long base = status.siteVersion();
         Site inForce = base == 0 ? null : SiteLoader.loadStored(SiteFiles.of(client.source(base)));
         SiteDifference difference = SiteDifference.of(inForce, site);
         Upheaval upheaval = inForce == null ? Upheaval.NONE : Upheaval.of(inForce, site, client);
-        Plan plan = new Plan(base, difference, upheaval, Forecast.of(site, difference, client));
+        Plan plan = new Plan(base, difference, upheaval, Forecast.of(site, difference, client), RadioOutlook.of(site, status, client));
+plan.radio.warnings().forEach(warning -> output.progress("warning: " + warning));
         output.result(plan, () -> text(plan));
         return Exit.FINE;
     }

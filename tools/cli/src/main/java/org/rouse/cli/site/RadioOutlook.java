@@ -1,5 +1,19 @@
 package org.rouse.cli.site;
 
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.rouse.messages.proto.RadioPath;
+import org.rouse.client.RouseClient;
+import org.rouse.rules.Rule;
+import org.rouse.site.Site;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import org.rouse.messages.VotingTime;
 import org.rouse.site.Device;
 import org.rouse.site.Point;
 import org.rouse.client.Status;

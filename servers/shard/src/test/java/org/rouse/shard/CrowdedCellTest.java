@@ -1,0 +1,158 @@
+package org.rouse.shard;
+
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.GatewayItem;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.ShardRequest;
+import java.util.stream.Stream;
+import org.rouse.messages.proto.Submit;
+import org.junit.jupiter.api.Test;
+import org.rouse.messages.proto.Urgency;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.messages.proto.Outcome.ABORTED;
+import static org.rouse.messages.proto.Outcome.COMMITTED;
+import static org.rouse.messages.proto.Outcome.REFUSED;
+import static org.rouse.shard.TestCampus.decision;
+
+import org.rouse.messages.proto.RadioPath;
+
+/** A cell of 200 dampers and 200 thermometers, each three hops away at a fifth lost on each. */
+class CrowdedCellTest {
+    private static final int CROWD = 200;
+    private static final String ALL_DAMPERS = "put a/damper-* (\"v\", 1)";
+
+    private final TestCampus campus = new TestCampus(0, CROWD);
+    private final TestGateway gateway = campus.gateway("a");
+    private int keys;
+
+    CrowdedCellTest() {
+        for (int index = 0; index < CROWD; index++) {
+            for (String device : List.of("a/damper-" + index, "a/temp-" + index)) {
+                gateway.send(device, GatewayItem.newBuilder().setPath(RadioPath.newBuilder().setHops(3).setLossPercent(20)));
+            }
+            gateway.sample("a/temp-" + index, 20);
+        }
+        campus.pass(10);
+        gateway.told.clear();
+    }
+
+    @Test
+    void aBurstIsPutToTheVoteAFewAtATimeAndAllOfItCommits() {
+        List<List<ShardReply>> replies = burst(Urgency.NORMAL);
+        campus.pass(10);
+        assertThat(prepared()).hasSizeBetween(4, 40);
+
+        campus.pass(2_000);
+        assertThat(replies).allMatch(reply -> decision(reply).getOutcome() == COMMITTED);
+    }
+
+    @Test
+    void safetyDoesNotWaitAndComfortWaitsLongest() {
+        List<List<ShardReply>> comfort = burst(Urgency.COMFORT);
+        List<ShardReply> normal = submit("put a/lamp (\"v\", 1)", Urgency.NORMAL, 5_000);
+        submit("put a/fan (\"v\", 1)", Urgency.SAFETY, 5_000);
+        campus.pass(10);
+        assertThat(prepared()).contains("a/fan").doesNotContain("a/lamp");
+
+        campus.pass(60);
+        assertThat(decision(normal).getOutcome()).isEqualTo(COMMITTED);
+        assertThat(comfort.get(CROWD - 1)).isEmpty();
+    }
+
+    @Test
+    void whatGetsNoTurnInTimeIsRefusedWithoutWakingAnybodyAndTheCellIsNamed() {
+        muteDampers();
+        List<List<ShardReply>> replies = burst(Urgency.NORMAL);
+        campus.pass(4_100);
+
+        Decision last = decision(replies.get(CROWD - 1));
+        assertThat(last.getOutcome()).isEqualTo(REFUSED);
+        assertThat(last.getReason()).isEqualTo(Reason.OVERLOAD);
+        assertThat(last.getDetail()).contains("a/gw", "another gateway");
+        assertThat(prepared()).doesNotContain("a/damper-" + (CROWD - 1));
+        campus.pass(5_000);
+        assertThat(campus.alarms("a")).contains("crowded a/gw");
+        campus.pass(305_000);
+        assertThat(campus.alarms("a")).doesNotContain("crowded a/gw");
+    }
+
+    @Test
+    void votesThatCannotFitTheDeadlineAreNotAskedFor() {
+        List<ShardReply> reply = submit(ALL_DAMPERS, Urgency.SAFETY, 2_000);
+        campus.pass(10);
+
+        assertThat(decision(reply).getOutcome()).isEqualTo(ABORTED);
+        assertThat(decision(reply).getDetail()).contains("200 devices in the cell a/gw", "at least 2.1 s", "lengthen the deadline");
+        assertThat(gateway.told).isEmpty();
+    }
+
+    @Test
+    void norAreMoreSensorsThanCanVoteWithinTwoSecondsWhateverTheDeadline() {
+        List<ShardReply> reply = submit("rd all a/temp-* (\"v\", < 30)", Urgency.NORMAL, 25_000);
+        campus.pass(10);
+
+        assertThat(decision(reply).getDetail()).contains("200 sensors in the cell a/gw", "another gateway");
+        assertThat(gateway.told).isEmpty();
+    }
+
+    @Test
+    void aRoundThatIsOnlyUnlikelyToFitIsTriedAndAfterItFailsIsNotTriedForAWhile() {
+        muteDampers();
+        List<ShardReply> first = submit(ALL_DAMPERS, Urgency.SAFETY, 3_000);
+        campus.pass(3_100);
+        assertThat(prepared()).hasSize(CROWD);
+        assertThat(decision(first).getReason()).isEqualTo(Reason.DEADLINE);
+        assertThat(decision(first).getDetail()).contains("about 4.0 s");
+
+        gateway.mute.clear();
+        List<ShardReply> second = submit(ALL_DAMPERS, Urgency.SAFETY, 3_000);
+        List<ShardReply> longer = submit(ALL_DAMPERS, Urgency.SAFETY, 3_500);
+        campus.pass(30_000);
+        List<ShardReply> later = submit(ALL_DAMPERS, Urgency.SAFETY, 3_000);
+        campus.pass(100);
+
+        assertThat(Stream.of(second, longer, later).map(reply -> decision(reply).getOutcome()))
+                .containsExactly(ABORTED, COMMITTED, COMMITTED);
+    }
+
+    @Test
+    void aWideRoundAsksItsSensorOnceMoreAndBeforeItsLastVoteIsIn() {
+        muteDampers();
+        List<ShardReply> reply = submit("rd a/temp-0 (\"v\", < 30); " + ALL_DAMPERS, Urgency.SAFETY, 10_000);
+        for (int index = 0; index < CROWD - 1; index++) {
+            gateway.mute.remove("a/damper-" + index);
+            campus.pass(25);
+        }
+        assertThat(prepared()).filteredOn("a/temp-0"::equals).hasSize(2);
+
+        gateway.mute.clear();
+        campus.pass(30);
+        assertThat(decision(reply).getOutcome()).isEqualTo(COMMITTED);
+        assertThat(prepared()).hasSize(CROWD + 2);
+    }
+
+    private void muteDampers() {
+        IntStream.range(0, CROWD).forEach(index -> gateway.mute.add("a/damper-" + index));
+    }
+
+    private List<List<ShardReply>> burst(Urgency urgency) {
+        return IntStream.range(0, CROWD)
+                .mapToObj(index -> submit("put a/damper-" + index + " (\"v\", 1)", urgency, 5_000))
+                .toList();
+    }
+
+    private List<ShardReply> submit(String lines, Urgency urgency, int deadlineMs) {
+        Submit.Builder submit = Submit.newBuilder().setKey("k" + ++keys).setLines(lines).setUrgency(urgency).setDeadlineMs(deadlineMs);
+        return campus.ask("a", ShardRequest.newBuilder().setSubmit(submit));
+    }
+
+    private List<String> prepared() {
+        return gateway.told.stream()
+                .filter(told -> told.startsWith("prepare "))
+                .map(told -> told.substring("prepare ".length()))
+                .toList();
+    }
+}

@@ -1,0 +1,45 @@
+package org.rouse.shard;
+
+import java.util.List;
+import org.rouse.messages.proto.ShardReply;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.messages.proto.Outcome.COMMITTED;
+import static org.rouse.shard.TestCampus.decision;
+
+/** What goes on, and what waits, while a log takes long to commit. */
+class SlowLogTest {
+    private static final String BOTH_FANS = "put a/fan (\"v\", 1); put b/fan (\"v\", 1)";
+
+    private final TestCampus campus = new TestCampus();
+
+    @Test
+    void anotherShardsDeviceActsOnceTheHomeHasTheDecision() {
+        campus.gateway("a").mute.add("a/fan");
+        campus.submit(BOTH_FANS);
+        campus.pass(100);
+        campus.log("b").stalled = true;
+
+        campus.gateway("a").mute.clear();
+        campus.pass(50);
+
+        assertThat(campus.gateway("b").told).contains("commit b/fan");
+    }
+
+    @Test
+    void aShardThatWaitsForItsLogIsNotTakenForSilent() {
+        campus.gateway("b").mute.add("b/fan");
+        List<ShardReply> reply = campus.submit(BOTH_FANS);
+        campus.pass(100);
+        campus.log("b").stalled = true;
+        campus.gateway("b").mute.clear();
+        campus.pass(900);
+        assertThat(reply).isEmpty();
+
+        campus.log("b").stalled = false;
+        campus.pass(20);
+
+        assertThat(decision(reply).getOutcome()).isEqualTo(COMMITTED);
+        assertThat(campus.gateway("a").told).containsOnlyOnce("prepare a/fan");
+    }
+}
