@@ -105,7 +105,7 @@ class CrowdedCellTest {
         campus.pass(3_100);
         assertThat(prepared()).hasSize(CROWD);
         assertThat(decision(first).getReason()).isEqualTo(Reason.DEADLINE);
-        assertThat(decision(first).getDetail()).contains("about 4.0 s");
+        assertThat(decision(first).getDetail()).contains("about 3.9 s");
 
         gateway.mute.clear();
         List<ShardReply> second = submit(ALL_DAMPERS, Urgency.SAFETY, 3_000);

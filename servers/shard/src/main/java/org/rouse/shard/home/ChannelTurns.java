@@ -1,5 +1,6 @@
 package org.rouse.shard.home;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import org.rouse.shard.cells.Cells;
 import java.util.Comparator;
@@ -22,8 +23,9 @@ import static java.util.Objects.requireNonNull;
  * Starts only as many rounds in a cell as its channel can finish soon. The other transactions wait here and hold nothing,
  * so no vote ages and no device stays locked meanwhile. One that has waited too long to finish is shed before it costs a frame.
  *
- * <p>A transaction takes its turn in the cell of its last device in this building. {@code safety} transactions and
- * follow-ups never wait, but their rounds count.
+ * <p>A transaction takes its turn in the cell of its last device in this building. A device that is being asked
+ * already does not count, since one frame or one vote then serves both. {@code safety} transactions and follow-ups never
+ * wait, but their rounds count.
  */
 public final class ChannelTurns {
     /** The channel time that the votes of the rounds under way may need. One round counts for half of it at most. */
@@ -39,6 +41,7 @@ public final class ChannelTurns {
 
     private final Tenure tenure;
     private final Cells cells;
+private final Predicate<String> isBeingAsked;
     private final Map<String, Channel> channels = new LinkedHashMap<>();
     private final Map<Transaction, Turn> turns = new HashMap<>();
 
@@ -71,7 +74,8 @@ public final class ChannelTurns {
         }
     }
 
-    ChannelTurns(Tenure tenure, Cells cells) {
+    ChannelTurns(Tenure tenure, Cells cells, Predicate<String> isBeingAsked) {
+this.isBeingAsked = isBeingAsked;
         this.tenure = tenure;
         this.cells = cells;
     }
@@ -139,7 +143,7 @@ public final class ChannelTurns {
         long costUs = 0;
         for (int index = script.homeBags().size() - 1; index >= 0 && costUs < MOST_UNDER_WAY_US / 2; index--) {
             DeviceSpec device = tenure.plan().devices().get(script.homeBags().get(index));
-            if (device != null && (last == null || last.getCell().equals(device.getCell()))) {
+            if (device != null && (last == null || last.getCell().equals(device.getCell())) && !isBeingAsked.test(device.getName())) {
                 last = last == null ? device : last;
                 costUs += VotingTime.likelyUs(cells.path(device));
             }

@@ -27,7 +27,7 @@ final ChannelTurns turns;
     private long counter;
 
     public Home(Tenure tenure, Peers peers, Participant participant, Cells cells) {
-turns = new ChannelTurns(tenure, cells);
+turns = new ChannelTurns(tenure, cells, participant::isBeingAsked);
         this.tenure = tenure;
         this.peers = peers;
         this.participant = participant;

@@ -184,7 +184,9 @@ wideRounds = new WideRounds(tenure, cells);
         return holds.allOn(bag).stream().map(hold -> hold.branch.txn).toList();
     }
 
-    public Stream<LockRow> locks() {
+    public boolean isBeingAsked(String device) { return !holds.parts(device).isEmpty(); }
+
+public Stream<LockRow> locks() {
         return branches.values().stream().flatMap(Locks::of);
     }
 
