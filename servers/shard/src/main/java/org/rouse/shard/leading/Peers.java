@@ -137,7 +137,7 @@ public void send(String building, PeerMessage.Builder builder) {
                 .build()
                 .toByteArray();
         peer.outbox.clear();
-        if (peer.leader != null && transport.isGone(peer.leader)) {
+        if (peer.leader != null && (transport.isGone(peer.leader) || transport.isSilent(peer.leader))) {
             peer.leader = null;
         }
         for (String node : peer.leader != null && !peer.seeksUs ? List.of(peer.leader) : members.apply(building)) {
