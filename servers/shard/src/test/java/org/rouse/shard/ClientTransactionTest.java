@@ -326,4 +326,27 @@ class ClientTransactionTest {
                 .getParts(0)
                 .getState();
     }
+
+    @Test
+    void aLateTupleThatWasTakenDuringTwoRoundsOfVotesIsHeldThroughTheThird() {
+        TestGateway radio = campus.gateway("a");
+        radio.mute.add("a/fan");
+        campus.submit("put a/fan (\"v\", 1); get a/tokens (\"t\"); put a/tokens (\"t\")");
+        for (int round = 1; round <= 2; round++) {
+            campus.pass(50);
+            List<ShardReply> taker = campus.submit("get a/tokens (\"t\")");
+            campus.pass(50);
+            assertThat(decision(taker).getOutcome()).isEqualTo(Outcome.COMMITTED);
+            radio.mute.clear();
+            campus.pass(50);
+            radio.mute.add("a/fan");
+            campus.submit("put a/tokens (\"t\")");
+        }
+        campus.pass(50);
+
+        List<ShardReply> taker = campus.submit("k", "get a/tokens (\"t\")", Urgency.COMFORT);
+        campus.pass(50);
+
+        assertThat(taker).isEmpty();
+    }
 }

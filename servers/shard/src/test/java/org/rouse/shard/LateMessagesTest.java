@@ -62,7 +62,20 @@ class LateMessagesTest {
         assertThat(heard).map(Progress::getStatus).containsExactly(Progress.Status.LOST);
     }
 
-    private static TxnId id(int txn) {
+    @Test
+void aTakerThatPassedByTheTupleOfAFiringWhoseAbortCameLateLetsGoWithIt() {
+ campus.submit("put a/store (1); put a/store (2)");
+ campus.pass(10);
+ say(request(1, 1, Advance.Goal.VOTE).setLines("get a/store (?job)"));
+ say(request(2, 1, Advance.Goal.BIND).setLines("get a/store (?job)"));
+ heard.clear();
+
+ abort(1);
+
+ assertThat(heard).map(Progress::getStatus).containsExactly(Progress.Status.LOST);
+}
+
+private static TxnId id(int txn) {
         return TxnId.newBuilder().setHome("c").setTerm(1).setCounter(txn).build();
     }
 
