@@ -1,8 +1,8 @@
 package org.rouse.messages;
 
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.RadioPath;
-import java.util.Locale;
 
 /**
  * How long one cell's channel needs to carry the votes of some devices. The least time counts only the shortest frames

@@ -261,7 +261,7 @@ final class Leader {
         healthBag.tick();
         participant.tick();
         home.tick();
-health.tick();
+        health.tick();
         followUps.tick();
         holdEndings.tick();
         feeds.tick();

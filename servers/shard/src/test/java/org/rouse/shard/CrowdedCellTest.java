@@ -1,23 +1,23 @@
 package org.rouse.shard;
 
-import org.rouse.messages.proto.Decision;
-import org.rouse.messages.proto.GatewayItem;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.rouse.messages.proto.Reason;
-import org.rouse.messages.proto.ShardReply;
-import org.rouse.messages.proto.ShardRequest;
-import java.util.stream.Stream;
-import org.rouse.messages.proto.Submit;
-import org.junit.jupiter.api.Test;
-import org.rouse.messages.proto.Urgency;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Outcome.ABORTED;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 import static org.rouse.messages.proto.Outcome.REFUSED;
 import static org.rouse.shard.TestCampus.decision;
 
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.RadioPath;
+import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Submit;
+import org.rouse.messages.proto.Urgency;
 
 /** A cell of 200 dampers and 200 thermometers, each three hops away at a fifth lost on each. */
 class CrowdedCellTest {
@@ -31,7 +31,10 @@ class CrowdedCellTest {
     CrowdedCellTest() {
         for (int index = 0; index < CROWD; index++) {
             for (String device : List.of("a/damper-" + index, "a/temp-" + index)) {
-                gateway.send(device, GatewayItem.newBuilder().setPath(RadioPath.newBuilder().setHops(3).setLossPercent(20)));
+                gateway.send(
+                        device,
+                        GatewayItem.newBuilder()
+                                .setPath(RadioPath.newBuilder().setHops(3).setLossPercent(20)));
             }
             gateway.sample("a/temp-" + index, 20);
         }
@@ -85,7 +88,8 @@ class CrowdedCellTest {
         campus.pass(10);
 
         assertThat(decision(reply).getOutcome()).isEqualTo(ABORTED);
-        assertThat(decision(reply).getDetail()).contains("200 devices in the cell a/gw", "at least 2.1 s", "lengthen the deadline");
+        assertThat(decision(reply).getDetail())
+                .contains("200 devices in the cell a/gw", "at least 2.1 s", "lengthen the deadline");
         assertThat(gateway.told).isEmpty();
     }
 
@@ -145,7 +149,11 @@ class CrowdedCellTest {
     }
 
     private List<ShardReply> submit(String lines, Urgency urgency, int deadlineMs) {
-        Submit.Builder submit = Submit.newBuilder().setKey("k" + ++keys).setLines(lines).setUrgency(urgency).setDeadlineMs(deadlineMs);
+        Submit.Builder submit = Submit.newBuilder()
+                .setKey("k" + ++keys)
+                .setLines(lines)
+                .setUrgency(urgency)
+                .setDeadlineMs(deadlineMs);
         return campus.ask("a", ShardRequest.newBuilder().setSubmit(submit));
     }
 

@@ -63,19 +63,19 @@ class LateMessagesTest {
     }
 
     @Test
-void aTakerThatPassedByTheTupleOfAFiringWhoseAbortCameLateLetsGoWithIt() {
- campus.submit("put a/store (1); put a/store (2)");
- campus.pass(10);
- say(request(1, 1, Advance.Goal.VOTE).setLines("get a/store (?job)"));
- say(request(2, 1, Advance.Goal.BIND).setLines("get a/store (?job)"));
- heard.clear();
+    void aTakerThatPassedByTheTupleOfAFiringWhoseAbortCameLateLetsGoWithIt() {
+        campus.submit("put a/store (1); put a/store (2)");
+        campus.pass(10);
+        say(request(1, 1, Advance.Goal.VOTE).setLines("get a/store (?job)"));
+        say(request(2, 1, Advance.Goal.BIND).setLines("get a/store (?job)"));
+        heard.clear();
 
- abort(1);
+        abort(1);
 
- assertThat(heard).map(Progress::getStatus).containsExactly(Progress.Status.LOST);
-}
+        assertThat(heard).map(Progress::getStatus).containsExactly(Progress.Status.LOST);
+    }
 
-private static TxnId id(int txn) {
+    private static TxnId id(int txn) {
         return TxnId.newBuilder().setHome("c").setTerm(1).setCounter(txn).build();
     }
 

@@ -1,11 +1,12 @@
 package org.rouse.shard;
 
-import java.util.List;
-import org.rouse.messages.proto.ShardReply;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 import static org.rouse.shard.TestCampus.decision;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.rouse.messages.proto.ShardReply;
 
 /** What goes on, and what waits, while a log takes long to commit. */
 class SlowLogTest {

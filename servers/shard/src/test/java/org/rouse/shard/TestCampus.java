@@ -52,18 +52,20 @@ final class TestCampus implements ShardHost {
     private final Map<String, TestGateway> gateways = new HashMap<>();
     Heap heap = Heap.of(Long.MAX_VALUE);
     private final int crowd;
-private int keys;
+    private int keys;
     private int version;
 
     TestCampus(String... rules) {
         this(0, rules);
     }
 
-    TestCampus(long wallUs, String... rules) { this(wallUs, 0, rules); }
+    TestCampus(long wallUs, String... rules) {
+        this(wallUs, 0, rules);
+    }
 
-/** Each building also has so many devices {@code damper-N} and as many {@code temp-N}. */
-TestCampus(long wallUs, int crowd, String... rules) {
-this.crowd = crowd;
+    /** Each building also has so many devices {@code damper-N} and as many {@code temp-N}. */
+    TestCampus(long wallUs, int crowd, String... rules) {
+        this.crowd = crowd;
         clock = new VirtualClock(wallUs);
         for (String building : List.of("a", "b")) {
             logs.put(building, new TestLog(this, building));
@@ -217,10 +219,13 @@ this.crowd = crowd;
                 PointSpec.newBuilder().setRole(PointSpec.Role.ACTUATOR).setInitial(zero));
         device(plan, "slot", PointSpec.newBuilder().setRole(PointSpec.Role.SLOT).setInitial(zero));
         for (int index = 0; index < crowd; index++) {
- device(plan, "damper-" + index, PointSpec.newBuilder().setRole(PointSpec.Role.ACTUATOR).setInitial(zero));
- device(plan, "temp-" + index, PointSpec.newBuilder().setRole(PointSpec.Role.SENSOR));
-}
-for (String text : rules) {
+            device(
+                    plan,
+                    "damper-" + index,
+                    PointSpec.newBuilder().setRole(PointSpec.Role.ACTUATOR).setInitial(zero));
+            device(plan, "temp-" + index, PointSpec.newBuilder().setRole(PointSpec.Role.SENSOR));
+        }
+        for (String text : rules) {
             Rule rule = RuleText.parseRule(text);
             if (building.equals(rule.home())) {
                 plan.addRules(RuleText.print(rule));

@@ -87,11 +87,7 @@ class DailyWorkTest {
 
     @Test
     void aChangeIsPlannedAppliedOnItsBaseAndRolledBack(@TempDir Path site) throws IOException, InterruptedException {
-        for (Map.Entry<String, String> file :
-                SiteFiles.read(Path.of(after("  site "))).files().entrySet()) {
-            Files.createDirectories(site.resolve(file.getKey()).getParent());
-            Files.writeString(site.resolve(file.getKey()), file.getValue());
-        }
+        copyTheDemosSite(site);
         Files.writeString(site.resolve("rules/extra.rules"), """
                 rule now
                 when
@@ -120,6 +116,28 @@ class DailyWorkTest {
         assertThat(rouse("rollback").out()).contains("Version 3", "version 1");
         assertThat(rouse("rollback", "--list").out()).contains("a trial", "back to version 1");
         assertThat(rouse("why", "now").code()).isNotZero();
+    }
+
+    @Test
+    void planWarnsOfASafetyRuleWhoseVotesCannotComeInTime(@TempDir Path site) throws IOException {
+        copyTheDemosSite(site);
+        assertThat(rouse("plan", site).err()).doesNotContain("unlikely");
+        Files.writeString(site.resolve("rules/extra.rules"), """
+                rule hasty
+                  priority safety
+                  deadline 50ms
+                when
+                  rd b02/c01/lab-2/co2 ("ppm", > 9000)
+                do
+                  put b02/c01/lab-2/fan ("speed", 100)
+                end
+                """);
+
+        assertThat(rouse("plan", site).err())
+                .contains(
+                        "the safety rule hasty is unlikely to commit",
+                        "2 devices in the cell b02/c01/gw",
+                        "lengthen the deadline");
     }
 
     @Test
@@ -180,5 +198,13 @@ class DailyWorkTest {
                 .findFirst()
                 .orElseThrow();
         return line.substring(line.indexOf(label) + label.length()).strip();
+    }
+
+    private void copyTheDemosSite(Path site) throws IOException {
+        for (Map.Entry<String, String> file :
+                SiteFiles.read(Path.of(after("  site "))).files().entrySet()) {
+            Files.createDirectories(site.resolve(file.getKey()).getParent());
+            Files.writeString(site.resolve(file.getKey()), file.getValue());
+        }
     }
 }

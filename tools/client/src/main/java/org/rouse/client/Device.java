@@ -4,7 +4,14 @@ import java.util.List;
 
 /** What the log knows of a device. A tuple is a point's name and its value, a String, Boolean or BigDecimal.
  * {@code hops} and {@code lossPercent}, on each hop, are what its gateway has seen. Both are zero until it has. */
-public record Device(String name, String cell, String health, List<List<Object>> tuples, List<Hold> holds, int hops, int lossPercent) {
+public record Device(
+        String name,
+        String cell,
+        String health,
+        List<List<Object>> tuples,
+        List<Hold> holds,
+        int hops,
+        int lossPercent) {
     public Device {
         tuples = tuples.stream().map(Bag::decimals).toList();
     }

@@ -214,8 +214,11 @@ public final class PlanCompiler {
                         .add(device.name());
             }
         }
-        devicesByBuilding.forEach((building, devices) ->
-                plan(building).addSafetyRulesBuilder().setName(rule.name()).setDeadlineMs((int) rule.deadline().toMillis()).addAllDevices(devices));
+        devicesByBuilding.forEach((building, devices) -> plan(building)
+                .addSafetyRulesBuilder()
+                .setName(rule.name())
+                .setDeadlineMs((int) rule.deadline().toMillis())
+                .addAllDevices(devices));
     }
 
     private List<StoredPlan> changedPlans(long version) {

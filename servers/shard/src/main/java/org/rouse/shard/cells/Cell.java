@@ -1,8 +1,7 @@
 package org.rouse.shard.cells;
 
-import java.util.HashMap;
-import org.rouse.messages.proto.RadioPath;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +11,7 @@ import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.FromGateway;
 import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.RadioPath;
 import org.rouse.messages.proto.Roster;
 import org.rouse.messages.proto.ShardBatch;
 import org.rouse.messages.proto.ShardItem;
@@ -35,7 +35,7 @@ final class Cell {
     final CellMonitor monitor;
     private final Map<Integer, DeviceSpec> devices = new LinkedHashMap<>();
     private final Map<Integer, RadioPath> paths = new HashMap<>();
-private final List<ShardItem> outbox = new ArrayList<>();
+    private final List<ShardItem> outbox = new ArrayList<>();
     private CellSpec spec;
     private @Nullable Session session;
     /** The session whose roster has been sent. It lags {@link #session} by a commit. */
@@ -75,7 +75,7 @@ private final List<ShardItem> outbox = new ArrayList<>();
             spec = newSpec;
             devices.clear();
             members.forEach(device -> devices.put(device.getAddress(), device));
-paths.keySet().retainAll(devices.keySet());
+            paths.keySet().retainAll(devices.keySet());
             session = null;
         }
     }
@@ -88,9 +88,11 @@ paths.keySet().retainAll(devices.keySet());
         return List.copyOf(devices.values());
     }
 
-    RadioPath path(DeviceSpec device) { return paths.getOrDefault(device.getAddress(), RadioPath.getDefaultInstance()); }
+    RadioPath path(DeviceSpec device) {
+        return paths.getOrDefault(device.getAddress(), RadioPath.getDefaultInstance());
+    }
 
-boolean isServed() {
+    boolean isServed() {
         return session != null && tenure.steadyUs() - heardUs < UNSERVED_AFTER_US;
     }
 
@@ -126,7 +128,11 @@ boolean isServed() {
         }
         for (GatewayItem item : message.getItemsList()) {
             DeviceSpec device = devices.get(item.getDevice());
-            if (device != null && item.hasPath()) { paths.put(device.getAddress(), item.getPath()); } else if (device != null) { listener.heard(device, item); }
+            if (device != null && item.hasPath()) {
+                paths.put(device.getAddress(), item.getPath());
+            } else if (device != null) {
+                listener.heard(device, item);
+            }
         }
         if (current == sending && outbox.isEmpty() && heardUs - current.sentUs > HEARTBEAT_US) {
             flush(current);

@@ -1,6 +1,5 @@
 package org.rouse.shard.cells;
 
-import org.rouse.messages.proto.RadioPath;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,6 +12,7 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.FromGateway;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Member;
+import org.rouse.messages.proto.RadioPath;
 import org.rouse.messages.proto.ShardItem;
 import org.rouse.platform.Transport;
 import org.rouse.shard.leading.Tenure;
@@ -93,12 +93,12 @@ public final class Cells {
     }
 
     /** What a gateway has told this leader of the way to the device. It has no hops if none has. */
-public RadioPath path(DeviceSpec device) {
- Cell cell = cells.get(device.getCell());
- return cell == null ? RadioPath.getDefaultInstance() : cell.path(device);
-}
+    public RadioPath path(DeviceSpec device) {
+        Cell cell = cells.get(device.getCell());
+        return cell == null ? RadioPath.getDefaultInstance() : cell.path(device);
+    }
 
-public boolean isServed(String name) {
+    public boolean isServed(String name) {
         Cell cell = cells.get(name);
         return cell != null && cell.isServed();
     }

@@ -26,7 +26,7 @@ public final class Health {
     private final Cells cells;
     private final DeviceAlarms deviceAlarms;
     private final RadioAlarms radioAlarms;
-private final Firings firings;
+    private final Firings firings;
     private final Home home;
 
     public Health(Tenure tenure, Cells cells, Firings firings, Home home) {
@@ -34,13 +34,15 @@ private final Firings firings;
         this.cells = cells;
         this.deviceAlarms = new DeviceAlarms(tenure);
         radioAlarms = new RadioAlarms(tenure, cells, home.turns());
-this.firings = firings;
+        this.firings = firings;
         this.home = home;
     }
 
-    public void tick() { radioAlarms.tick(); }
+    public void tick() {
+        radioAlarms.tick();
+    }
 
-public ShardStatus.Builder status() {
+    public ShardStatus.Builder status() {
         BuildingPlan plan = tenure.plan().source();
         List<String> unserved = cells.unserved();
         ShardStatus.Builder status = ShardStatus.newBuilder()
@@ -92,7 +94,7 @@ public ShardStatus.Builder status() {
         return status.addAllAlarms(deviceAlarms.list())
                 .addAllAlarms(SiteAlarms.list(tenure, deviceAlarms))
                 .addAllAlarms(radioAlarms.list())
-.addAllAlarms(tenure.state().alarms().all());
+                .addAllAlarms(tenure.state().alarms().all());
     }
 
     public void acknowledge(Acknowledge request, Consumer<ShardReply> reply) {

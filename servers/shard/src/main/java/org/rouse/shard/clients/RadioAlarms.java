@@ -1,22 +1,24 @@
 package org.rouse.shard.clients;
 
-import org.rouse.messages.proto.Alarm;
-import org.rouse.messages.proto.CellRow;
-import org.rouse.shard.cells.Cells;
-import org.rouse.shard.home.ChannelTurns;
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.Collection;
-import org.rouse.messages.proto.DeviceSpec;
 import java.util.HashMap;
-import org.rouse.rules.Limits;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.VotingTime;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.CellRow;
+import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.SafetyRule;
+import org.rouse.rules.Limits;
+import org.rouse.shard.cells.Cells;
+import org.rouse.shard.home.ChannelTurns;
 import org.rouse.shard.leading.Tenure;
-import org.rouse.messages.VotingTime;
-import static java.util.Objects.requireNonNullElse;
+
 /** The alarms that say beforehand what the radio will not manage: a {@code safety} rule's deadline, or a cell's work. */
 final class RadioAlarms {
     private static final double CROWDED_USE = 0.85;
@@ -67,12 +69,15 @@ final class RadioAlarms {
     private @Nullable String whyCrowded(CellRow cell) {
         long nowUs = tenure.steadyUs();
         Long sinceUs = fullSinceUs.compute(
-                cell.getName(), (any, before) -> cell.getChannelUse() < CROWDED_USE ? null : requireNonNullElse(before, nowUs));
+                cell.getName(),
+                (any, before) -> cell.getChannelUse() < CROWDED_USE ? null : requireNonNullElse(before, nowUs));
         String cure = "; give some of its devices another gateway";
         if (turns.shedUs(cell.getName()) > nowUs - SHEDDING_REMEMBERED_US) {
             return "transactions have run out of time while they waited for this cell's radio" + cure;
         }
-        return sinceUs != null && nowUs - sinceUs >= CROWDED_AFTER_US ? "this cell's radio has been full for over a minute" + cure : null;
+        return sinceUs != null && nowUs - sinceUs >= CROWDED_AFTER_US
+                ? "this cell's radio has been full for over a minute" + cure
+                : null;
     }
 
     private @Nullable String whyTooSlow(SafetyRule rule) {
@@ -80,7 +85,8 @@ final class RadioAlarms {
         for (String name : rule.getDevicesList()) {
             DeviceSpec device = tenure.plan().devices().get(name);
             if (device != null) {
-                boolean sensor = device.getPointsList().stream().allMatch(point -> point.getRole() == PointSpec.Role.SENSOR);
+                boolean sensor =
+                        device.getPointsList().stream().allMatch(point -> point.getRole() == PointSpec.Role.SENSOR);
                 byCell.computeIfAbsent(device.getCell(), VotingTime::new).add(cells.path(device), sensor);
             }
         }

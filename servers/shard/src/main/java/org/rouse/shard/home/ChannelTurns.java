@@ -1,24 +1,26 @@
 package org.rouse.shard.home;
 
-import java.util.function.Predicate;
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
-import org.rouse.shard.cells.Cells;
 import java.util.Comparator;
-import org.rouse.messages.proto.DeviceSpec;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.rouse.shard.proto.Progress;
-import org.rouse.messages.proto.Reason;
 import java.util.Set;
-import org.rouse.shard.leading.Tenure;
 import java.util.TreeSet;
-import org.rouse.messages.proto.Urgency;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.VotingTime;
-import static java.util.Objects.requireNonNull;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.Urgency;
+import org.rouse.shard.cells.Cells;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Progress;
+
 /**
  * Starts only as many rounds in a cell as its channel can finish soon. The other transactions wait here and hold nothing,
  * so no vote ages and no device stays locked meanwhile. One that has waited too long to finish is shed before it costs a frame.
@@ -41,7 +43,7 @@ public final class ChannelTurns {
 
     private final Tenure tenure;
     private final Cells cells;
-private final Predicate<String> isBeingAsked;
+    private final Predicate<String> isBeingAsked;
     private final Map<String, Channel> channels = new LinkedHashMap<>();
     private final Map<Transaction, Turn> turns = new HashMap<>();
 
@@ -75,7 +77,7 @@ private final Predicate<String> isBeingAsked;
     }
 
     ChannelTurns(Tenure tenure, Cells cells, Predicate<String> isBeingAsked) {
-this.isBeingAsked = isBeingAsked;
+        this.isBeingAsked = isBeingAsked;
         this.tenure = tenure;
         this.cells = cells;
     }
@@ -143,7 +145,9 @@ this.isBeingAsked = isBeingAsked;
         long costUs = 0;
         for (int index = script.homeBags().size() - 1; index >= 0 && costUs < MOST_UNDER_WAY_US / 2; index--) {
             DeviceSpec device = tenure.plan().devices().get(script.homeBags().get(index));
-            if (device != null && (last == null || last.getCell().equals(device.getCell())) && !isBeingAsked.test(device.getName())) {
+            if (device != null
+                    && (last == null || last.getCell().equals(device.getCell()))
+                    && !isBeingAsked.test(device.getName())) {
                 last = last == null ? device : last;
                 costUs += VotingTime.likelyUs(cells.path(device));
             }
@@ -180,15 +184,17 @@ this.isBeingAsked = isBeingAsked;
     }
 
     private static boolean isTooLate(Transaction transaction) {
-        return transaction.leftUs() < Math.min(LEAST_LEFT_US, transaction.work.deadline().toNanos() / 1000 / 2);
+        return transaction.leftUs()
+                < Math.min(LEAST_LEFT_US, transaction.work.deadline().toNanos() / 1000 / 2);
     }
 
     private static Progress crowded(Turn turn) {
         return Progress.newBuilder()
                 .setReason(Reason.OVERLOAD)
                 .setBag(turn.device)
-                .setDetail("the cell " + turn.channel.cell
-                        + " has more work than its radio can carry; if that lasts, give some of its devices another gateway")
+                .setDetail(
+                        "the cell " + turn.channel.cell
+                                + " has more work than its radio can carry; if that lasts, give some of its devices another gateway")
                 .build();
     }
 }

@@ -1,6 +1,5 @@
 package org.rouse.shard.home;
 
-import org.rouse.shard.cells.Cells;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Peers;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Participant;
@@ -22,12 +22,12 @@ public final class Home {
     final Participant participant;
     final Meanings meanings;
     final Deliveries deliveries;
-final ChannelTurns turns;
+    final ChannelTurns turns;
     private final Map<TxnId, Transaction> undecided = new LinkedHashMap<>();
     private long counter;
 
     public Home(Tenure tenure, Peers peers, Participant participant, Cells cells) {
-turns = new ChannelTurns(tenure, cells, participant::isBeingAsked);
+        turns = new ChannelTurns(tenure, cells, participant::isBeingAsked);
         this.tenure = tenure;
         this.peers = peers;
         this.participant = participant;
@@ -43,9 +43,11 @@ turns = new ChannelTurns(tenure, cells, participant::isBeingAsked);
         return deliveries;
     }
 
-    public ChannelTurns turns() { return turns; }
+    public ChannelTurns turns() {
+        return turns;
+    }
 
-public int undecided() {
+    public int undecided() {
         return undecided.size();
     }
 
@@ -105,7 +107,7 @@ public int undecided() {
             }
         }
         turns.tick();
-deliveries.tick();
+        deliveries.tick();
     }
 
     void forget(Transaction transaction) {

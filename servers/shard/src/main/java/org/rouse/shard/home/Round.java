@@ -1,6 +1,5 @@
 package org.rouse.shard.home;
 
-import org.rouse.messages.VotingTime;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.VotingTime;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Reason;
 import org.rouse.rules.Line;
@@ -35,8 +35,6 @@ import org.rouse.shard.state.Ops;
  * could have committed the round.
  */
 final class Round {
-    
-    
 
     private static final long FOR_LATE_STEPS_US = 200_000;
     private static final long LEAST_VOTE_AGE_US = 300_000;
@@ -220,7 +218,9 @@ final class Round {
 
     private void done(Share share, Progress progress) {
         share.awaited = false;
-if (isHome(share.building) && share.request.getGoal() == Advance.Goal.VOTE) { home.turns.leave(transaction); }
+        if (isHome(share.building) && share.request.getGoal() == Advance.Goal.VOTE) {
+            home.turns.leave(transaction);
+        }
         share.tripUs = Math.max(0, tenure.steadyUs() - share.requestedUs - progress.getTookUs());
         if (share.step >= 0) {
             if (share.request.getGoal() != Advance.Goal.REHEARSE) {

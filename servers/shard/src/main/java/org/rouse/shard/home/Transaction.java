@@ -44,8 +44,9 @@ public final class Transaction {
     private static final long POLL_LARGE_BAG_US = 100_000;
     private static final int MOST_BACKTRACKS = 1_024;
 
-/** The reasons for which a client's request is refused if it has woken nobody, and what an abort calls each. */
-private static final Map<Reason, Reason> REFUSALS = Map.of(Reason.INVALID, Reason.NOK, Reason.BUDGET, Reason.BUDGET, Reason.OVERLOAD, Reason.DEADLINE);
+    /** The reasons for which a client's request is refused if it has woken nobody, and what an abort calls each. */
+    private static final Map<Reason, Reason> REFUSALS =
+            Map.of(Reason.INVALID, Reason.NOK, Reason.BUDGET, Reason.BUDGET, Reason.OVERLOAD, Reason.DEADLINE);
 
     final TxnId id;
     final Work work;
@@ -254,8 +255,13 @@ private static final Map<Reason, Reason> REFUSALS = Map.of(Reason.INVALID, Reaso
     private void beginRound() {
         Program wanted = requireNonNullElse(nextCourse, work.program());
         nextCourse = null;
-        if (ended || round != null) { return; }
-if (previous != null && previous.takes() == null) { home.turns.leave(this); return; }
+        if (ended || round != null) {
+            return;
+        }
+        if (previous != null && previous.takes() == null) {
+            home.turns.leave(this);
+            return;
+        }
         stopWaiting();
         if (previous != null && !previous.rank.isBefore(rank)) {
             rank = new Rank(previous.rank.atUs(), id);
@@ -279,8 +285,12 @@ if (previous != null && previous.takes() == null) { home.turns.leave(this); retu
                 }
             }
             Progress crowded = home.turns.take(this, script);
-if (crowded != null) { obstacle = crowded; nextCourse = course; return; }
-Round started = new Round(home, this, bindsAllEarly ? script.allEarly() : script, ++rounds);
+            if (crowded != null) {
+                obstacle = crowded;
+                nextCourse = course;
+                return;
+            }
+            Round started = new Round(home, this, bindsAllEarly ? script.allEarly() : script, ++rounds);
             round = started;
             started.proceed();
         }
@@ -310,7 +320,7 @@ Round started = new Round(home, this, bindsAllEarly ? script.allEarly() : script
     }
 
     private void await(List<String> names, long pollUs) {
-home.turns.leave(this);
+        home.turns.leave(this);
         skips.clear();
         backtracks = 0;
         watched = names;
@@ -345,8 +355,9 @@ home.turns.leave(this);
         for (Transaction each = this; each != null; each = each.next) {
             if (each.round != null) {
                 each.round.release();
-                each.round = null; }
-home.turns.leave(each);
+                each.round = null;
+            }
+            home.turns.leave(each);
         }
         work.owner().bindingChanged();
     }
@@ -363,8 +374,9 @@ home.turns.leave(each);
         }
     }
 
-    void abort(Progress why) { boolean refused = !work.isRule() && !reachedDevices && REFUSALS.containsKey(why.getReason());
-Reason reason = refused ? why.getReason() : REFUSALS.getOrDefault(why.getReason(), why.getReason());
+    void abort(Progress why) {
+        boolean refused = !work.isRule() && !reachedDevices && REFUSALS.containsKey(why.getReason());
+        Reason reason = refused ? why.getReason() : REFUSALS.getOrDefault(why.getReason(), why.getReason());
         decide(
                 work.cause().toBuilder().clearMark(),
                 attempt()
@@ -396,8 +408,8 @@ Reason reason = refused ? why.getReason() : REFUSALS.getOrDefault(why.getReason(
         stopWaiting();
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
             requireNonNull(round).committed();
-round = null;
-home.turns.leave(this);
+            round = null;
+            home.turns.leave(this);
         } else {
             endRound();
         }

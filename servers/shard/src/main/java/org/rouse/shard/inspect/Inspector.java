@@ -118,9 +118,9 @@ public final class Inspector {
                 .setPending(state.pending().size())
                 .addAllOutputs(HoldRows.outputs(tenure, name, holds))
                 .addAllHolds(holds)
-.setHops(cells.path(device).getHops())
-.setLossPercent(cells.path(device).getLossPercent())
-.build();
+                .setHops(cells.path(device).getHops())
+                .setLossPercent(cells.path(device).getLossPercent())
+                .build();
     }
 
     /** A sample may be logged long after it was taken, and a new leader does not know when. */

@@ -64,13 +64,15 @@ public final class Peers {
     }
 
     /** How long the network may take over a message to the shard and its answer, as lately measured. */
-public long answerUs(String building) {
- long worstUs = 0;
- for (String node : members.apply(building)) { worstUs = Math.max(worstUs, transport.delays(node).answerUs()); }
- return worstUs;
-}
+    public long answerUs(String building) {
+        long worstUs = 0;
+        for (String node : members.apply(building)) {
+            worstUs = Math.max(worstUs, transport.delays(node).answerUs());
+        }
+        return worstUs;
+    }
 
-public void send(String building, PeerMessage.Builder builder) {
+    public void send(String building, PeerMessage.Builder builder) {
         PeerMessage message = builder.build();
         if (building.equals(tenure.building())) {
             tenure.agenda().soon(() -> receiver.accept(building, message));

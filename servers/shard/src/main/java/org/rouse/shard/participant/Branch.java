@@ -51,7 +51,7 @@ final class Branch {
     /** Whether the log has been given its ops with the numbers that they have now. */
     boolean promised;
 
-int unloggedPromises;
+    int unloggedPromises;
 
     /** It has had its turn at long searches, and keeps it for its later lines. */
     boolean searchesLong;
@@ -61,7 +61,7 @@ int unloggedPromises;
 
     WideRounds.@Nullable Doubt doubt;
 
-long heardUs;
+    long heardUs;
     /** How many younger holders it was last seen to wait for, and since when there have been so many. */
     int youngerHolders;
 
@@ -135,8 +135,10 @@ long heardUs;
     /** What it is waiting for. */
     Progress working() {
         for (Hold hold : holds.values()) {
-            if (hold.awaitsVote()) { return doubt != null ? stop(Progress.Status.WORKING, Reason.DEADLINE, hold.bag, doubt.why())
- : stop(Progress.Status.WORKING, Reason.UNREACHABLE, hold.bag, "the device has not voted");
+            if (hold.awaitsVote()) {
+                return doubt != null
+                        ? stop(Progress.Status.WORKING, Reason.DEADLINE, hold.bag, doubt.why())
+                        : stop(Progress.Status.WORKING, Reason.UNREACHABLE, hold.bag, "the device has not voted");
             }
         }
         String bag = Stream.concat(unboundBags().stream(), holds.keySet().stream())

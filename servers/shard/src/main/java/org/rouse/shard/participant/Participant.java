@@ -57,7 +57,7 @@ public final class Participant {
     private final Admission admission;
     private final SharedVotes sharing;
     private final Canvasser canvasser;
-private final WideRounds wideRounds;
+    private final WideRounds wideRounds;
     private final Devices devices;
     private final Sweeps sweeps;
     private final Map<TxnId, Branch> branches = new LinkedHashMap<>();
@@ -70,7 +70,7 @@ private final WideRounds wideRounds;
         orders = new Orders(tenure, cells, holds);
         reach = new Reach(tenure, cells, orders);
         searches = new Searches(tenure, holds);
-wideRounds = new WideRounds(tenure, cells);
+        wideRounds = new WideRounds(tenure, cells);
         admission = new Admission(
                 tenure,
                 holds,
@@ -151,7 +151,8 @@ wideRounds = new WideRounds(tenure, cells);
             } else {
                 admission.admit(branch);
             }
-        } else if (branch.reachedGoal && branch.unloggedPromises == 0) { reportDone(branch);
+        } else if (branch.reachedGoal && branch.unloggedPromises == 0) {
+            reportDone(branch);
         } else {
             tell(branch.working());
         }
@@ -184,9 +185,11 @@ wideRounds = new WideRounds(tenure, cells);
         return holds.allOn(bag).stream().map(hold -> hold.branch.txn).toList();
     }
 
-    public boolean isBeingAsked(String device) { return !holds.parts(device).isEmpty(); }
+    public boolean isBeingAsked(String device) {
+        return !holds.parts(device).isEmpty();
+    }
 
-public Stream<LockRow> locks() {
+    public Stream<LockRow> locks() {
         return branches.values().stream().flatMap(Locks::of);
     }
 
@@ -221,9 +224,12 @@ public Stream<LockRow> locks() {
     }
 
     private void pursueGoal(Branch branch) {
-Progress tooWide = branch.wantsVotes() ? wideRounds.objection(branch) : null;
-if (tooWide != null) { stop(branch, tooWide); return; }
-if (branch.wantsVotes()) {
+        Progress tooWide = branch.wantsVotes() ? wideRounds.objection(branch) : null;
+        if (tooWide != null) {
+            stop(branch, tooWide);
+            return;
+        }
+        if (branch.wantsVotes()) {
             List<Hold> unasked = new ArrayList<>();
             for (Hold hold : branch.holds.values()) {
                 if (!hold.sealed) {
@@ -250,8 +256,8 @@ if (branch.wantsVotes()) {
             branch.prepared = true;
             branch.promised = true;
             tenure.log().record(Fact.newBuilder().setPrepared(branch.promise()));
-branch.unloggedPromises++;
-tenure.log().afterCommit(() -> branch.unloggedPromises--);
+            branch.unloggedPromises++;
+            tenure.log().afterCommit(() -> branch.unloggedPromises--);
         }
         branch.reachedGoal = true;
         reportDone(branch);
@@ -261,8 +267,10 @@ tenure.log().afterCommit(() -> branch.unloggedPromises--);
         Progress.Builder done = branch.done(tenure.steadyUs())
                 .setFeedCursor(tenure.state().shelves().feed().cursor());
         if (branch.prepared && branch.unloggedPromises == 0) {
- tell(done.addAllOps(branch.ops()).build());
-} else if (branch.prepared) { done.addAllOps(branch.ops()); tenure.log().afterCommit(() -> tell(done.build()));
+            tell(done.addAllOps(branch.ops()).build());
+        } else if (branch.prepared) {
+            done.addAllOps(branch.ops());
+            tenure.log().afterCommit(() -> tell(done.build()));
             if (branch.request.getWidth() == 0 || !branch.successors.isEmpty()) {
                 tenure.log().hurry();
             }
@@ -306,7 +314,7 @@ tenure.log().afterCommit(() -> branch.unloggedPromises--);
         while (!doomed.isEmpty()) {
             Branch branch = doomed.remove();
             wideRounds.aborted(branch);
-resolve(branch, false);
+            resolve(branch, false);
             branch.predecessors.forEach(predecessor -> predecessor.successors.remove(branch));
             for (Branch successor : branch.successors) {
                 if (!successor.restsOn.contains(branch)) {
@@ -345,8 +353,11 @@ resolve(branch, false);
             }
             if (hold.part != null && commit && hold.writes) {
                 holds.remove(hold.part);
-                if (branch.prepared) { orders.commitAsHomeHas(hold.part.device, hold.number(), Orders.effort(branch)); }
-else { orders.commit(hold.part.device, hold.number(), Orders.effort(branch)); }
+                if (branch.prepared) {
+                    orders.commitAsHomeHas(hold.part.device, hold.number(), Orders.effort(branch));
+                } else {
+                    orders.commit(hold.part.device, hold.number(), Orders.effort(branch));
+                }
             } else if (hold.part != null) {
                 sharing.leave(hold, !commit);
             }

@@ -1,15 +1,17 @@
 package org.rouse.shard.participant;
 
-import org.rouse.shard.cells.Cells;
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.rouse.shard.proto.Progress;
-import org.rouse.messages.proto.Reason;
-import org.rouse.shard.leading.Tenure;
 import org.rouse.messages.VotingTime;
-import static java.util.Objects.requireNonNull;
+import org.rouse.messages.proto.Reason;
+import org.rouse.shard.cells.Cells;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Progress;
+
 /**
  * Turns away a round whose votes the radio cannot carry in time, before any device is woken. One that is only unlikely
  * to manage is tried. If it then runs out of time, its like are turned away for a while.
@@ -40,11 +42,15 @@ final class WideRounds {
     /** For a branch that is bound, and about to ask its devices. */
     @Nullable
     Progress objection(Branch branch) {
-        if (branch.holds.size() < FEWEST_DEVICES || branch.holds.values().stream().allMatch(hold -> hold.sealed || hold.device == null)) { return null; }
+        if (branch.holds.size() < FEWEST_DEVICES
+                || branch.holds.values().stream().allMatch(hold -> hold.sealed || hold.device == null)) {
+            return null;
+        }
         Map<String, VotingTime> times = new LinkedHashMap<>();
         Map<String, String> firstDevices = new HashMap<>();
         for (Hold hold : branch.holds.values()) {
-            if (hold.device != null && !hold.sealed) { times.computeIfAbsent(hold.device.getCell(), VotingTime::new).add(cells.path(hold.device), hold.senses);
+            if (hold.device != null && !hold.sealed) {
+                times.computeIfAbsent(hold.device.getCell(), VotingTime::new).add(cells.path(hold.device), hold.senses);
                 firstDevices.putIfAbsent(hold.device.getCell(), hold.bag);
             }
         }

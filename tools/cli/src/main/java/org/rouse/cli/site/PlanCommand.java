@@ -37,7 +37,8 @@ public final class PlanCommand implements Callable<Integer> {
     @Mixin
     private Output output;
 
-    private record Plan(long base, SiteDifference difference, Upheaval upheaval, Forecast forecast, RadioOutlook radio) {}
+    private record Plan(
+            long base, SiteDifference difference, Upheaval upheaval, Forecast forecast, RadioOutlook radio) {}
 
     @Override
     public Integer call() throws IOException {
@@ -45,12 +46,17 @@ public final class PlanCommand implements Callable<Integer> {
         site.warnings().forEach(warning -> output.progress("warning: " + warning));
         RouseClient client = cluster.client();
         Status status = client.status();
-long base = status.siteVersion();
+        long base = status.siteVersion();
         Site inForce = base == 0 ? null : SiteLoader.loadStored(SiteFiles.of(client.source(base)));
         SiteDifference difference = SiteDifference.of(inForce, site);
         Upheaval upheaval = inForce == null ? Upheaval.NONE : Upheaval.of(inForce, site, client);
-        Plan plan = new Plan(base, difference, upheaval, Forecast.of(site, difference, client), RadioOutlook.of(site, status, client));
-plan.radio.warnings().forEach(warning -> output.progress("warning: " + warning));
+        Plan plan = new Plan(
+                base,
+                difference,
+                upheaval,
+                Forecast.of(site, difference, client),
+                RadioOutlook.of(site, status, client));
+        plan.radio.warnings().forEach(warning -> output.progress("warning: " + warning));
         output.result(plan, () -> text(plan));
         return Exit.FINE;
     }

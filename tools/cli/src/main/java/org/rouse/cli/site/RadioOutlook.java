@@ -1,24 +1,24 @@
 package org.rouse.cli.site;
 
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.rouse.messages.proto.RadioPath;
-import org.rouse.client.RouseClient;
-import org.rouse.rules.Rule;
-import org.rouse.site.Site;
-import java.util.stream.Stream;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.rouse.client.RouseClient;
+import org.rouse.client.Rows;
+import org.rouse.client.Status;
 import org.rouse.messages.VotingTime;
+import org.rouse.messages.proto.RadioPath;
+import org.rouse.rules.Priority;
+import org.rouse.rules.Rule;
 import org.rouse.site.Device;
 import org.rouse.site.Point;
-import org.rouse.client.Status;
-import org.rouse.client.Rows;
-import org.rouse.rules.Priority;
+import org.rouse.site.Site;
 
 /**
  * What the radio is unlikely to manage under a site, by the paths that the gateways have seen. A device that is new to
@@ -42,7 +42,9 @@ record RadioOutlook(List<Worry> tooSlowRules, List<Worry> crowdedCells) {
     }
 
     static RadioOutlook of(Site site, Status status, RouseClient client) {
-        List<Rule> rules = site.rules().stream().filter(rule -> rule.priority() == Priority.SAFETY).toList();
+        List<Rule> rules = site.rules().stream()
+                .filter(rule -> rule.priority() == Priority.SAFETY)
+                .toList();
         Map<String, Paths> paths = rules.isEmpty() || status.siteVersion() == 0 ? Map.of() : paths(client);
         List<Worry> tooSlow = new ArrayList<>();
         for (Rule rule : rules) {
@@ -71,7 +73,8 @@ record RadioOutlook(List<Worry> tooSlowRules, List<Worry> crowdedCells) {
 
     List<String> warnings() {
         return Stream.concat(
-                        tooSlowRules.stream().map(rule -> "the safety rule " + rule.name + " is unlikely to commit: " + rule.why),
+                        tooSlowRules.stream()
+                                .map(rule -> "the safety rule " + rule.name + " is unlikely to commit: " + rule.why),
                         crowdedCells.stream().map(cell -> cell.name + " is crowded: " + cell.why))
                 .toList();
     }
@@ -83,11 +86,17 @@ record RadioOutlook(List<Worry> tooSlowRules, List<Worry> crowdedCells) {
             for (org.rouse.client.Device device : page.rows()) {
                 if (device.hops() > 0) {
                     byCell.computeIfAbsent(device.cell(), any -> new HashMap<>())
-                            .put(device.name(), RadioPath.newBuilder().setHops(device.hops()).setLossPercent(device.lossPercent()).build());
+                            .put(
+                                    device.name(),
+                                    RadioPath.newBuilder()
+                                            .setHops(device.hops())
+                                            .setLossPercent(device.lossPercent())
+                                            .build());
                 }
             }
             after = page.more() ? page.rows().get(page.rows().size() - 1).name() : null;
         }
-        return byCell.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, cell -> Paths.of(cell.getValue())));
+        return byCell.entrySet().stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, cell -> Paths.of(cell.getValue())));
     }
 }
