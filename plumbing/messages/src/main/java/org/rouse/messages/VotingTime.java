@@ -29,9 +29,9 @@ public final class VotingTime {
     private static final class Tally {
         int devices;
         double leastUs;
-        double likelyUs;
+        long likelyUs;
 
-        void add(double ownLeastUs, double ownLikelyUs) {
+        void add(double ownLeastUs, long ownLikelyUs) {
             devices++;
             leastUs += ownLeastUs;
             likelyUs += ownLikelyUs;
@@ -72,7 +72,7 @@ public final class VotingTime {
 
     /** Why they are unlikely to be gathered in that time, and what to do; or null. */
     public @Nullable String whyUnlikely(long withinUs) {
-        return why("about", all.likelyUs + slowestUs, sensors.likelyUs, withinUs);
+        return why("about", all.likelyUs + slowestUs, (double) sensors.likelyUs, withinUs);
     }
 
     private @Nullable String why(String surety, double allUs, double sensorsUs, long withinUs) {
@@ -83,7 +83,8 @@ public final class VotingTime {
         }
         if (allUs > withinUs) {
             return "the votes of " + all.devices + (all.devices == 1 ? " device" : " devices") + " in the cell " + cell
-                    + " take " + surety + " " + seconds(allUs) + ", and the deadline leaves " + seconds(withinUs)
+                    + " take " + surety + " " + seconds(allUs) + ", and the deadline leaves "
+                    + seconds((double) withinUs)
                     + "; lengthen the deadline, split the transaction, or add a gateway nearer to them";
         }
         return null;
