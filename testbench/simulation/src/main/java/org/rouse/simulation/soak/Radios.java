@@ -9,13 +9,17 @@ import org.rouse.scenario.generation.Dice;
 final class Radios {
     private Radios() {}
 
-    /** One in three is contended, and half of those have hidden pairs. */
-    static Settings.Radio draw(Dice dice) {
+    /** One seed in four is contended, and half of those have hidden pairs. */
+    static Settings.Radio draw(Dice dice, long seed) {
         Settings.Radio queued = queued(dice);
-        return dice.chance(1.0 / 3) ? queued.contended(dice.pick(List.of(0.0, 0.3))) : queued;
+        return switch (Math.floorMod(seed, 8)) {
+            case 1 -> queued.contended(0);
+            case 6 -> queued.contended(0.3);
+            default -> queued;
+        };
     }
 
-    static Settings.Radio queued(Dice dice) {
+    private static Settings.Radio queued(Dice dice) {
         return new Settings.Radio(
                 Duration.ofMillis(dice.pick(List.of(0, 0, 0, 50, 150))),
                 Duration.ofMillis(dice.pick(List.of(12, 12, 12, 50))),

@@ -37,7 +37,7 @@ record RoughTrial(RoughRecipe recipe, Conditions conditions) {
         int rooms = cells * dice.between((mostRooms + 3) / 4, mostRooms);
         return new RoughTrial(
                 new RoughRecipe(workload, cells, rooms, seconds(workload, dice), 0, seed),
-                new Conditions(workload != RoughWorkload.DEEP && dice.chance(0.4), Radios.draw(dice)));
+                new Conditions(workload != RoughWorkload.DEEP && dice.chance(0.4), Radios.draw(dice, seed)));
     }
 
     Scenario scenario() {

@@ -46,7 +46,7 @@ record Trial(Scenario scenario, Protocol protocol, Sizes sizes, Consumer<Simulat
         requests.addAll(Recovery.probes(site, healed, calm));
         Settings settings = Settings.of(seed, Duration.ofMillis(dice.between(0, spanMs / 2)), healed.plus(calm))
                 .withCluster(coordinators, replicas)
-                .withRadio(Radios.queued(dice))
+                .withRadio(Radios.draw(dice, seed))
                 .withWire(wire(dice.split()))
                 .withFaults(faults);
         return new Trial(
