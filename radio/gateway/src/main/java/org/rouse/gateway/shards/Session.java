@@ -76,6 +76,8 @@ public final class Session {
     private final Loop loop;
     private final Transport transport;
     private final List<GatewayItem> outgoing = new ArrayList<>();
+    private final Gathering gathering = new Gathering();
+    private boolean flushing;
     private List<String> members = List.of();
     private @Nullable String leader;
     private long term;
@@ -123,15 +125,23 @@ public final class Session {
         fallSilent();
     }
 
-    /** Sends the item with the others of this loop turn. It is dropped while the session is closed. */
+    /**
+     * Sends the item with the others of this loop turn or, if the shard cannot use it yet, by the next tick. It is dropped while
+     * the session is closed.
+     */
     public void send(GatewayItem item) {
         if (id == 0) {
             return;
         }
         outgoing.add(item);
-        if (outgoing.size() == 1) {
-            loop.execute(this::flush);
-        } else if (outgoing.size() == MAX_ITEMS_A_BATCH) {
+        if (!gathering.canWait(item) && !flushing) {
+            flushing = true;
+            loop.execute(() -> {
+                flushing = false;
+                flush();
+            });
+        }
+        if (outgoing.size() == MAX_ITEMS_A_BATCH) {
             flush();
         }
     }
@@ -164,6 +174,7 @@ public final class Session {
         batchesSent = 0;
         batchesReceived = 0;
         outgoing.clear();
+        gathering.clear();
         serving = true;
         cell.opened(this, wired.opened(this, roster));
     }
@@ -174,6 +185,7 @@ public final class Session {
         }
         heard(from);
         if (batch.getBatch() == ++batchesReceived) {
+            batch.getItemsList().forEach(gathering::note);
             cell.received(this, batch.getItemsList());
             wired.received(this, batch.getItemsList());
         } else {
@@ -223,7 +235,7 @@ public final class Session {
         }
         if (leader == null || nowUs - heardUs >= SEEK_AFTER_US) {
             sendTo(members);
-        } else if (nowUs - sentUs > HEARTBEAT_US - TICK_US / 2) {
+        } else if (!outgoing.isEmpty() || nowUs - sentUs > HEARTBEAT_US - TICK_US / 2) {
             sendTo(List.of(leader));
         }
     }
