@@ -19,7 +19,7 @@ class ShardBenchTest {
         Scenario scenario =
                 Generator.generate(new Recipe(Workload.CAMPUS_PEAK, 3, 1, 1, 20, null, Fault.Action.KILL, 0, 1));
         List<ShardBench.Lap> laps = new ArrayList<>();
-        new ShardBench(scenario, new AtomicLong()::incrementAndGet).play(laps::add);
+        new ShardBench(scenario, new AtomicLong()::incrementAndGet).play(0, laps::add);
 
         assertThat(laps).allMatch(lap -> lap.aborts() == 0 && lap.leaderNs() > 0);
         assertThat(laps.stream().mapToLong(ShardBench.Lap::commits).sum())

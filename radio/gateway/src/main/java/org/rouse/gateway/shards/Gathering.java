@@ -93,7 +93,8 @@ final class Gathering {
     private boolean strike(PartKey part) {
         Asked asked = unvoted.remove(part);
         return asked != null
-                && missingVotes.computeIfPresent(asked.transaction, (any, count) -> count > 1 ? count - 1 : null) != null
+                && missingVotes.computeIfPresent(asked.transaction, (any, count) -> count > 1 ? count - 1 : null)
+                        != null
                 && asked.onlyCommands;
     }
 

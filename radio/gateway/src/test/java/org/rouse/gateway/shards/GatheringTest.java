@@ -42,9 +42,12 @@ class GatheringTest {
     @Test
     void anAcknowledgementWaitsUnlessSomethingWaitsForIt() {
         for (boolean awaited : new boolean[] {false, true}) {
-            Commit.Builder commit = Commit.newBuilder().setNumber(7).setEffort(Effort.newBuilder().setAwaited(awaited));
+            Commit.Builder commit = Commit.newBuilder()
+                    .setNumber(7)
+                    .setEffort(Effort.newBuilder().setAwaited(awaited));
             gathering.note(ShardItem.newBuilder().setDevice(1).setCommit(commit).build());
-            assertThat(gathering.canWait(GatewayItem.newBuilder().setDevice(1).setApplied(7).build()))
+            assertThat(gathering.canWait(
+                            GatewayItem.newBuilder().setDevice(1).setApplied(7).build()))
                     .isEqualTo(!awaited);
         }
     }
@@ -55,7 +58,8 @@ class GatheringTest {
                     .setNumber(7)
                     .setEffort(Effort.newBuilder().setTransaction(1).setWidth(3))
                     .addOps(DeviceOp.newBuilder().setVerb(verb));
-            gathering.note(ShardItem.newBuilder().setDevice(device).setPrepare(prepare).build());
+            gathering.note(
+                    ShardItem.newBuilder().setDevice(device).setPrepare(prepare).build());
         }
     }
 

@@ -23,7 +23,7 @@ import org.rouse.shard.state.Heap;
 
 /** A real shard that leads for good. Its log commits after a millisecond, and its messages take no time. */
 final class LoneShard implements ShardHost, Transport, Replica {
-    private static final String NODE = "coordinator-1";
+    static final String NODE = "coordinator-1";
     private static final long COMMIT_US = 1_000;
 
     final MeteredLoop leadersLoop;

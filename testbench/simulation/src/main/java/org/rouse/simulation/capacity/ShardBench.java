@@ -25,7 +25,7 @@ public final class ShardBench {
 
     private final Scenario scenario;
     private final VirtualClock clock;
-    private final Map<String, WiredGateway> gateways = new HashMap<>();
+    private final Map<String, IdealCell> gateways = new HashMap<>();
     private final LoneShard shard;
 
     /** What one stretch of the scenario cost the leader's loop and the log's. */
@@ -55,12 +55,17 @@ public final class ShardBench {
         SplittableRandom random = new SplittableRandom(scenario.settings().seed());
         plan.getCellsList().forEach(cell -> {
             String name = cell.getGateway();
-            gateways.put(name, new WiredGateway(name, clock, random, message -> shard.hear(name, message)));
+            gateways.put(
+                    name, new IdealCell(name, plan.getBuilding(), clock, random, message -> shard.hear(name, message)));
         });
     }
 
-    /** Tells of every ten seconds of the scenario. */
-    public void play(Consumer<Lap> laps) {
+    /**
+     * Tells of every ten seconds of the scenario.
+     *
+     * @param slowdown after the first lap, the leader's work takes so many times its real time; with zero it never falls behind
+     */
+    public void play(double slowdown, Consumer<Lap> laps) {
         clock.advance(SETTLING_US);
         for (Device device : scenario.site().devices()) {
             for (Point point : device.points()) {
@@ -84,6 +89,7 @@ public final class ShardBench {
             }
             clock.advance(next < stimuli.size() ? 0 : SETTLING_US);
             laps.accept(totals().since(start));
+            shard.leadersLoop.slowDown(slowdown);
         }
     }
 
@@ -97,7 +103,7 @@ public final class ShardBench {
                 shard.loggedBytes);
     }
 
-    private WiredGateway gateway(String device) {
+    private IdealCell gateway(String device) {
         return requireNonNull(
                 gateways.get(requireNonNull(scenario.site().device(device)).cell()));
     }

@@ -7,6 +7,7 @@ import org.rouse.scenario.ScenarioFolder;
 import org.rouse.simulation.capacity.ShardBench;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -16,12 +17,18 @@ public final class ShardBenchCommand implements Callable<Integer> {
     @Parameters(paramLabel = "SCENARIO", description = "A scenario folder whose site has one building.")
     private Path folder;
 
+    @Option(
+            names = "--slowdown",
+            paramLabel = "TIMES",
+            description = "Let the leader fall behind, as on a processor so many times slower than this one.")
+    private double slowdown;
+
     @Spec
     private CommandSpec spec;
 
     @Override
     public Integer call() {
-        new ShardBench(ScenarioFolder.load(folder), System::nanoTime).play(this::print);
+        new ShardBench(ScenarioFolder.load(folder), System::nanoTime).play(slowdown, this::print);
         return 0;
     }
 

@@ -3,32 +3,34 @@ package org.rouse.simulation.capacity;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
+import org.rouse.gateway.shards.Session;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceSpec;
-import org.rouse.messages.proto.FromGateway;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Member;
 import org.rouse.messages.proto.Offer;
 import org.rouse.messages.proto.Prepare;
+import org.rouse.messages.proto.Roster;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.ToGateway;
 import org.rouse.messages.proto.Vote;
 import org.rouse.platform.Loop;
+import org.rouse.platform.Transport;
 import org.rouse.shard.state.Plan;
 import org.rouse.tuples.Value;
 
 /**
- * Plays a gateway and all its devices, which lose nothing and always say ok. They take about as long as on the radio, and
- * each vote and acknowledgement is a message of its own, as it mostly is there.
+ * Plays a cell behind a gateway's real {@link Session}. Its devices lose nothing and always say ok. They take about as long as
+ * on the radio, and each answers at a time of its own.
  */
-final class WiredGateway {
-    private static final long HEARTBEAT_US = 200_000;
+final class IdealCell implements Session.Served, Transport {
     private static final long SOONEST_ANSWER_US = 20_000;
     private static final long LATEST_ANSWER_US = 50_000;
 
@@ -36,30 +38,30 @@ final class WiredGateway {
     private final Loop loop;
     private final RandomGenerator random;
     private final Consumer<byte[]> shard;
+    private final Session session;
     private final Map<String, Unit> byName = new HashMap<>();
     private final Map<Integer, Unit> byAddress = new HashMap<>();
-    private long session;
     private int epoch;
-    private long batch;
-    private long sentUs;
 
     private static final class Unit {
         final DeviceSpec spec;
         int incarnation;
         long samples;
         long highestNumber;
+        final Set<Long> tentative = new HashSet<>(0);
 
         Unit(DeviceSpec spec) {
             this.spec = spec;
         }
     }
 
-    WiredGateway(String cell, Loop loop, RandomGenerator random, Consumer<byte[]> shard) {
+    IdealCell(String cell, String building, Loop loop, RandomGenerator random, Consumer<byte[]> shard) {
         this.cell = cell;
         this.loop = loop;
         this.random = random;
         this.shard = shard;
-        loop.after(random.nextLong(HEARTBEAT_US), this::beat);
+        session = new Session(building, this, Session.Wired.NONE, loop, this);
+        answer(() -> session.setMembers(List.of(LoneShard.NODE)));
     }
 
     /** A {@code voting} device sends its vote along, as one does whose sample may set a rule off. */
@@ -84,17 +86,69 @@ final class WiredGateway {
     }
 
     void receive(ToGateway message) {
-        if (message.hasRoster()) {
-            session = message.getRoster().getSession();
-            epoch = message.getRoster().getEpoch();
-            batch = 0;
-            message.getRoster().getMembersList().forEach(this::enrol);
-        }
-        for (ShardItem item : message.getBatch().getItemsList()) {
+        session.receive(LoneShard.NODE, message);
+    }
+
+    @Override
+    public String name() {
+        return cell;
+    }
+
+    @Override
+    public long boot() {
+        return 1;
+    }
+
+    @Override
+    public int epoch() {
+        return epoch;
+    }
+
+    @Override
+    public int shardsUnheard() {
+        return 0;
+    }
+
+    @Override
+    public int channelPercent() {
+        return 0;
+    }
+
+    @Override
+    public void hears(Session own, boolean heard) {}
+
+    @Override
+    public void stoodBy(Session own) {}
+
+    @Override
+    public void lost(Session own) {}
+
+    @Override
+    public String self() {
+        return cell;
+    }
+
+    @Override
+    public void send(String node, String mailbox, byte[] message) {
+        shard.accept(message);
+    }
+
+    @Override
+    public void listen(String mailbox, Loop own, Receiver receiver) {}
+
+    @Override
+    public void opened(Session own, Roster roster) {
+        epoch = roster.getEpoch();
+        roster.getMembersList().forEach(this::enrol);
+    }
+
+    @Override
+    public void received(Session own, List<ShardItem> items) {
+        for (ShardItem item : items) {
             Unit unit = requireNonNull(byAddress.get(item.getDevice()));
             if (item.hasWelcome()) {
                 unit.incarnation = item.getWelcome().getIncarnation();
-            } else if (item.hasPrepare()) {
+            } else if (item.hasPrepare() && isNew(unit, item.getPrepare())) {
                 unit.highestNumber =
                         Math.max(unit.highestNumber, item.getPrepare().getNumber());
                 answer(() -> say(unit, vote(unit, item.getPrepare())));
@@ -115,6 +169,13 @@ final class WiredGateway {
         }
     }
 
+    /** False for the prepare that follows a tentative one. */
+    private static boolean isNew(Unit unit, Prepare prepare) {
+        return prepare.getTentative()
+                ? unit.tentative.add(prepare.getNumber())
+                : !unit.tentative.remove(prepare.getNumber());
+    }
+
     private static GatewayItem.Builder vote(Unit unit, Prepare prepare) {
         if (prepare.getAsk() > 0) {
             Vote.Builder vote = Vote.newBuilder().setNumber(prepare.getNumber()).setAsk(prepare.getAsk());
@@ -133,27 +194,10 @@ final class WiredGateway {
     }
 
     private void say(Unit unit, GatewayItem.Builder... items) {
-        send(Stream.of(items)
-                .map(item -> item.setDevice(unit.spec.getAddress())
-                        .setIncarnation(unit.incarnation)
-                        .build())
-                .toList());
-    }
-
-    private void beat() {
-        loop.after(HEARTBEAT_US / 2, this::beat);
-        if (loop.nowUs() - sentUs > HEARTBEAT_US * 3 / 4) {
-            send(List.of());
+        for (GatewayItem.Builder item : items) {
+            session.send(item.setDevice(unit.spec.getAddress())
+                    .setIncarnation(unit.incarnation)
+                    .build());
         }
-    }
-
-    private void send(List<GatewayItem> items) {
-        sentUs = loop.nowUs();
-        FromGateway.Builder message =
-                FromGateway.newBuilder().setCell(cell).setBoot(1).setEpoch(epoch);
-        if (session != 0) {
-            message.setSession(session).setBatch(++batch).addAllItems(items);
-        }
-        shard.accept(message.build().toByteArray());
     }
 }
