@@ -100,6 +100,16 @@ class MissedTest {
     }
 
     @Test
+    void anEventThatSeemsOlderThanTheOneBeforeItIsMissedInItsTurn() {
+        TestCampus campus = new TestCampus(CALL);
+        disable(campus);
+        campus.gateway("a").send("a/reader", sample(1, 1, 0), sample(2, 2, 500));
+        campus.pass(61_000);
+
+        assertThat(reasons(campus)).containsExactly(MISSED, MISSED);
+    }
+
+    @Test
     void anEventThatAnotherRuleTakesIsMissed() {
         TestCampus campus = new TestCampus(CALL.replace("safety", "comfort"), CALL.replace("rule r", "rule first"));
         campus.gateway("a").sample("a/reader", 1);

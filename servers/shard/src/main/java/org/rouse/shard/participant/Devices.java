@@ -1,5 +1,10 @@
 package org.rouse.shard.participant;
 
+import org.rouse.tuples.Value;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Collection;
+import java.util.ArrayDeque;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -223,17 +228,30 @@ public final class Devices implements Cells.Listener {
 
     private void expire(String name) {
         Map<Long, Long> expiries = tenure.state().device(name).expiries();
-        List<Long> due = expiries.entrySet().stream()
-                .filter(event -> event.getValue() <= tenure.steadyUs())
-                .map(Map.Entry::getKey)
-                .sorted(Comparator.comparingLong(DeviceTupleIds::sampleNumber))
-                .toList();
-        due.forEach(id -> removeEvent(name, id));
+        if (!expiries.isEmpty() && Collections.min(expiries.values()) <= tenure.steadyUs()) {
+            expiredEvents(name, expiries).forEach(id -> removeEvent(name, id));
+        }
         if (expiries.isEmpty()) {
             withEvents.remove(name);
         } else {
             withEvents.put(name, Collections.min(expiries.values()));
         }
+    }
+
+    /** Oldest first. Ages are rounded and frames delayed, so an event also goes once a younger one of its point is due. */
+    private Collection<Long> expiredEvents(String name, Map<Long, Long> expiries) {
+        ArrayDeque<Long> expired = new ArrayDeque<>();
+        Set<Value> points = new HashSet<>();
+        List<Entry> entries = tenure.state().shelves().entries(name);
+        for (int index = entries.size() - 1; index >= 0; index--) {
+            Entry entry = entries.get(index);
+            Long dueUs = expiries.get(entry.id());
+            if (dueUs != null && (dueUs <= tenure.steadyUs() || points.contains(entry.tuple().get(0)))) {
+                points.add(entry.tuple().get(0));
+                expired.addFirst(entry.id());
+            }
+        }
+        return expired;
     }
 
     /** One at a time, so that each is its rule's match in turn. */
