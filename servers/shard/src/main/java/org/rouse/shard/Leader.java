@@ -245,6 +245,7 @@ final class Leader {
     }
 
     private void followPlan() {
+        tenure.trace().renumber(tenure.plan().numbers());
         cells.followPlan();
         participant.sweeps().followPlan();
         participant.devices().followPlan();

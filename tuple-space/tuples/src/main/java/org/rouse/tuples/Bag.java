@@ -96,7 +96,7 @@ public final class Bag {
 
     /** Every tuple, oldest first. */
     public Iterable<Entry> entries() {
-        return () -> many != null ? many.iterator() : List.of(few).iterator();
+        return () -> many != null ? many.iterator() : Arrays.asList(few).iterator();
     }
 
     /** Every tuple, oldest first, in a list that later changes leave alone. A small bag never changes an array, so it shares it. */

@@ -25,6 +25,7 @@ import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.state.BagMap;
 import org.rouse.shard.state.Notes;
 
 /** The shard's rules, indexed by the bags that they watch, so that a change wakes only the rules that depend on it. */
@@ -34,7 +35,7 @@ public final class Firings {
     final RandomGenerator random;
     final FailureLog failures;
     private final Map<Long, Trigger> triggers = new LinkedHashMap<>();
-    private final Map<String, List<Trigger>> watching = new HashMap<>();
+    private final BagMap<List<Trigger>> watching = new BagMap<>();
     private final Set<Trigger> toReview = new LinkedHashSet<>();
     /** For each commit whose later stages are still owed, how many firings in a row led to it. */
     private final Map<TxnId, Integer> stagedCascades = new HashMap<>();
@@ -59,6 +60,7 @@ public final class Firings {
         });
         triggers.keySet().retainAll(rules.keySet());
         watching.clear();
+        watching.renumber(tenure.plan().numbers());
         schedules.clear();
         rules.forEach((id, rule) -> {
             Trigger trigger = triggers.computeIfAbsent(id, any -> Trigger.of(this, id, rule));
@@ -197,10 +199,12 @@ public final class Firings {
             stagedCascades.keySet().retainAll(tenure.state().staged().transactions());
             stagedCascades.put(decision.getTxn(), cascade);
         }
-        List<String> put = decision.getOpsList().stream()
-                .filter(op -> op.getVerb() == Verb.PUT)
-                .map(Op::getBag)
-                .toList();
+        List<String> put = new ArrayList<>(decision.getOpsCount());
+        for (Op op : decision.getOpsList()) {
+            if (op.getVerb() == Verb.PUT) {
+                put.add(op.getBag());
+            }
+        }
         for (String bag : put) {
             for (Trigger trigger : watching.getOrDefault(bag, List.of())) {
                 if (put.containsAll(trigger.taken)) {

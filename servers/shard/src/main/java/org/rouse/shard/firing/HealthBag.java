@@ -85,7 +85,7 @@ public final class HealthBag implements Cells.Listener {
             tenure.state().device(device.getName()).heard(tenure.steadyUs());
         }
         // After the whole batch: a boot and the fault that outlasted it must not show as a moment of health.
-        if (news.add(device)) {
+        if (mayChangeHealth(device, item) && news.add(device)) {
             tenure.agenda().soon(() -> {
                 news.remove(device);
                 review(device);
@@ -113,6 +113,12 @@ public final class HealthBag implements Cells.Listener {
             beginSweep();
         }
         sweepSome();
+    }
+
+    /** Most items are votes and acknowledgements, which say of a healthy device only that it still is. */
+    private boolean mayChangeHealth(DeviceSpec device, GatewayItem item) {
+        return !(item.hasVote() || item.hasOffer() || item.hasApplied())
+                || HealthFacts.shown(tenure.state(), device.getName()) != Fitness.OK;
     }
 
     private void beginSweep() {

@@ -1,19 +1,17 @@
 package org.rouse.shard.participant;
 
-import org.rouse.tuples.Value;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Collection;
-import java.util.ArrayDeque;
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
@@ -34,6 +32,7 @@ import org.rouse.shard.state.DeviceState;
 import org.rouse.tuples.Bag;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.Value;
 
 /** Takes what devices say into the log: joins, samples in their order, and acknowledgements. */
 public final class Devices implements Cells.Listener {
@@ -246,7 +245,9 @@ public final class Devices implements Cells.Listener {
         for (int index = entries.size() - 1; index >= 0; index--) {
             Entry entry = entries.get(index);
             Long dueUs = expiries.get(entry.id());
-            if (dueUs != null && (dueUs <= tenure.steadyUs() || points.contains(entry.tuple().get(0)))) {
+            if (dueUs != null
+                    && (dueUs <= tenure.steadyUs()
+                            || points.contains(entry.tuple().get(0)))) {
                 points.add(entry.tuple().get(0));
                 expired.addFirst(entry.id());
             }

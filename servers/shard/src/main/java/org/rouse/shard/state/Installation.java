@@ -13,9 +13,7 @@ final class Installation {
 
     static void install(ShardState state, Plan plan) {
         Plan old = Renames.carryOut(state, state.plan, plan);
-        state.plan = plan;
-        state.roll = null;
-        state.shelves.exported = plan.exported();
+        state.adopt(plan);
         state.shelves.weighAgain();
 
         state.shelves

@@ -34,7 +34,7 @@ public final class ShardState {
 
     Plan plan = new Plan(BuildingPlan.getDefaultInstance());
     final Shelves shelves = new Shelves();
-    final Map<String, DeviceState> devices = new LinkedHashMap<>();
+    final BagMap<DeviceState> devices = new BagMap<>();
     final Map<String, Served> cells = new LinkedHashMap<>();
     final Map<Long, Mark> marks = new LinkedHashMap<>();
     final Map<TxnId, Begun> undecided = new LinkedHashMap<>();
@@ -193,6 +193,15 @@ public final class ShardState {
 
     public long aborted() {
         return aborted;
+    }
+
+    void adopt(Plan newPlan) {
+        plan = newPlan;
+        roll = null;
+        shelves.exported = plan.exported();
+        shelves.bags.renumber(plan.numbers());
+        devices.renumber(plan.numbers());
+        notes.changes.renumber(plan.numbers());
     }
 
     void take(String bag, long id) {

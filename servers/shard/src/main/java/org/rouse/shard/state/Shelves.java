@@ -1,10 +1,8 @@
 package org.rouse.shard.state;
 
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +22,7 @@ public final class Shelves implements Bags {
 
     private static final int FEW_BAGS = 12;
 
-    final Map<String, Bag> bags = new LinkedHashMap<>();
+    final BagMap<Bag> bags = new BagMap<>();
     private final FeedLog feed = new FeedLog();
 
     private long heapBytes = UNWEIGHED;
@@ -73,12 +71,8 @@ public final class Shelves implements Bags {
     }
 
     public List<Entry> entries(String name) {
-        List<Entry> entries = new ArrayList<>();
         Bag bag = bags.get(name);
-        if (bag != null) {
-            bag.entries().forEach(entries::add);
-        }
-        return entries;
+        return bag == null ? List.of() : bag.copyOfEntries();
     }
 
     /** All that a bag holds, for a shard that follows it. */

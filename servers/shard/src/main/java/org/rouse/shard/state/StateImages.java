@@ -59,8 +59,7 @@ public final class StateImages {
 
     static ShardState restore(Plan plan, StateImage image) {
         ShardState state = new ShardState();
-        state.plan = plan;
-        state.shelves.exported = plan.exported();
+        state.adopt(plan);
         state.shelves.feed().readFrom(image);
         state.committed = image.getCommitted();
         state.aborted = image.getAborted();

@@ -18,6 +18,7 @@ import org.rouse.messages.proto.Verb;
 import org.rouse.messages.proto.WaitRow;
 import org.rouse.platform.Loop;
 import org.rouse.shard.state.BagMap;
+import org.rouse.shard.state.BagNumbers;
 
 /**
  * Notes each step of each device's part. It is on the path of every firing, so a step costs a look-up or two and a
@@ -148,6 +149,10 @@ public final class Trace {
                 waits.aborted(loop.wallUs());
             }
         }
+    }
+
+    public void renumber(BagNumbers numbers) {
+        usages.renumber(numbers);
     }
 
     /** Forgets the devices and rules that the site no longer has. */
