@@ -40,13 +40,20 @@ record Authority(PrivateKey key, X509Certificate certificate) {
     /** A gateway may boot with its clock at 1970, and must still be able to connect. */
     private static final Instant VALID_FROM = Instant.EPOCH;
 
-    static Authority create() throws IOException {
+    /** A serial number has so many random bits, and above them how often its node's certificate had been renewed. */
+private static final int RANDOM_SERIAL_BITS = 128;
+
+static int generation(X509Certificate certificate) {
+return certificate.getSerialNumber().shiftRight(RANDOM_SERIAL_BITS).intValue();
+}
+
+static Authority create() throws IOException {
         KeyPair keys = newKeys();
         X500Principal name = new X500Principal("CN=Rouse " + UUID.randomUUID());
         return new Authority(
                 keys.getPrivate(),
                 sign(
-                        describe(name, keys.getPublic(), name, keys.getPublic(), AUTHORITY_LIFE)
+                        describe(name, keys.getPublic(), name, keys.getPublic(), AUTHORITY_LIFE, 0)
                                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)),
                         keys.getPrivate()));
@@ -63,13 +70,12 @@ record Authority(PrivateKey key, X509Certificate certificate) {
     }
 
     /** Only a coordinator's certificate is good for a server. */
-    X509Certificate certify(Identity node, PublicKey nodeKey, Collection<String> hosts) throws IOException {
+    X509Certificate certify(Identity node, int generation, PublicKey nodeKey, Collection<String> hosts) throws IOException {
         X509v3CertificateBuilder builder = describe(
                         certificate.getSubjectX500Principal(),
                         certificate.getPublicKey(),
                         node.subject(),
-                        nodeKey,
-                        NODE_LIFE)
+                        nodeKey, NODE_LIFE, generation)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature));
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_clientAuth};
@@ -92,13 +98,13 @@ record Authority(PrivateKey key, X509Certificate certificate) {
     }
 
     private static X509v3CertificateBuilder describe(
-            X500Principal issuer, PublicKey issuerKey, X500Principal subject, PublicKey subjectKey, Duration life)
+            X500Principal issuer, PublicKey issuerKey, X500Principal subject, PublicKey subjectKey, Duration life, int generation)
             throws IOException {
         try {
             JcaX509ExtensionUtils keyIds = new JcaX509ExtensionUtils();
             return new JcaX509v3CertificateBuilder(
                             issuer,
-                            new BigInteger(127, RANDOM).add(BigInteger.ONE),
+                            new BigInteger(RANDOM_SERIAL_BITS - 1, RANDOM).add(BigInteger.ONE).or(BigInteger.valueOf(generation).shiftLeft(RANDOM_SERIAL_BITS)),
                             Date.from(VALID_FROM),
                             Date.from(Instant.now().plus(life)),
                             subject,

@@ -81,8 +81,9 @@ final class Connection extends ByteToMessageDecoder {
 
     private void open(ChannelHandlerContext context) throws IOException {
         SslHandler tls = context.pipeline().get(SslHandler.class);
-        Identity identity =
-                Identity.of((X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+        X509Certificate certificate = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
+Identity identity = Identity.of(certificate);
+transport.doorlist().admit(identity.name(), Authority.generation(certificate), context.channel());
         largestBytes = identity.kind().largestMessageBytes;
         context.pipeline().addFirst(new IdleStateHandler(SILENCE_MS, SIGN_OF_LIFE_MS, 0, TimeUnit.MILLISECONDS));
         peer = owner.admit(identity, context.channel());

@@ -44,11 +44,15 @@ public final class Credentials {
     private final Path folder;
     private final Authority authority;
     private final byte[] radioSecret;
+private final Generations certificates;
+private final Generations secrets;
 
     private Credentials(Path folder) throws IOException {
         this.folder = folder;
         Path own = folder.resolve(AUTHORITY);
-        authority = new Authority(
+certificates = new Generations(own.resolve("renewed-certificates"));
+secrets = new Generations(own.resolve("renewed-cells"));
+authority = new Authority(
                 SecretFiles.readKey(own.resolve(AUTHORITY_KEY)),
                 SecretFiles.readCertificate(authorityCertificate(own)));
         try {
@@ -133,8 +137,18 @@ public final class Credentials {
 
     /** For provisioning a cell's devices. */
     public CellSecret cellSecret(String cell) {
-        return CellSecret.derive(radioSecret, cell);
-    }
+        return CellSecret.derive(radioSecret, secrets.of(cell) == 0 ? cell : cell + "#" + secrets.of(cell)); }
+
+/** Changes the cell's secret. {@link #issueGateways} then gives it to the cell's gateways. */
+public void renewCellSecret(String cell) throws IOException { secrets.renew(cell); }
+
+/** Gives a gateway a new key and certificate, which end the old ones once a coordinator has seen them. */
+public void renewGateway(String gateway) throws IOException {
+certificates.renew(gateway);
+NodeCredentials.issue(gatewayFolder(folder, gateway), authority, new Identity(Identity.Kind.GATEWAY, gateway), certificates.of(gateway), List.of());
+}
+
+public boolean hasGateway(String gateway) { return NodeCredentials.exist(gatewayFolder(folder, gateway)); }
 
     /** Throws for what a certificate cannot name, so that a caller can refuse before it has written anything. */
     public static void checkHost(String host) {
@@ -145,13 +159,15 @@ public final class Credentials {
         return NodeCredentials.exist(coordinatorFolder(folder, number));
     }
 
-    /** Issues a new key and certificate, good for serving the API on loopback and under these names and addresses. */
+    /** Issues a new key and certificate, good for serving the API on loopback and under these names and addresses. It ends any earlier one. */
     public Path issueCoordinator(int number, Collection<String> hosts) throws IOException {
         Set<String> names = new LinkedHashSet<>(hosts);
         names.addAll(List.of("localhost", "127.0.0.1", "::1"));
         Path node = coordinatorFolder(folder, number);
         NodeCredentials.writeFirstTokenHash(node, NodeCredentials.readFirstTokenHash(folder.resolve(AUTHORITY)));
-        NodeCredentials.issue(node, authority, Identity.coordinator(number), names);
+        Identity identity = Identity.coordinator(number);
+if (hasCoordinator(number)) { certificates.renew(identity.name()); }
+NodeCredentials.issue(node, authority, identity, certificates.of(identity.name()), names);
         return node;
     }
 
@@ -176,14 +192,14 @@ public final class Credentials {
 
     private boolean issueGateway(Identity gateway, Collection<String> cells) {
         Path node = gatewayFolder(folder, gateway.name());
-        Map<String, CellSecret> secrets = new TreeMap<>();
-        cells.forEach(cell -> secrets.put(cell, cellSecret(cell)));
+        Map<String, CellSecret> byCell = new TreeMap<>();
+cells.forEach(cell -> byCell.put(cell, cellSecret(cell)));
         try {
-            NodeCredentials.writeCellSecrets(node, secrets);
+            NodeCredentials.writeCellSecrets(node, byCell);
             if (NodeCredentials.exist(node)) {
                 return false;
             }
-            NodeCredentials.issue(node, authority, gateway, List.of());
+            NodeCredentials.issue(node, authority, gateway, certificates.of(gateway.name()), List.of());
             return true;
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);

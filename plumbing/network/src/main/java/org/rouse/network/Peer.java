@@ -1,5 +1,6 @@
 package org.rouse.network;
 
+import org.rouse.platform.Ration;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,14 @@ import org.jspecify.annotations.Nullable;
  * carries is dropped, so a reconnection may lose messages but cannot reorder them.
  */
 final class Peer {
-    private final String name;
+    /** Many times what a gateway's radios can give it to say, and a small part of the queue that all gateways share. */
+private static final long GATEWAY_BYTES_A_SECOND = 2L << 20;
+
+private static final long GATEWAY_BURST_BYTES = 4L << 20;
+private static final int BYTES_TO_HANDLE_A_MESSAGE = 100;
+
+private final @Nullable Ration ration;
+private final String name;
     private final TlsTransport transport;
     private volatile @Nullable Dialler dialler;
     private volatile @Nullable Accepted accepted;
@@ -20,6 +28,7 @@ final class Peer {
 
     Peer(String name, TlsTransport transport) {
         this.name = name;
+ration = Identity.isCoordinator(name) ? null : new Ration(GATEWAY_BYTES_A_SECOND, GATEWAY_BURST_BYTES, nowUs());
         this.transport = transport;
     }
 
@@ -51,7 +60,9 @@ final class Peer {
     }
 
     synchronized void received(long serial, String mailbox, byte[] message) {
-        if (serial >= newestHeard) {
+        if (ration != null && !ration.spend(message.length + (long) BYTES_TO_HANDLE_A_MESSAGE, nowUs())) {
+transport.overRation(name);
+} else if (serial >= newestHeard) {
             newestHeard = serial;
             transport.deliver(name, mailbox, message);
         }
@@ -85,5 +96,7 @@ final class Peer {
         }
     }
 
-    private record Accepted(long serial, Channel channel, Outbox outbox) {}
+    private static long nowUs() { return System.nanoTime() / 1000; }
+
+private record Accepted(long serial, Channel channel, Outbox outbox) {}
 }

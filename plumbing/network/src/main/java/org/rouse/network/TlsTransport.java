@@ -41,6 +41,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
     private final Network network;
     private final NodeCredentials credentials;
     private final Tls dialling;
+private final Doorlist doorlist;
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
     private final Map<String, Mailbox> mailboxes = new ConcurrentHashMap<>();
     private final ChannelGroup accepted = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
@@ -55,6 +56,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
         this.network = network;
         this.credentials = credentials;
         dialling = Tls.dialling(credentials);
+doorlist = new Doorlist(credentials.identity().name(), credentials.generation());
     }
 
     @Override
@@ -92,7 +94,13 @@ public final class TlsTransport implements Transport, AutoCloseable {
         return peer != null && peer.isGone() && !cutOff.test(node);
     }
 
-    /** Replaces the coordinators' addresses. This node's own may be among them. */
+    @Override
+public void admitFrom(Map<String, Integer> leastGenerations) { doorlist.admitFrom(leastGenerations); }
+
+@Override
+public Map<String, Integer> renewalsSeen() { return doorlist.renewals(); }
+
+/** Replaces the coordinators' addresses. This node's own may be among them. */
     public synchronized void setCoordinators(Map<String, InetSocketAddress> addresses) {
         addresses.keySet().stream().filter(name -> !name.equals(self())).forEach(this::peer);
         peers.forEach((name, peer) -> peer.moveTo(addresses.get(name), network));
@@ -154,7 +162,9 @@ public final class TlsTransport implements Transport, AutoCloseable {
         accepted.add(bound.channel());
     }
 
-    Identity.Kind kind() {
+    Doorlist doorlist() { return doorlist; }
+
+Identity.Kind kind() {
         return credentials.identity().kind();
     }
 
@@ -179,7 +189,12 @@ public final class TlsTransport implements Transport, AutoCloseable {
         }
     }
 
-    void broken(@Nullable SocketAddress remote, Throwable cause) {
+    void overRation(String gateway) {
+dropped.increment();
+warn("drops messages of " + gateway + ", which sends more than any radio could give it");
+}
+
+void broken(@Nullable SocketAddress remote, Throwable cause) {
         if (!(cause instanceof ClosedChannelException)) {
             broken.increment();
             warn("closed the connection with " + remote + ": " + cause.getMessage());

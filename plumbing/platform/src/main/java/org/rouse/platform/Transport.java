@@ -1,5 +1,7 @@
 package org.rouse.platform;
 
+import java.util.Map;
+
 /**
  * Carries messages between named mailboxes on named nodes, this node included.
  *
@@ -36,7 +38,16 @@ public interface Transport {
         return Delays.NONE;
     }
 
-    static boolean isCoordinator(String node) {
+    /**
+ * Shuts out, from now on, each of these nodes' certificates that is of a lower generation than this. A node's first
+ * certificate has generation 0, and each renewal one more.
+ */
+default void admitFrom(Map<String, Integer> leastGenerations) {}
+
+/** The newest generation that each renewed node has shown here, this node included. */
+default Map<String, Integer> renewalsSeen() { return Map.of(); }
+
+static boolean isCoordinator(String node) {
         return node.startsWith("coordinator-");
     }
 

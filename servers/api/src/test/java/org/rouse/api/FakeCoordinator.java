@@ -1,5 +1,6 @@
 package org.rouse.api;
 
+import org.rouse.coordinator.NodeCertificate;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -159,4 +160,10 @@ final class FakeCoordinator implements Coordinator {
     public CompletableFuture<Void> handOver() {
         return CompletableFuture.allOf();
     }
+
+@Override
+public List<NodeCertificate> certificates() { return List.of(new NodeCertificate("b1/gw", 1, false)); }
+
+@Override
+public CompletableFuture<Void> revokeCertificate(String node, String by) { return CompletableFuture.completedFuture(null); }
 }

@@ -1,5 +1,11 @@
 package org.rouse.coordinator;
 
+import org.rouse.coordinator.proto.Directory;
+import org.rouse.coordinator.proto.CertificateChange;
+import org.rouse.coordinator.proto.CertificateStanding;
+import org.rouse.coordinator.catalog.Certificates;
+import org.rouse.platform.Transport;
+import java.util.Map;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -34,7 +40,8 @@ public final class CoordinatorNode implements Coordinator {
     private static final long APPLY_LIMIT_US = 120_000_000;
     private static final long HAND_OVER_POLL_US = 20_000;
     private static final int HAND_OVER_POLLS = 250;
-    private static final int MOST_NOTE_CHARS = 1000;
+    private static final long RENEWALS_EVERY_US = 1_000_000;
+private static final int MOST_NOTE_CHARS = 1000;
     private static final String STARTING = "this node has not heard from the catalog yet; ask again";
 
     private final Hosting hosting;
@@ -54,7 +61,9 @@ public final class CoordinatorNode implements Coordinator {
                 resources,
                 listener);
         hosting.start();
-        return new CoordinatorNode(hosting, resources.background());
+        CoordinatorNode node = new CoordinatorNode(hosting, resources.background());
+hosting.loop().execute(() -> node.recordRenewals(resources.transport()));
+return node;
     }
 
     @Override
@@ -199,7 +208,32 @@ public final class CoordinatorNode implements Coordinator {
     }
 
     @Override
-    public CompletableFuture<Void> addCoordinator(String node, String by) {
+public List<NodeCertificate> certificates() {
+Directory directory = hosting.directory();
+return Certificates.nodes(directory).stream().map(node -> {
+CertificateStanding standing = Certificates.standing(directory, node);
+return new NodeCertificate(node, standing.getGeneration(), standing.getRevoked());
+}).toList();
+}
+
+@Override
+public CompletableFuture<Void> revokeCertificate(String node, String by) {
+return change(CatalogRequest.newBuilder().setBy(by).setRevokeCertificate(node));
+}
+
+/** Has the catalog end the old certificate of each node that has come here with a new one. */
+private void recordRenewals(Transport transport) {
+Map<String, Integer> news = Certificates.unrecorded(hosting.directory(), transport.renewalsSeen());
+Runnable again = () -> hosting.loop().execute(() -> hosting.loop().after(RENEWALS_EVERY_US, () -> recordRenewals(transport)));
+if (news.isEmpty()) {
+again.run();
+} else {
+var unused = change(CatalogRequest.newBuilder().setBy(name()).setRenewCertificates(CertificateChange.newBuilder().putAllRenewed(news))).whenComplete((done, failure) -> again.run());
+}
+}
+
+@Override
+public CompletableFuture<Void> addCoordinator(String node, String by) {
         return change(CatalogRequest.newBuilder().setBy(by).setAddCoordinator(node));
     }
 

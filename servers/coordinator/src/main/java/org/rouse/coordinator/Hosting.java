@@ -1,5 +1,6 @@
 package org.rouse.coordinator;
 
+import org.rouse.coordinator.catalog.Certificates;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -197,7 +198,8 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
         }
         groups = all;
         directory = newer;
-        desk.update(newer);
+        transport.admitFrom(Certificates.leastGenerations(newer));
+desk.update(newer);
         peers.announce();
     }
 

@@ -138,11 +138,11 @@ class HoldTest {
     void theEndOfALongHoldSparesTheOneThatReplacedIt() throws IOException {
         Ward ward = new Ward(folder, LONG, """
         1000,b1/ward/reader,badge,60
-        189000,b1/ward/reader,badge,70
+        180800,b1/ward/reader,badge,70
         """, """
         duration: 240s
         faults:
-          - {at: 170s, do: kill, target: device b1/ward/fan-1, for: 20s}
+          - {at: 180700ms, do: jam, target: device b1/ward/fan-1, for: 1200ms}
         """);
 
         assertThat(ward.moves(FAN).get(ward.moves(FAN).size() - 1)).startsWith("70 at");

@@ -1,5 +1,6 @@
 package org.rouse.cli;
 
+import org.rouse.cli.nodes.CertificateCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -108,7 +109,8 @@ public final class Main {
         commands.put("outcome", OutcomeCommand.class);
         commands.put("watch", WatchCommand.class);
         commands.put("mqtt", MqttCommand.class);
-        commands.put("token", TokenCommand.class);
+        commands.put("certificate", CertificateCommand.class);
+commands.put("token", TokenCommand.class);
         commands.put("member", MemberCommand.class);
         commands.put("generate", GenerateCommand.class);
         commands.put("run", RunCommand.class);

@@ -231,7 +231,12 @@ public final class RouseClient {
         callPatiently("DELETE", "/v1/tokens/" + encode(name), null, Object.class);
     }
 
-    public void addCoordinator(String name) {
+    public List<NodeCertificate> certificates() { return get("/v1/certificates", Certificates.class).certificates(); }
+
+/** Shuts out a coordinator or gateway until it has a renewed certificate. */
+public void revokeCertificate(String node) { callPatiently("DELETE", "/v1/certificates/" + encode(node), null, Object.class); }
+
+public void addCoordinator(String name) {
         callPatiently("PUT", "/v1/coordinators/" + encode(name), Map.of(), Object.class);
     }
 
@@ -304,5 +309,7 @@ public final class RouseClient {
 
     private record Bags(List<Bag> bags) {}
 
-    private record Tokens(List<Token> tokens) {}
+    private record Certificates(List<NodeCertificate> certificates) {}
+
+private record Tokens(List<Token> tokens) {}
 }

@@ -119,7 +119,13 @@ public final class Mesh implements Transport {
     }
 
     @Override
-    public Delays delays(String node) {
+public void admitFrom(Map<String, Integer> leastGenerations) { wire.admitFrom(leastGenerations); }
+
+@Override
+public Map<String, Integer> renewalsSeen() { return wire.renewalsSeen(); }
+
+@Override
+public Delays delays(String node) {
         return gauges.delays(node);
     }
 

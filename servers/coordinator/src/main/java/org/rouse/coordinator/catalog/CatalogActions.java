@@ -1,5 +1,6 @@
 package org.rouse.coordinator.catalog;
 
+import java.util.TreeSet;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.util.Locale;
 import org.rouse.coordinator.proto.CatalogRequest;
@@ -27,7 +28,11 @@ final class CatalogActions {
             String rights = token.getRole().toLowerCase(Locale.ROOT) + (token.getSafety() ? ", safety" : "");
             return ActionLog.action(wallUs, request.getBy(), verb, token.getName(), rights);
         }
-        String subject = request.getField(kind).toString().strip().replace('\n', ' ');
+        if (request.hasRenewCertificates()) {
+String nodes = String.join(" ", new TreeSet<>(request.getRenewCertificates().getRenewedMap().keySet()));
+return ActionLog.action(wallUs, request.getBy(), verb, nodes, "the earlier certificates have ended");
+}
+String subject = request.getField(kind).toString().strip().replace('\n', ' ');
         return ActionLog.action(wallUs, request.getBy(), verb, subject, "");
     }
 }

@@ -1,5 +1,7 @@
 package org.rouse.coordinator.peers;
 
+import org.rouse.platform.Transport;
+import org.rouse.coordinator.catalog.Certificates;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -60,6 +62,9 @@ public final class GatewayDesk {
                         .addAllMembers(shards.getOrDefault(building, Placement.getDefaultInstance())
                                 .getHoldersList()));
         directory.getCoordinatorsList().forEach(seat -> answer.addCoordinators(seat.getNode()));
-        return answer.build();
+        Certificates.leastGenerations(directory).forEach((node, least) -> {
+if (Transport.isCoordinator(node)) { answer.putLeastGenerations(node, least); }
+});
+return answer.build();
     }
 }

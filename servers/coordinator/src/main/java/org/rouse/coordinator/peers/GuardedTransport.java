@@ -1,5 +1,6 @@
 package org.rouse.coordinator.peers;
 
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.rouse.platform.Delays;
@@ -61,7 +62,13 @@ public final class GuardedTransport implements Transport {
     }
 
     @Override
-    public Delays delays(String node) {
+public void admitFrom(Map<String, Integer> leastGenerations) { transport.admitFrom(leastGenerations); }
+
+@Override
+public Map<String, Integer> renewalsSeen() { return transport.renewalsSeen(); }
+
+@Override
+public Delays delays(String node) {
         return transport.delays(node);
     }
 
