@@ -83,7 +83,8 @@ final class Connection extends ByteToMessageDecoder {
         SslHandler tls = context.pipeline().get(SslHandler.class);
         X509Certificate certificate = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
 Identity identity = Identity.of(certificate);
-transport.doorlist().admit(identity.name(), Authority.generation(certificate), context.channel());
+int generation = Authority.generation(certificate);
+transport.doorlist().admit(identity.name(), generation, context.channel());
         largestBytes = identity.kind().largestMessageBytes;
         context.pipeline().addFirst(new IdleStateHandler(SILENCE_MS, SIGN_OF_LIFE_MS, 0, TimeUnit.MILLISECONDS));
         peer = owner.admit(identity, context.channel());

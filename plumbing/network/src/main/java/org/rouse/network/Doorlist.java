@@ -55,7 +55,8 @@ final class Doorlist {
     private void showOut() {
         Map.copyOf(open).forEach((channel, shown) -> {
             if (!isGood(shown)) {
-                channel.pipeline().fireExceptionCaught(new IllegalArgumentException("the certificate of " + shown.node + " has ended"));
+                // On the channel's own thread this is done before anything more is read.
+channel.pipeline().fireExceptionCaught(new IllegalArgumentException("the certificate of " + shown.node + " has ended"));
             }
         });
     }

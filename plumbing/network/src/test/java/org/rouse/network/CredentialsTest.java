@@ -1,5 +1,6 @@
 package org.rouse.network;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -117,4 +118,21 @@ class CredentialsTest {
             throw new AssertionError(unreadable);
         }
     }
+
+@Test
+void aCellsNewSecretReachesItsGatewaysAndLeavesOtherCellsAlone(@TempDir Path where) throws IOException {
+Credentials credentials = Credentials.create(where, secret -> "hash");
+Map<String, List<String>> cells = Map.of("a/gw", List.of("a/gw"), "b/gw", List.of("a/gw", "b/gw"));
+credentials.issueGateways(cells);
+byte[] oldOfA = credentials.cellSecret("a/gw").toBytes();
+byte[] ofB = credentials.cellSecret("b/gw").toBytes();
+
+credentials.renewCellSecret("a/gw");
+Credentials reopened = Credentials.open(where);
+reopened.issueGateways(cells);
+
+var atBackup = NodeCredentials.load(Credentials.gatewayFolder(where, "b/gw")).cellSecrets();
+assertThat(requireNonNull(atBackup.get("a/gw")).toBytes()).isNotEqualTo(oldOfA).isEqualTo(credentials.cellSecret("a/gw").toBytes());
+assertThat(requireNonNull(atBackup.get("b/gw")).toBytes()).isEqualTo(ofB);
+}
 }

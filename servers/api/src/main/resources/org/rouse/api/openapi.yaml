@@ -424,6 +424,31 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/certificates:
+    get:
+      operationId: listCertificates
+      summary: The newest certificate that the cluster has seen of each coordinator and gateway. Needs the role admin.
+      responses:
+        "200":
+          description: A node's first certificate has generation 0.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  certificates:
+                    type: array
+                    items: {type: object, properties: {node: {type: string}, generation: {type: integer}, revoked: {type: boolean}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/certificates/{name}:
+    parameters:
+      - {name: name, in: path, required: true, example: b01/c01/gw, schema: {type: string}}
+    delete:
+      operationId: revokeCertificate
+      summary: Shut out a coordinator or gateway until it has a renewed certificate. Needs the role admin.
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/coordinators/{name}:
     parameters:
       - {name: name, in: path, required: true, example: coordinator-4, schema: {type: string}}

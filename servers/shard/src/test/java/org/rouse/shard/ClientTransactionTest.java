@@ -302,7 +302,7 @@ class ClientTransactionTest {
     }
 
     @Test
-    void devicesThatKnowMoreThanTheLogStopTheShard() {
+    void devicesThatKnowMoreThanTheLogStopTheirCellAndNoMore() {
         for (String device : List.of("a/fan", "a/lamp", "a/slot")) {
             campus.gateway("a")
                     .send(
@@ -312,9 +312,11 @@ class ClientTransactionTest {
         campus.pass(10);
         campus.submit("put a/fan (\"v\", 1)");
         campus.submit("put b/store (1); put a/lamp (\"v\", 1)");
-        campus.pass(100);
+        List<ShardReply> stored = campus.submit("put a/store (1)");
+campus.pass(100);
 
-        assertThat(campus.alarms("a")).containsExactly("halted a");
+assertThat(campus.alarms("a")).containsExactly("halted a/gw");
+assertThat(decision(stored).getOutcome()).isEqualTo(Outcome.COMMITTED);
         assertThat(campus.gateway("a").told)
                 .noneMatch(item -> item.startsWith("prepare") || item.startsWith("release"));
     }

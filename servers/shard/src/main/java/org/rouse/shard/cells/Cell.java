@@ -1,5 +1,7 @@
 package org.rouse.shard.cells;
 
+import java.util.HashMap;
+import org.rouse.platform.Ration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -28,10 +30,17 @@ final class Cell {
     private static final long HEARTBEAT_US = 100_000;
     private static final long UNSERVED_AFTER_US = 1_500_000;
 
-    private final Tenure tenure;
+    /** More than a radio can carry, so only a gateway that makes things up runs out. It then loses its session for a moment. */
+private static final long ITEMS_A_SECOND = 5_000;
+
+private static final long ITEMS_AT_ONCE = 30_000;
+private static final long ITEMS_FOR_A_ROSTER = 200;
+
+private final Tenure tenure;
     private final Transport transport;
     private final RandomGenerator random;
     private final Serving serving;
+private final Map<String, Ration> rations = new HashMap<>();
     final CellMonitor monitor;
     private final Map<Integer, DeviceSpec> devices = new LinkedHashMap<>();
     private final Map<Integer, RadioPath> paths = new HashMap<>();
@@ -80,7 +89,10 @@ final class Cell {
         }
     }
 
-    void reopen() {
+    /** Null between sessions. */
+Witnesses.@Nullable Server server() { return session == null ? null : new Witnesses.Server(session.gateway, session.boot); }
+
+void reopen() {
         session = null;
     }
 
@@ -116,7 +128,9 @@ final class Cell {
         if (!gateway.equals(spec.getGateway()) && !gateway.equals(spec.getBackup())) {
             return;
         }
-        if (!serving.hear(spec, gateway, message)) {
+        Ration ration = rations.computeIfAbsent(gateway, any -> new Ration(ITEMS_A_SECOND, ITEMS_AT_ONCE, tenure.steadyUs()));
+if (!ration.spend(1L + message.getItemsCount(), tenure.steadyUs())) { return; }
+if (!serving.hear(spec, gateway, message)) {
             tell(gateway, ToGateway.newBuilder().setStandby(true));
             return;
         }
@@ -124,7 +138,8 @@ final class Cell {
         heardUs = tenure.steadyUs();
         Session current = session;
         if (current == null || !continues(current, gateway, message)) {
-            current = open(gateway, message.getBoot(), listener);
+            ration.spend(ITEMS_FOR_A_ROSTER + devices.size(), tenure.steadyUs());
+current = open(gateway, message.getBoot(), listener);
         }
         for (GatewayItem item : message.getItemsList()) {
             DeviceSpec device = devices.get(item.getDevice());

@@ -1,5 +1,6 @@
 package org.rouse.shard.participant;
 
+import org.rouse.shard.cells.Cells;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -25,16 +26,17 @@ import org.rouse.tuples.Entry;
  * is therefore always seen before the decision, which is what keeps a quick true-false-true from firing twice or never.
  */
 final class Ballots {
-    private static final int WITNESSES_TO_HALT = 3;
+    
     private static final int MOST_LATER_READINGS = 256;
     private static final String WITHDREW = "the device withdrew its vote";
 
     private final Tenure tenure;
     private final Holds holds;
     private final Orders orders;
+private final Cells cells;
     private final SharedVotes sharing;
     private final Listener listener;
-    private final Set<String> beyondTheLog = new TreeSet<>();
+    
 
     /** Hears what becomes of the holds that wait for votes. */
     interface Listener {
@@ -46,7 +48,8 @@ final class Ballots {
         void stop(Branch branch, Progress why);
     }
 
-    Ballots(Tenure tenure, Holds holds, Orders orders, SharedVotes sharing, Listener listener) {
+    Ballots(Tenure tenure, Holds holds, Orders orders, Cells cells, SharedVotes sharing, Listener listener) {
+this.cells = cells;
         this.tenure = tenure;
         this.holds = holds;
         this.orders = orders;
@@ -94,15 +97,9 @@ final class Ballots {
         }
     }
 
-    /** A deposed leader sees this too, but its barrier never commits. */
     void showsMoreThanTheLog(DeviceSpec device) {
-        tenure.log().afterBarrier(() -> {
-            if (beyondTheLog.add(device.getName()) && beyondTheLog.size() == WITNESSES_TO_HALT) {
-                tenure.halt("the devices " + beyondTheLog + " know of transactions that this shard's log lacks;"
-                        + " its members may have been restored from old disks. 'rouse pause' starts a new epoch");
-            }
-        });
-    }
+ cells.showsMoreThanTheLog(device);
+ }
 
     /** A sample has been logged. {@code reading} is its tuple, if it has one. */
     void sampled(DeviceSpec device, @Nullable Entry reading) {

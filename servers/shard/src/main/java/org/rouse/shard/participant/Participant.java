@@ -79,7 +79,7 @@ public final class Participant {
                 this::pursueGoal,
                 this::stop);
         sharing = new SharedVotes(tenure, holds, orders);
-        Ballots ballots = new Ballots(tenure, holds, orders, sharing, new News());
+        Ballots ballots = new Ballots(tenure, holds, orders, cells, sharing, new News());
         Offers offers = new Offers(tenure, holds, ballots);
         canvasser = new Canvasser(tenure, holds, orders, offers, sharing);
         devices = new Devices(

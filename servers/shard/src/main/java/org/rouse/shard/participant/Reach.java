@@ -79,7 +79,9 @@ final class Reach {
         return true;
     }
 
-    void silent(DeviceSpec device) {
+    
+
+void silent(DeviceSpec device) {
         silentSince.putIfAbsent(device.getName(), tenure.steadyUs());
     }
 
@@ -112,7 +114,8 @@ final class Reach {
     }
 
     private @Nullable String absence(DeviceSpec device) {
-        if (!cells.isServed(device.getCell())) {
+        if (cells.halted().containsKey(device.getCell())) { return "its cell " + device.getCell() + " is halted"; }
+if (!cells.isServed(device.getCell())) {
             return "no gateway serves its cell " + device.getCell();
         }
         if (tenure.state().device(device.getName()).incarnation() == 0) {

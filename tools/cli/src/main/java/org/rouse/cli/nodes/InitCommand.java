@@ -53,8 +53,8 @@ public final class InitCommand implements Callable<Integer> {
             description = "Names and addresses by which clients reach the coordinators, besides loopback.")
     private List<String> hosts = new ArrayList<>();
 
-    @Option(names = "--renew", paramLabel = "N", description = "Give this coordinator a new certificate.")
-    private List<Integer> renewed = new ArrayList<>();
+    @Mixin
+private RenewalOptions renewals;
 
     @Option(names = "--server", split = ",", paramLabel = "URL", description = "Where commands find the cluster.")
     private List<URI> servers = new ArrayList<>();
@@ -67,13 +67,14 @@ public final class InitCommand implements Callable<Integer> {
         if (coordinators != null && (coordinators < 1 || coordinators > MOST_COORDINATORS)) {
             throw Exit.badInput("--coordinators must be from 1 to " + MOST_COORDINATORS);
         }
-        Set<Integer> wanted = new TreeSet<>(renewed);
+        Set<Integer> wanted = new TreeSet<>(renewals.coordinators());
         wanted.forEach(Identity::coordinator);
         hosts.forEach(Credentials::checkHost);
         Map<String, Set<String>> cells =
                 site == null ? Map.of() : GatewayShell.cellsByGateway(SiteLoader.load(SiteFiles.read(site)));
 
         boolean created = !Credentials.exist(folder);
+renewals.check(created ? null : Credentials.open(folder), cells);
         Credentials credentials = created ? Credentials.create(folder, Token::hash) : Credentials.open(folder);
         int count = coordinators != null ? coordinators : created ? USUAL_COORDINATORS : 0;
         for (int number = 1; number <= count; number++) {
@@ -87,15 +88,17 @@ public final class InitCommand implements Callable<Integer> {
         if (!servers.isEmpty()) {
             Credentials.writeServers(Credentials.clientFolder(folder), servers);
         }
-        Issued issued = new Issued(folder.toString(), created, wanted.size(), credentials.issueGateways(cells));
+        RenewalOptions.Renewed renewed = renewals.carryOut(credentials, cells);
+int gateways = renewed.certificates().size() + credentials.issueGateways(cells);
+Issued issued = new Issued(folder.toString(), created, wanted.size(), gateways, renewed);
         output.result(issued, issued::text);
         return Exit.FINE;
     }
 
-    private record Issued(String folder, boolean created, int coordinators, int gateways) {
+    private record Issued(String folder, boolean created, int coordinators, int gateways, RenewalOptions.Renewed renewed) {
         String text() {
             String summary = "Issued certificates for " + Output.count(coordinators, "coordinator") + " and "
-                    + Output.count(gateways, "gateway") + " in " + folder + ".";
+                    + Output.count(gateways, "gateway") + " in " + folder + "." + renewed.steps();
             return !created ? summary : summary + """
 
 

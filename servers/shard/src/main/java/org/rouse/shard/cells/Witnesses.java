@@ -1,0 +1,53 @@
+package org.rouse.shard.cells;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The devices that know of transactions which the log lacks. Either the log has lost its end, or their gateway lies, and a
+ * shard cannot tell which. So one gateway's word stops only the cells that it speaks for, and only while it does. It takes
+ * two gateways to stop the building.
+ */
+final class Witnesses {
+    /** One or two may be faulty or stolen devices. */
+    private static final int ENOUGH = 3;
+
+    private final Map<String, Statement> byDevice = new TreeMap<>();
+    private final Map<String, Long> haltedSinceUs = new TreeMap<>();
+
+    /** One boot of the gateway that serves a cell. */
+    record Server(String gateway, long boot) {}
+
+    private record Statement(String cell, Server server) {}
+
+    /** Whether the whole building must stop. */
+    boolean heard(String device, String cell, Server server, long wallUs) {
+        byDevice.put(device, new Statement(cell, server));
+        review(wallUs);
+        return byDevice.size() >= ENOUGH
+                && byDevice.values().stream().anyMatch(other -> !other.server.gateway.equals(server.gateway));
+    }
+
+    /** If the devices did say so, they will say it to the new server too. */
+    void servedBy(String cell, Server server, long wallUs) {
+        if (byDevice.values().removeIf(said -> said.cell.equals(cell) && !said.server.equals(server))) {
+            review(wallUs);
+        }
+    }
+
+    List<String> devices() {
+        return byDevice.keySet().stream().limit(ENOUGH).toList();
+    }
+
+    /** The cells whose devices are to be given no parts, and since when on the wall clock. */
+    Map<String, Long> haltedCells() {
+        return haltedSinceUs;
+    }
+
+    private void review(long wallUs) {
+        List<String> cells = byDevice.size() < ENOUGH ? List.of() : byDevice.values().stream().map(Statement::cell).distinct().toList();
+        haltedSinceUs.keySet().retainAll(cells);
+        cells.forEach(cell -> haltedSinceUs.putIfAbsent(cell, wallUs));
+    }
+}
