@@ -54,6 +54,16 @@ class ConsoleTest(DemoCase):
         self.browser.await_text(".stack", r"Busiest cells(.|\n)*its gateway\s+\d+\s+\d+%")
         self.picture("health")
 
+    def test_a_held_output_shows_its_hold_and_its_owner(self):
+        damper = "b02/c02/lab-2/damper-b"
+        self.rouse("txn", f'hold {damper} ("position", 77) for 1h as client:ann')
+        self.addCleanup(self.rouse, "holds", "--release", "client:ann")
+        self.visit("devices")
+        self.browser.await_text("tbody", rf'{damper}.*"position", 77\)\s+client:ann')
+        self.visit("holds")
+        self.browser.await_text("tbody", rf'{damper}\s+\("position", 77\)\s+client:ann\s+normal\s+in force')
+        self.picture("holds")
+
     def terms(self):
         return [building["term"] for building in self.rouse("status")["buildings"]]
 

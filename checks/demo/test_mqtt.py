@@ -74,6 +74,14 @@ class BridgeTest(DemoCase):
         self.heard.printed(r'look at the fan[\s\S]*^rouse/alarms {"total":0')
         self.assertNotEqual(self.speed(), 11)
 
+    def test_a_held_output_is_published_at_its_hold_until_that_runs_out(self):
+        damper = "b02/c02/lab-2/damper-b"
+        self.start_bridge("viewer")
+        self.listen()
+        self.rouse("txn", f'hold {damper} ("position", 77) for 8s')
+        self.heard.printed(rf'^rouse/readings/{damper} .*"position":77}},"held":{{"position":{{"owner":"client","priority":"normal"')
+        self.heard.printed(rf'"position":77[\s\S]*^rouse/readings/{damper} .*"position":\d+}}}}$')
+
     def test_a_transaction_runs_once_and_a_retained_one_never(self):
         self.publish("old", f'put {FAN} ("speed", 12)', "--retain")
         self.start_bridge("operator", "--accept-transactions")

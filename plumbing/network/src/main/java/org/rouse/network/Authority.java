@@ -41,13 +41,13 @@ record Authority(PrivateKey key, X509Certificate certificate) {
     private static final Instant VALID_FROM = Instant.EPOCH;
 
     /** A serial number has so many random bits, and above them how often its node's certificate had been renewed. */
-private static final int RANDOM_SERIAL_BITS = 128;
+    private static final int RANDOM_SERIAL_BITS = 128;
 
-static int generation(X509Certificate certificate) {
-return certificate.getSerialNumber().shiftRight(RANDOM_SERIAL_BITS).intValue();
-}
+    static int generation(X509Certificate certificate) {
+        return certificate.getSerialNumber().shiftRight(RANDOM_SERIAL_BITS).intValue();
+    }
 
-static Authority create() throws IOException {
+    static Authority create() throws IOException {
         KeyPair keys = newKeys();
         X500Principal name = new X500Principal("CN=Rouse " + UUID.randomUUID());
         return new Authority(
@@ -70,12 +70,15 @@ static Authority create() throws IOException {
     }
 
     /** Only a coordinator's certificate is good for a server. */
-    X509Certificate certify(Identity node, int generation, PublicKey nodeKey, Collection<String> hosts) throws IOException {
+    X509Certificate certify(Identity node, int generation, PublicKey nodeKey, Collection<String> hosts)
+            throws IOException {
         X509v3CertificateBuilder builder = describe(
                         certificate.getSubjectX500Principal(),
                         certificate.getPublicKey(),
                         node.subject(),
-                        nodeKey, NODE_LIFE, generation)
+                        nodeKey,
+                        NODE_LIFE,
+                        generation)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature));
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_clientAuth};
@@ -98,13 +101,20 @@ static Authority create() throws IOException {
     }
 
     private static X509v3CertificateBuilder describe(
-            X500Principal issuer, PublicKey issuerKey, X500Principal subject, PublicKey subjectKey, Duration life, int generation)
+            X500Principal issuer,
+            PublicKey issuerKey,
+            X500Principal subject,
+            PublicKey subjectKey,
+            Duration life,
+            int generation)
             throws IOException {
         try {
             JcaX509ExtensionUtils keyIds = new JcaX509ExtensionUtils();
             return new JcaX509v3CertificateBuilder(
                             issuer,
-                            new BigInteger(RANDOM_SERIAL_BITS - 1, RANDOM).add(BigInteger.ONE).or(BigInteger.valueOf(generation).shiftLeft(RANDOM_SERIAL_BITS)),
+                            new BigInteger(RANDOM_SERIAL_BITS - 1, RANDOM)
+                                    .add(BigInteger.ONE)
+                                    .or(BigInteger.valueOf(generation).shiftLeft(RANDOM_SERIAL_BITS)),
                             Date.from(VALID_FROM),
                             Date.from(Instant.now().plus(life)),
                             subject,

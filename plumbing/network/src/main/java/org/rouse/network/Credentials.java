@@ -44,15 +44,15 @@ public final class Credentials {
     private final Path folder;
     private final Authority authority;
     private final byte[] radioSecret;
-private final Generations certificates;
-private final Generations secrets;
+    private final Generations certificates;
+    private final Generations secrets;
 
     private Credentials(Path folder) throws IOException {
         this.folder = folder;
         Path own = folder.resolve(AUTHORITY);
-certificates = new Generations(own.resolve("renewed-certificates"));
-secrets = new Generations(own.resolve("renewed-cells"));
-authority = new Authority(
+        certificates = new Generations(own.resolve("renewed-certificates"));
+        secrets = new Generations(own.resolve("renewed-cells"));
+        authority = new Authority(
                 SecretFiles.readKey(own.resolve(AUTHORITY_KEY)),
                 SecretFiles.readCertificate(authorityCertificate(own)));
         try {
@@ -137,18 +137,28 @@ authority = new Authority(
 
     /** For provisioning a cell's devices. */
     public CellSecret cellSecret(String cell) {
-        return CellSecret.derive(radioSecret, secrets.of(cell) == 0 ? cell : cell + "#" + secrets.of(cell)); }
+        return CellSecret.derive(radioSecret, secrets.of(cell) == 0 ? cell : cell + "#" + secrets.of(cell));
+    }
 
-/** Changes the cell's secret. {@link #issueGateways} then gives it to the cell's gateways. */
-public void renewCellSecret(String cell) throws IOException { secrets.renew(cell); }
+    /** Changes the cell's secret. {@link #issueGateways} then gives it to the cell's gateways. */
+    public void renewCellSecret(String cell) throws IOException {
+        secrets.renew(cell);
+    }
 
-/** Gives a gateway a new key and certificate, which end the old ones once a coordinator has seen them. */
-public void renewGateway(String gateway) throws IOException {
-certificates.renew(gateway);
-NodeCredentials.issue(gatewayFolder(folder, gateway), authority, new Identity(Identity.Kind.GATEWAY, gateway), certificates.of(gateway), List.of());
-}
+    /** Gives a gateway a new key and certificate, which end the old ones once a coordinator has seen them. */
+    public void renewGateway(String gateway) throws IOException {
+        certificates.renew(gateway);
+        NodeCredentials.issue(
+                gatewayFolder(folder, gateway),
+                authority,
+                new Identity(Identity.Kind.GATEWAY, gateway),
+                certificates.of(gateway),
+                List.of());
+    }
 
-public boolean hasGateway(String gateway) { return NodeCredentials.exist(gatewayFolder(folder, gateway)); }
+    public boolean hasGateway(String gateway) {
+        return NodeCredentials.exist(gatewayFolder(folder, gateway));
+    }
 
     /** Throws for what a certificate cannot name, so that a caller can refuse before it has written anything. */
     public static void checkHost(String host) {
@@ -166,8 +176,10 @@ public boolean hasGateway(String gateway) { return NodeCredentials.exist(gateway
         Path node = coordinatorFolder(folder, number);
         NodeCredentials.writeFirstTokenHash(node, NodeCredentials.readFirstTokenHash(folder.resolve(AUTHORITY)));
         Identity identity = Identity.coordinator(number);
-if (hasCoordinator(number)) { certificates.renew(identity.name()); }
-NodeCredentials.issue(node, authority, identity, certificates.of(identity.name()), names);
+        if (hasCoordinator(number)) {
+            certificates.renew(identity.name());
+        }
+        NodeCredentials.issue(node, authority, identity, certificates.of(identity.name()), names);
         return node;
     }
 
@@ -193,7 +205,7 @@ NodeCredentials.issue(node, authority, identity, certificates.of(identity.name()
     private boolean issueGateway(Identity gateway, Collection<String> cells) {
         Path node = gatewayFolder(folder, gateway.name());
         Map<String, CellSecret> byCell = new TreeMap<>();
-cells.forEach(cell -> byCell.put(cell, cellSecret(cell)));
+        cells.forEach(cell -> byCell.put(cell, cellSecret(cell)));
         try {
             NodeCredentials.writeCellSecrets(node, byCell);
             if (NodeCredentials.exist(node)) {

@@ -56,7 +56,9 @@ final class Doorlist {
         Map.copyOf(open).forEach((channel, shown) -> {
             if (!isGood(shown)) {
                 // On the channel's own thread this is done before anything more is read.
-channel.pipeline().fireExceptionCaught(new IllegalArgumentException("the certificate of " + shown.node + " has ended"));
+                channel.pipeline()
+                        .fireExceptionCaught(
+                                new IllegalArgumentException("the certificate of " + shown.node + " has ended"));
             }
         });
     }

@@ -58,9 +58,11 @@ public final class NodeCredentials {
     }
 
     /** How often the node's certificate has been renewed. */
-public int generation() { return Authority.generation(certificate); }
+    public int generation() {
+        return Authority.generation(certificate);
+    }
 
-public X509Certificate authority() {
+    public X509Certificate authority() {
         return authority;
     }
 
@@ -123,9 +125,10 @@ public X509Certificate authority() {
         return Files.isRegularFile(folder.resolve(CERTIFICATE));
     }
 
-    static void issue(Path folder, Authority authority, Identity node, int generation, Collection<String> hosts) throws IOException {
+    static void issue(Path folder, Authority authority, Identity node, int generation, Collection<String> hosts)
+            throws IOException {
         KeyPair keys = Authority.newKeys();
-        X509Certificate certificate = authority.certify(node, generation,  keys.getPublic(), hosts);
+        X509Certificate certificate = authority.certify(node, generation, keys.getPublic(), hosts);
         Files.deleteIfExists(SecretFiles.folder(folder).resolve(CERTIFICATE));
         SecretFiles.writeKey(folder.resolve(KEY), keys.getPrivate());
         SecretFiles.writeCertificate(folder.resolve(AUTHORITY), authority.certificate());

@@ -1,9 +1,9 @@
 package org.rouse.network;
 
-import org.rouse.platform.Ration;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
+import org.rouse.platform.Ration;
 
 /**
  * Another node. Messages go on a connection that this node dials if it knows an address, and otherwise on the newest
@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Peer {
     /** Many times what a gateway's radios can give it to say, and a small part of the queue that all gateways share. */
-private static final long GATEWAY_BYTES_A_SECOND = 2L << 20;
+    private static final long GATEWAY_BYTES_A_SECOND = 2L << 20;
 
-private static final long GATEWAY_BURST_BYTES = 4L << 20;
-private static final int BYTES_TO_HANDLE_A_MESSAGE = 100;
+    private static final long GATEWAY_BURST_BYTES = 4L << 20;
+    private static final int BYTES_TO_HANDLE_A_MESSAGE = 100;
 
-private final @Nullable Ration ration;
-private final String name;
+    private final @Nullable Ration ration;
+    private final String name;
     private final TlsTransport transport;
     private volatile @Nullable Dialler dialler;
     private volatile @Nullable Accepted accepted;
@@ -28,7 +28,7 @@ private final String name;
 
     Peer(String name, TlsTransport transport) {
         this.name = name;
-ration = Identity.isCoordinator(name) ? null : new Ration(GATEWAY_BYTES_A_SECOND, GATEWAY_BURST_BYTES, nowUs());
+        ration = Identity.isCoordinator(name) ? null : new Ration(GATEWAY_BYTES_A_SECOND, GATEWAY_BURST_BYTES, nowUs());
         this.transport = transport;
     }
 
@@ -61,8 +61,8 @@ ration = Identity.isCoordinator(name) ? null : new Ration(GATEWAY_BYTES_A_SECOND
 
     synchronized void received(long serial, String mailbox, byte[] message) {
         if (ration != null && !ration.spend(message.length + (long) BYTES_TO_HANDLE_A_MESSAGE, nowUs())) {
-transport.overRation(name);
-} else if (serial >= newestHeard) {
+            transport.overRation(name);
+        } else if (serial >= newestHeard) {
             newestHeard = serial;
             transport.deliver(name, mailbox, message);
         }
@@ -96,7 +96,9 @@ transport.overRation(name);
         }
     }
 
-    private static long nowUs() { return System.nanoTime() / 1000; }
+    private static long nowUs() {
+        return System.nanoTime() / 1000;
+    }
 
-private record Accepted(long serial, Channel channel, Outbox outbox) {}
+    private record Accepted(long serial, Channel channel, Outbox outbox) {}
 }

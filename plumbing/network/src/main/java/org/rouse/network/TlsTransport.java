@@ -41,7 +41,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
     private final Network network;
     private final NodeCredentials credentials;
     private final Tls dialling;
-private final Doorlist doorlist;
+    private final Doorlist doorlist;
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
     private final Map<String, Mailbox> mailboxes = new ConcurrentHashMap<>();
     private final ChannelGroup accepted = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
@@ -56,7 +56,7 @@ private final Doorlist doorlist;
         this.network = network;
         this.credentials = credentials;
         dialling = Tls.dialling(credentials);
-doorlist = new Doorlist(credentials.identity().name(), credentials.generation());
+        doorlist = new Doorlist(credentials.identity().name(), credentials.generation());
     }
 
     @Override
@@ -95,12 +95,16 @@ doorlist = new Doorlist(credentials.identity().name(), credentials.generation())
     }
 
     @Override
-public void admitFrom(Map<String, Integer> leastGenerations) { doorlist.admitFrom(leastGenerations); }
+    public void admitFrom(Map<String, Integer> leastGenerations) {
+        doorlist.admitFrom(leastGenerations);
+    }
 
-@Override
-public Map<String, Integer> renewalsSeen() { return doorlist.renewals(); }
+    @Override
+    public Map<String, Integer> renewalsSeen() {
+        return doorlist.renewals();
+    }
 
-/** Replaces the coordinators' addresses. This node's own may be among them. */
+    /** Replaces the coordinators' addresses. This node's own may be among them. */
     public synchronized void setCoordinators(Map<String, InetSocketAddress> addresses) {
         addresses.keySet().stream().filter(name -> !name.equals(self())).forEach(this::peer);
         peers.forEach((name, peer) -> peer.moveTo(addresses.get(name), network));
@@ -162,9 +166,11 @@ public Map<String, Integer> renewalsSeen() { return doorlist.renewals(); }
         accepted.add(bound.channel());
     }
 
-    Doorlist doorlist() { return doorlist; }
+    Doorlist doorlist() {
+        return doorlist;
+    }
 
-Identity.Kind kind() {
+    Identity.Kind kind() {
         return credentials.identity().kind();
     }
 
@@ -190,11 +196,11 @@ Identity.Kind kind() {
     }
 
     void overRation(String gateway) {
-dropped.increment();
-warn("drops messages of " + gateway + ", which sends more than any radio could give it");
-}
+        dropped.increment();
+        warn("drops messages of " + gateway + ", which sends more than any radio could give it");
+    }
 
-void broken(@Nullable SocketAddress remote, Throwable cause) {
+    void broken(@Nullable SocketAddress remote, Throwable cause) {
         if (!(cause instanceof ClosedChannelException)) {
             broken.increment();
             warn("closed the connection with " + remote + ": " + cause.getMessage());

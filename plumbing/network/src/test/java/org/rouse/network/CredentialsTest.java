@@ -119,20 +119,23 @@ class CredentialsTest {
         }
     }
 
-@Test
-void aCellsNewSecretReachesItsGatewaysAndLeavesOtherCellsAlone(@TempDir Path where) throws IOException {
-Credentials credentials = Credentials.create(where, secret -> "hash");
-Map<String, List<String>> cells = Map.of("a/gw", List.of("a/gw"), "b/gw", List.of("a/gw", "b/gw"));
-credentials.issueGateways(cells);
-byte[] oldOfA = credentials.cellSecret("a/gw").toBytes();
-byte[] ofB = credentials.cellSecret("b/gw").toBytes();
+    @Test
+    void aCellsNewSecretReachesItsGatewaysAndLeavesOtherCellsAlone(@TempDir Path where) throws IOException {
+        Credentials credentials = Credentials.create(where, secret -> "hash");
+        Map<String, List<String>> cells = Map.of("a/gw", List.of("a/gw"), "b/gw", List.of("a/gw", "b/gw"));
+        credentials.issueGateways(cells);
+        byte[] oldOfA = credentials.cellSecret("a/gw").toBytes();
+        byte[] ofB = credentials.cellSecret("b/gw").toBytes();
 
-credentials.renewCellSecret("a/gw");
-Credentials reopened = Credentials.open(where);
-reopened.issueGateways(cells);
+        credentials.renewCellSecret("a/gw");
+        Credentials reopened = Credentials.open(where);
+        reopened.issueGateways(cells);
 
-var atBackup = NodeCredentials.load(Credentials.gatewayFolder(where, "b/gw")).cellSecrets();
-assertThat(requireNonNull(atBackup.get("a/gw")).toBytes()).isNotEqualTo(oldOfA).isEqualTo(credentials.cellSecret("a/gw").toBytes());
-assertThat(requireNonNull(atBackup.get("b/gw")).toBytes()).isEqualTo(ofB);
-}
+        var atBackup =
+                NodeCredentials.load(Credentials.gatewayFolder(where, "b/gw")).cellSecrets();
+        assertThat(requireNonNull(atBackup.get("a/gw")).toBytes())
+                .isNotEqualTo(oldOfA)
+                .isEqualTo(credentials.cellSecret("a/gw").toBytes());
+        assertThat(requireNonNull(atBackup.get("b/gw")).toBytes()).isEqualTo(ofB);
+    }
 }

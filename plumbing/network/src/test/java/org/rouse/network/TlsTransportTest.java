@@ -64,39 +64,43 @@ class TlsTransportTest {
     }
 
     @Test
-void aRevokedCertificateIsShutOutAndARenewedOneEndsEveryEarlierOne() throws Exception {
-TlsTransport first = renewedGateway(false);
-sendUntilHeard(first, atOne);
-one.admitFrom(Map.of(GATEWAY, 1));
-assertTurnedAway(first);
+    void aRevokedCertificateIsShutOutAndARenewedOneEndsEveryEarlierOne() throws Exception {
+        TlsTransport first = renewedGateway(false);
+        sendUntilHeard(first, atOne);
+        one.admitFrom(Map.of(GATEWAY, 1));
+        assertTurnedAway(first);
 
-TlsTransport second = renewedGateway(true);
-sendUntilHeard(second, atOne);
-TlsTransport third = renewedGateway(true);
-third.send(ONE, "box", bytes(1));
-await(() -> one.renewalsSeen().equals(Map.of(GATEWAY, 2)));
-third.close();
-assertTurnedAway(second);
-}
+        TlsTransport second = renewedGateway(true);
+        sendUntilHeard(second, atOne);
+        TlsTransport third = renewedGateway(true);
+        third.send(ONE, "box", bytes(1));
+        await(() -> one.renewalsSeen().equals(Map.of(GATEWAY, 2)));
+        third.close();
+        assertTurnedAway(second);
+    }
 
-private TlsTransport renewedGateway(boolean renews) throws IOException {
-if (renews) { Credentials.open(cluster).renewGateway(GATEWAY); }
-return network.gateway(NodeCredentials.load(Credentials.gatewayFolder(cluster, GATEWAY)), Map.of(ONE, one.address()));
-}
+    private TlsTransport renewedGateway(boolean renews) throws IOException {
+        if (renews) {
+            Credentials.open(cluster).renewGateway(GATEWAY);
+        }
+        return network.gateway(
+                NodeCredentials.load(Credentials.gatewayFolder(cluster, GATEWAY)), Map.of(ONE, one.address()));
+    }
 
-/** It dials again and again, and nothing that it sends from now on arrives. */
-private void assertTurnedAway(TlsTransport sender) throws InterruptedException {
-long broken = one.brokenConnections();
-for (int tries = 0; tries < 4_000 && one.brokenConnections() < broken + 3; tries++) {
-sender.send(ONE, "box", bytes(2));
-Thread.sleep(5);
-}
-assertThat(one.brokenConnections()).isGreaterThanOrEqualTo(broken + 3);
-assertThat(atOne).noneMatch(received -> received.number() == 2);
-sender.close();
-}
+    /** It dials again and again, and nothing that it sends from now on arrives. */
+    private void assertTurnedAway(TlsTransport sender) throws InterruptedException {
+        long broken = one.brokenConnections();
+        for (int tries = 0; tries < 4_000 && one.brokenConnections() < broken + 3; tries++) {
+            sender.send(ONE, "box", bytes(2));
+            Thread.sleep(5);
+        }
+        assertThat(one.brokenConnections()).isGreaterThanOrEqualTo(broken + 3);
+        assertThat(atOne).noneMatch(received -> received.number() == 2);
+        sender.close();
+    }
 
-@Test void messagesArriveInOrderUnderTheSendersCertifiedName() throws Exception {
+    @Test
+    void messagesArriveInOrderUnderTheSendersCertifiedName() throws Exception {
         TlsTransport two = coordinator(2, ANY_PORT, Map.of(ONE, one.address()));
         for (int number = 0; number < 50_000; number++) {
             two.send(ONE, "box", bytes(number));

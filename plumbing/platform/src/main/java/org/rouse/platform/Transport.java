@@ -39,15 +39,17 @@ public interface Transport {
     }
 
     /**
- * Shuts out, from now on, each of these nodes' certificates that is of a lower generation than this. A node's first
- * certificate has generation 0, and each renewal one more.
- */
-default void admitFrom(Map<String, Integer> leastGenerations) {}
+     * Shuts out, from now on, each of these nodes' certificates that is of a lower generation than this. A node's first
+     * certificate has generation 0, and each renewal one more.
+     */
+    default void admitFrom(Map<String, Integer> leastGenerations) {}
 
-/** The newest generation that each renewed node has shown here, this node included. */
-default Map<String, Integer> renewalsSeen() { return Map.of(); }
+    /** The newest generation that each renewed node has shown here, this node included. */
+    default Map<String, Integer> renewalsSeen() {
+        return Map.of();
+    }
 
-static boolean isCoordinator(String node) {
+    static boolean isCoordinator(String node) {
         return node.startsWith("coordinator-");
     }
 

@@ -89,18 +89,20 @@ final class Administration {
     }
 
     void certificates(Call call) {
-call.reply(200, json -> Json.objects(json, "certificates", coordinator.certificates(), certificate -> {
-json.writeStringField("node", certificate.node());
-json.writeNumberField("generation", certificate.generation());
-json.writeBooleanField("revoked", certificate.revoked());
-}));
-}
+        call.reply(
+                200,
+                json -> Json.objects(json, "certificates", coordinator.certificates(), certificate -> {
+                    json.writeStringField("node", certificate.node());
+                    json.writeNumberField("generation", certificate.generation());
+                    json.writeBooleanField("revoked", certificate.revoked());
+                }));
+    }
 
-void revokeCertificate(Call call, Token by) {
-confirm(call, coordinator.revokeCertificate(call.path("name"), by.name()));
-}
+    void revokeCertificate(Call call, Token by) {
+        confirm(call, coordinator.revokeCertificate(call.path("name"), by.name()));
+    }
 
-void addCoordinator(Call call, Token by) {
+    void addCoordinator(Call call, Token by) {
         confirm(call, coordinator.addCoordinator(call.path("name"), by.name()));
     }
 

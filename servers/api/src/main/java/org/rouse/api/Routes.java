@@ -93,8 +93,8 @@ final class Routes {
         router.get("/v1/unit").handler(forRole(VIEWER, (call, token) -> mending.unit(call)));
         router.put("/v1/unit").handler(forRole(ADMIN, mending::replace));
         router.get("/v1/certificates").handler(forRole(ADMIN, (call, token) -> admin.certificates(call)));
-router.deleteWithRegex("/v1/certificates/(?<name>.+)").handler(forRole(ADMIN, admin::revokeCertificate));
-router.get("/v1/tokens").handler(forRole(ADMIN, (call, token) -> admin.tokens(call)));
+        router.deleteWithRegex("/v1/certificates/(?<name>.+)").handler(forRole(ADMIN, admin::revokeCertificate));
+        router.get("/v1/tokens").handler(forRole(ADMIN, (call, token) -> admin.tokens(call)));
         router.post("/v1/tokens").handler(forRole(ADMIN, admin::createToken));
         router.delete("/v1/tokens/:name").handler(forRole(ADMIN, admin::revokeToken));
         router.put("/v1/coordinators/:name").handler(forRole(ADMIN, admin::addCoordinator));

@@ -54,7 +54,7 @@ class AccessTest extends ApiFixture {
                 guarded++;
             }
         }
-        assertThat(guarded).isEqualTo(38);
+        assertThat(guarded).isEqualTo(39);
         assertThat(cluster.asked).isEmpty();
     }
 

@@ -1,6 +1,5 @@
 package org.rouse.api;
 
-import org.rouse.coordinator.NodeCertificate;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -17,6 +16,7 @@ import org.rouse.coordinator.AppliedSite;
 import org.rouse.coordinator.ClusterStatus;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.MistakeException;
+import org.rouse.coordinator.NodeCertificate;
 import org.rouse.coordinator.SiteVersion;
 import org.rouse.coordinator.Token;
 import org.rouse.coordinator.UnavailableException;
@@ -161,9 +161,13 @@ final class FakeCoordinator implements Coordinator {
         return CompletableFuture.allOf();
     }
 
-@Override
-public List<NodeCertificate> certificates() { return List.of(new NodeCertificate("b1/gw", 1, false)); }
+    @Override
+    public List<NodeCertificate> certificates() {
+        return List.of(new NodeCertificate("b1/gw", 1, false));
+    }
 
-@Override
-public CompletableFuture<Void> revokeCertificate(String node, String by) { return CompletableFuture.completedFuture(null); }
+    @Override
+    public CompletableFuture<Void> revokeCertificate(String node, String by) {
+        return CompletableFuture.completedFuture(null);
+    }
 }

@@ -76,12 +76,12 @@ public interface Coordinator {
     CompletableFuture<Void> revokeToken(String name, String by);
 
     /** Of every coordinator and gateway, from this node's copy. */
-List<NodeCertificate> certificates();
+    List<NodeCertificate> certificates();
 
-/** Shuts out every certificate that the node has been seen with. It completes when each coordinator that is up has done so. */
-CompletableFuture<Void> revokeCertificate(String node, String by);
+    /** Shuts out every certificate that the node has been seen with. It completes when each coordinator that is up has done so. */
+    CompletableFuture<Void> revokeCertificate(String node, String by);
 
-/** Lets the node in. Replicas and leaders then move to it by themselves. */
+    /** Lets the node in. Replicas and leaders then move to it by themselves. */
     CompletableFuture<Void> addCoordinator(String node, String by);
 
     /** Starts to move the node's replicas away. It is gone from {@link #status} when it holds none. */

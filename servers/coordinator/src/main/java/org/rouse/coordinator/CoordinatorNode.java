@@ -1,25 +1,24 @@
 package org.rouse.coordinator;
 
-import org.rouse.coordinator.proto.Directory;
-import org.rouse.coordinator.proto.CertificateChange;
-import org.rouse.coordinator.proto.CertificateStanding;
-import org.rouse.coordinator.catalog.Certificates;
-import org.rouse.platform.Transport;
-import java.util.Map;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.rouse.coordinator.catalog.Certificates;
 import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.plans.Packing;
 import org.rouse.coordinator.proto.CatalogReply;
 import org.rouse.coordinator.proto.CatalogRequest;
+import org.rouse.coordinator.proto.CertificateChange;
+import org.rouse.coordinator.proto.CertificateStanding;
+import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.SiteSummary;
@@ -30,6 +29,7 @@ import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Unit;
+import org.rouse.platform.Transport;
 import org.rouse.rules.Names;
 import org.rouse.site.SiteFiles;
 
@@ -41,7 +41,7 @@ public final class CoordinatorNode implements Coordinator {
     private static final long HAND_OVER_POLL_US = 20_000;
     private static final int HAND_OVER_POLLS = 250;
     private static final long RENEWALS_EVERY_US = 1_000_000;
-private static final int MOST_NOTE_CHARS = 1000;
+    private static final int MOST_NOTE_CHARS = 1000;
     private static final String STARTING = "this node has not heard from the catalog yet; ask again";
 
     private final Hosting hosting;
@@ -62,8 +62,8 @@ private static final int MOST_NOTE_CHARS = 1000;
                 listener);
         hosting.start();
         CoordinatorNode node = new CoordinatorNode(hosting, resources.background());
-hosting.loop().execute(() -> node.recordRenewals(resources.transport()));
-return node;
+        hosting.loop().execute(() -> node.recordRenewals(resources.transport()));
+        return node;
     }
 
     @Override
@@ -208,32 +208,38 @@ return node;
     }
 
     @Override
-public List<NodeCertificate> certificates() {
-Directory directory = hosting.directory();
-return Certificates.nodes(directory).stream().map(node -> {
-CertificateStanding standing = Certificates.standing(directory, node);
-return new NodeCertificate(node, standing.getGeneration(), standing.getRevoked());
-}).toList();
-}
+    public List<NodeCertificate> certificates() {
+        Directory directory = hosting.directory();
+        return Certificates.nodes(directory).stream()
+                .map(node -> {
+                    CertificateStanding standing = Certificates.standing(directory, node);
+                    return new NodeCertificate(node, standing.getGeneration(), standing.getRevoked());
+                })
+                .toList();
+    }
 
-@Override
-public CompletableFuture<Void> revokeCertificate(String node, String by) {
-return change(CatalogRequest.newBuilder().setBy(by).setRevokeCertificate(node));
-}
+    @Override
+    public CompletableFuture<Void> revokeCertificate(String node, String by) {
+        return change(CatalogRequest.newBuilder().setBy(by).setRevokeCertificate(node));
+    }
 
-/** Has the catalog end the old certificate of each node that has come here with a new one. */
-private void recordRenewals(Transport transport) {
-Map<String, Integer> news = Certificates.unrecorded(hosting.directory(), transport.renewalsSeen());
-Runnable again = () -> hosting.loop().execute(() -> hosting.loop().after(RENEWALS_EVERY_US, () -> recordRenewals(transport)));
-if (news.isEmpty()) {
-again.run();
-} else {
-var unused = change(CatalogRequest.newBuilder().setBy(name()).setRenewCertificates(CertificateChange.newBuilder().putAllRenewed(news))).whenComplete((done, failure) -> again.run());
-}
-}
+    /** Has the catalog end the old certificate of each node that has come here with a new one. */
+    private void recordRenewals(Transport transport) {
+        Map<String, Integer> news = Certificates.unrecorded(hosting.directory(), transport.renewalsSeen());
+        Runnable again = () ->
+                hosting.loop().execute(() -> hosting.loop().after(RENEWALS_EVERY_US, () -> recordRenewals(transport)));
+        if (news.isEmpty()) {
+            again.run();
+        } else {
+            var unused = change(CatalogRequest.newBuilder()
+                            .setBy(name())
+                            .setRenewCertificates(CertificateChange.newBuilder().putAllRenewed(news)))
+                    .whenComplete((done, failure) -> again.run());
+        }
+    }
 
-@Override
-public CompletableFuture<Void> addCoordinator(String node, String by) {
+    @Override
+    public CompletableFuture<Void> addCoordinator(String node, String by) {
         return change(CatalogRequest.newBuilder().setBy(by).setAddCoordinator(node));
     }
 

@@ -1,6 +1,5 @@
 package org.rouse.coordinator;
 
-import org.rouse.coordinator.catalog.Certificates;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.catalog.Catalog;
 import org.rouse.coordinator.catalog.CatalogHost;
+import org.rouse.coordinator.catalog.Certificates;
 import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.history.History;
 import org.rouse.coordinator.history.OtherHistories;
@@ -199,7 +199,7 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
         groups = all;
         directory = newer;
         transport.admitFrom(Certificates.leastGenerations(newer));
-desk.update(newer);
+        desk.update(newer);
         peers.announce();
     }
 

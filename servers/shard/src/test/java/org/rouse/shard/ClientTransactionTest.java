@@ -313,10 +313,10 @@ class ClientTransactionTest {
         campus.submit("put a/fan (\"v\", 1)");
         campus.submit("put b/store (1); put a/lamp (\"v\", 1)");
         List<ShardReply> stored = campus.submit("put a/store (1)");
-campus.pass(100);
+        campus.pass(100);
 
-assertThat(campus.alarms("a")).containsExactly("halted a/gw");
-assertThat(decision(stored).getOutcome()).isEqualTo(Outcome.COMMITTED);
+        assertThat(campus.alarms("a")).containsExactly("halted a/gw");
+        assertThat(decision(stored).getOutcome()).isEqualTo(Outcome.COMMITTED);
         assertThat(campus.gateway("a").told)
                 .noneMatch(item -> item.startsWith("prepare") || item.startsWith("release"));
     }

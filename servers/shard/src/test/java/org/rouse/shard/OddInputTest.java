@@ -1,6 +1,5 @@
 package org.rouse.shard;
 
-import org.rouse.messages.proto.Inspect;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.shard.TestCampus.decision;
 
@@ -15,6 +14,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.Offer;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ReadBag;
@@ -85,18 +85,25 @@ class OddInputTest {
     }
 
     @Test
-void aGatewayThatMakesUpMoreThanARadioCouldCarryIsNotHeardInFull() {
-for (int batch = 0; batch < 100; batch++) {
-gateway.sample("a/co2", new long[1_000]);
-campus.pass(10);
-}
-List<ShardReply> why = campus.ask("a", ShardRequest.newBuilder().setInspect(Inspect.newBuilder().setView(Inspect.View.BATTERIES).setSearch("co2").setLimit(1)));
-campus.pass(10);
+    void aGatewayThatMakesUpMoreThanARadioCouldCarryIsNotHeardInFull() {
+        for (int batch = 0; batch < 100; batch++) {
+            gateway.sample("a/co2", new long[1_000]);
+            campus.pass(10);
+        }
+        List<ShardReply> why = campus.ask(
+                "a",
+                ShardRequest.newBuilder()
+                        .setInspect(Inspect.newBuilder()
+                                .setView(Inspect.View.BATTERIES)
+                                .setSearch("co2")
+                                .setLimit(1)));
+        campus.pass(10);
 
-assertThat(why.get(0).getInspection().getBatteries(0).getSamples()).isBetween(1_000L, 35_000L);
-}
+        assertThat(why.get(0).getInspection().getBatteries(0).getSamples()).isBetween(1_000L, 35_000L);
+    }
 
-@Test void aShortTextCannotMakeAHugeDecision() {
+    @Test
+    void aShortTextCannotMakeAHugeDecision() {
         campus.submit("put a/store (" + LONGEST + ")");
         List<ShardReply> reply = campus.submit("rd a/store (?s);" + ("put a/tokens " + WIDEST + ";").repeat(1_500));
         campus.pass(6_000);

@@ -1,6 +1,5 @@
 package org.rouse.cli;
 
-import org.rouse.cli.nodes.CertificateCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -23,6 +22,7 @@ import org.rouse.cli.mending.PauseCommand;
 import org.rouse.cli.mending.ReplaceCommand;
 import org.rouse.cli.mending.RestoreCommand;
 import org.rouse.cli.mending.ResumeCommand;
+import org.rouse.cli.nodes.CertificateCommand;
 import org.rouse.cli.nodes.CoordinatorCommand;
 import org.rouse.cli.nodes.DemoCommand;
 import org.rouse.cli.nodes.DevicesCommand;
@@ -110,7 +110,7 @@ public final class Main {
         commands.put("watch", WatchCommand.class);
         commands.put("mqtt", MqttCommand.class);
         commands.put("certificate", CertificateCommand.class);
-commands.put("token", TokenCommand.class);
+        commands.put("token", TokenCommand.class);
         commands.put("member", MemberCommand.class);
         commands.put("generate", GenerateCommand.class);
         commands.put("run", RunCommand.class);

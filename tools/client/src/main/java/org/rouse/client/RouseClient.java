@@ -231,12 +231,16 @@ public final class RouseClient {
         callPatiently("DELETE", "/v1/tokens/" + encode(name), null, Object.class);
     }
 
-    public List<NodeCertificate> certificates() { return get("/v1/certificates", Certificates.class).certificates(); }
+    public List<NodeCertificate> certificates() {
+        return get("/v1/certificates", Certificates.class).certificates();
+    }
 
-/** Shuts out a coordinator or gateway until it has a renewed certificate. */
-public void revokeCertificate(String node) { callPatiently("DELETE", "/v1/certificates/" + encode(node), null, Object.class); }
+    /** Shuts out a coordinator or gateway until it has a renewed certificate. */
+    public void revokeCertificate(String node) {
+        callPatiently("DELETE", "/v1/certificates/" + encode(node), null, Object.class);
+    }
 
-public void addCoordinator(String name) {
+    public void addCoordinator(String name) {
         callPatiently("PUT", "/v1/coordinators/" + encode(name), Map.of(), Object.class);
     }
 
@@ -311,5 +315,5 @@ public void addCoordinator(String name) {
 
     private record Certificates(List<NodeCertificate> certificates) {}
 
-private record Tokens(List<Token> tokens) {}
+    private record Tokens(List<Token> tokens) {}
 }

@@ -119,13 +119,17 @@ public final class Mesh implements Transport {
     }
 
     @Override
-public void admitFrom(Map<String, Integer> leastGenerations) { wire.admitFrom(leastGenerations); }
+    public void admitFrom(Map<String, Integer> leastGenerations) {
+        wire.admitFrom(leastGenerations);
+    }
 
-@Override
-public Map<String, Integer> renewalsSeen() { return wire.renewalsSeen(); }
+    @Override
+    public Map<String, Integer> renewalsSeen() {
+        return wire.renewalsSeen();
+    }
 
-@Override
-public Delays delays(String node) {
+    @Override
+    public Delays delays(String node) {
         return gauges.delays(node);
     }
 

@@ -1,8 +1,8 @@
 package org.rouse.coordinator.catalog;
 
-import java.util.TreeSet;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.util.Locale;
+import java.util.TreeSet;
 import org.rouse.coordinator.proto.CatalogRequest;
 import org.rouse.coordinator.proto.StoredSite;
 import org.rouse.coordinator.proto.StoredToken;
@@ -29,10 +29,12 @@ final class CatalogActions {
             return ActionLog.action(wallUs, request.getBy(), verb, token.getName(), rights);
         }
         if (request.hasRenewCertificates()) {
-String nodes = String.join(" ", new TreeSet<>(request.getRenewCertificates().getRenewedMap().keySet()));
-return ActionLog.action(wallUs, request.getBy(), verb, nodes, "the earlier certificates have ended");
-}
-String subject = request.getField(kind).toString().strip().replace('\n', ' ');
+            String nodes = String.join(
+                    " ",
+                    new TreeSet<>(request.getRenewCertificates().getRenewedMap().keySet()));
+            return ActionLog.action(wallUs, request.getBy(), verb, nodes, "the earlier certificates have ended");
+        }
+        String subject = request.getField(kind).toString().strip().replace('\n', ' ');
         return ActionLog.action(wallUs, request.getBy(), verb, subject, "");
     }
 }

@@ -87,9 +87,15 @@ final class CatalogLeader {
                 result.accept(reply(CatalogReply.newBuilder().setActions(state.actions(request.getActions()))));
             case CREATE_TOKEN -> change(request, d -> Directories.withToken(d, request.getCreateToken()), result);
             case REVOKE_TOKEN -> change(request, d -> Directories.withoutToken(d, request.getRevokeToken()), result);
-            case REVOKE_CERTIFICATE -> change(request, d -> Certificates.withRevoked(d, request.getRevokeCertificate()), result);
-case RENEW_CERTIFICATES -> change(request, d -> Certificates.withRenewals(d, request.getRenewCertificates().getRenewedMap()), result);
-case ADD_COORDINATOR ->
+            case REVOKE_CERTIFICATE ->
+                change(request, d -> Certificates.withRevoked(d, request.getRevokeCertificate()), result);
+            case RENEW_CERTIFICATES ->
+                change(
+                        request,
+                        d -> Certificates.withRenewals(
+                                d, request.getRenewCertificates().getRenewedMap()),
+                        result);
+            case ADD_COORDINATOR ->
                 change(request, d -> Directories.withCoordinator(d, request.getAddCoordinator()), result);
             case REMOVE_COORDINATOR ->
                 change(request, d -> Directories.withLeaving(d, request.getRemoveCoordinator()), result);

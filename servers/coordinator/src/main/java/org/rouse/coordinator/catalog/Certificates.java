@@ -17,14 +17,19 @@ public final class Certificates {
     /** By node, the lowest generation that is good. */
     public static Map<String, Integer> leastGenerations(Directory directory) {
         Map<String, Integer> least = new TreeMap<>();
-        directory.getCertificatesMap().forEach((node, standing) -> least.put(node, standing.getGeneration() + (standing.getRevoked() ? 1 : 0)));
+        directory
+                .getCertificatesMap()
+                .forEach((node, standing) ->
+                        least.put(node, standing.getGeneration() + (standing.getRevoked() ? 1 : 0)));
         return least;
     }
 
     /** Those of the generations that are news to the directory. */
     public static Map<String, Integer> unrecorded(Directory directory, Map<String, Integer> seen) {
         Map<String, Integer> news = new TreeMap<>(seen);
-        news.entrySet().removeIf(node -> node.getValue() <= standing(directory, node.getKey()).getGeneration());
+        news.entrySet()
+                .removeIf(node ->
+                        node.getValue() <= standing(directory, node.getKey()).getGeneration());
         return news;
     }
 
@@ -33,7 +38,9 @@ public final class Certificates {
         return Stream.concat(
                         directory.getCoordinatorsList().stream().map(Seat::getNode),
                         directory.getCellsList().stream()
-                                .flatMap(cell -> Stream.of(cell.getSpec().getGateway(), cell.getSpec().getBackup()))
+                                .flatMap(cell -> Stream.of(
+                                        cell.getSpec().getGateway(),
+                                        cell.getSpec().getBackup()))
                                 .filter(name -> !name.isEmpty())
                                 .sorted())
                 .distinct()
@@ -46,20 +53,34 @@ public final class Certificates {
 
     static Directory withRenewals(Directory directory, Map<String, Integer> seen) {
         Directory.Builder next = directory.toBuilder();
-        unrecorded(directory, seen).forEach((node, generation) -> next.putCertificates(node, CertificateStanding.newBuilder().setGeneration(generation).build()));
+        unrecorded(directory, seen)
+                .forEach((node, generation) -> next.putCertificates(
+                        node,
+                        CertificateStanding.newBuilder()
+                                .setGeneration(generation)
+                                .build()));
         return next.build();
     }
 
     static Directory withRevoked(Directory directory, String node) {
         List<String> nodes = nodes(directory);
         if (!nodes.contains(node)) {
-            throw new Directories.Objection(Names.quoted(node) + " is neither a coordinator of this cluster nor a gateway of its site" + Names.suggestion(node, nodes));
+            throw new Directories.Objection(
+                    Names.quoted(node) + " is neither a coordinator of this cluster nor a gateway of its site"
+                            + Names.suggestion(node, nodes));
         }
-        Directory next = directory.toBuilder().putCertificates(node, standing(directory, node).toBuilder().setRevoked(true).build()).build();
+        Directory next = directory.toBuilder()
+                .putCertificates(
+                        node,
+                        standing(directory, node).toBuilder().setRevoked(true).build())
+                .build();
         for (Placement group : Directories.placements(next)) {
-            long revoked = group.getWantedList().stream().filter(member -> standing(next, member).getRevoked()).count();
+            long revoked = group.getWantedList().stream()
+                    .filter(member -> standing(next, member).getRevoked())
+                    .count();
             if (2 * revoked >= group.getWantedCount()) {
-                throw new Directories.Objection("without " + node + ", " + group.getGroup() + " would lose its majority; first renew or remove the coordinators that are revoked already");
+                throw new Directories.Objection("without " + node + ", " + group.getGroup()
+                        + " would lose its majority; first renew or remove the coordinators that are revoked already");
             }
         }
         return next;

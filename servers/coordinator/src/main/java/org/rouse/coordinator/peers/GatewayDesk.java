@@ -1,17 +1,17 @@
 package org.rouse.coordinator.peers;
 
-import org.rouse.platform.Transport;
-import org.rouse.coordinator.catalog.Certificates;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.rouse.coordinator.catalog.Certificates;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Placement;
 import org.rouse.messages.proto.AskDirectory;
 import org.rouse.messages.proto.GatewayDirectory;
 import org.rouse.platform.Loop;
+import org.rouse.platform.Transport;
 
 /** Tells each gateway that asks about the cells that it serves or backs up, and about no others. */
 public final class GatewayDesk {
@@ -63,8 +63,10 @@ public final class GatewayDesk {
                                 .getHoldersList()));
         directory.getCoordinatorsList().forEach(seat -> answer.addCoordinators(seat.getNode()));
         Certificates.leastGenerations(directory).forEach((node, least) -> {
-if (Transport.isCoordinator(node)) { answer.putLeastGenerations(node, least); }
-});
-return answer.build();
+            if (Transport.isCoordinator(node)) {
+                answer.putLeastGenerations(node, least);
+            }
+        });
+        return answer.build();
     }
 }

@@ -62,13 +62,17 @@ public final class GuardedTransport implements Transport {
     }
 
     @Override
-public void admitFrom(Map<String, Integer> leastGenerations) { transport.admitFrom(leastGenerations); }
+    public void admitFrom(Map<String, Integer> leastGenerations) {
+        transport.admitFrom(leastGenerations);
+    }
 
-@Override
-public Map<String, Integer> renewalsSeen() { return transport.renewalsSeen(); }
+    @Override
+    public Map<String, Integer> renewalsSeen() {
+        return transport.renewalsSeen();
+    }
 
-@Override
-public Delays delays(String node) {
+    @Override
+    public Delays delays(String node) {
         return transport.delays(node);
     }
 

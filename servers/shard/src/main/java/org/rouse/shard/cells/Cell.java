@@ -1,7 +1,5 @@
 package org.rouse.shard.cells;
 
-import java.util.HashMap;
-import org.rouse.platform.Ration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,6 +16,7 @@ import org.rouse.messages.proto.Roster;
 import org.rouse.messages.proto.ShardBatch;
 import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.ToGateway;
+import org.rouse.platform.Ration;
 import org.rouse.platform.Transport;
 import org.rouse.shard.leading.Tenure;
 
@@ -31,16 +30,16 @@ final class Cell {
     private static final long UNSERVED_AFTER_US = 1_500_000;
 
     /** More than a radio can carry, so only a gateway that makes things up runs out. It then loses its session for a moment. */
-private static final long ITEMS_A_SECOND = 5_000;
+    private static final long ITEMS_A_SECOND = 5_000;
 
-private static final long ITEMS_AT_ONCE = 30_000;
-private static final long ITEMS_FOR_A_ROSTER = 200;
+    private static final long ITEMS_AT_ONCE = 30_000;
+    private static final long ITEMS_FOR_A_ROSTER = 200;
 
-private final Tenure tenure;
+    private final Tenure tenure;
     private final Transport transport;
     private final RandomGenerator random;
     private final Serving serving;
-private final Map<String, Ration> rations = new HashMap<>();
+    private final Map<String, Ration> rations = new HashMap<>();
     final CellMonitor monitor;
     private final Map<Integer, DeviceSpec> devices = new LinkedHashMap<>();
     private final Map<Integer, RadioPath> paths = new HashMap<>();
@@ -90,9 +89,11 @@ private final Map<String, Ration> rations = new HashMap<>();
     }
 
     /** Null between sessions. */
-Witnesses.@Nullable Server server() { return session == null ? null : new Witnesses.Server(session.gateway, session.boot); }
+    Witnesses.@Nullable Server server() {
+        return session == null ? null : new Witnesses.Server(session.gateway, session.boot);
+    }
 
-void reopen() {
+    void reopen() {
         session = null;
     }
 
@@ -128,9 +129,12 @@ void reopen() {
         if (!gateway.equals(spec.getGateway()) && !gateway.equals(spec.getBackup())) {
             return;
         }
-        Ration ration = rations.computeIfAbsent(gateway, any -> new Ration(ITEMS_A_SECOND, ITEMS_AT_ONCE, tenure.steadyUs()));
-if (!ration.spend(1L + message.getItemsCount(), tenure.steadyUs())) { return; }
-if (!serving.hear(spec, gateway, message)) {
+        Ration ration =
+                rations.computeIfAbsent(gateway, any -> new Ration(ITEMS_A_SECOND, ITEMS_AT_ONCE, tenure.steadyUs()));
+        if (!ration.spend(1L + message.getItemsCount(), tenure.steadyUs())) {
+            return;
+        }
+        if (!serving.hear(spec, gateway, message)) {
             tell(gateway, ToGateway.newBuilder().setStandby(true));
             return;
         }
@@ -139,7 +143,7 @@ if (!serving.hear(spec, gateway, message)) {
         Session current = session;
         if (current == null || !continues(current, gateway, message)) {
             ration.spend(ITEMS_FOR_A_ROSTER + devices.size(), tenure.steadyUs());
-current = open(gateway, message.getBoot(), listener);
+            current = open(gateway, message.getBoot(), listener);
         }
         for (GatewayItem item : message.getItemsList()) {
             DeviceSpec device = devices.get(item.getDevice());

@@ -24,7 +24,7 @@ public final class Cells {
     private final Tenure tenure;
     private final Transport transport;
     private final RandomGenerator random;
-private final Witnesses witnesses = new Witnesses();
+    private final Witnesses witnesses = new Witnesses();
     private final Map<String, Cell> cells = new LinkedHashMap<>();
 
     /** The shard's side of the talk with devices. */
@@ -68,12 +68,14 @@ private final Witnesses witnesses = new Witnesses();
 
     public void tick() {
         cells.values().forEach(Cell::tick);
-if (!witnesses.devices().isEmpty()) {
-cells.forEach((name, cell) -> {
-Witnesses.Server server = cell.server();
-if (server != null) { witnesses.servedBy(name, server, tenure.loop().wallUs()); }
-});
-}
+        if (!witnesses.devices().isEmpty()) {
+            cells.forEach((name, cell) -> {
+                Witnesses.Server server = cell.server();
+                if (server != null) {
+                    witnesses.servedBy(name, server, tenure.loop().wallUs());
+                }
+            });
+        }
     }
 
     public void receive(String gateway, FromGateway message, Listener listener) {
@@ -106,22 +108,30 @@ if (server != null) { witnesses.servedBy(name, server, tenure.loop().wallUs()); 
     }
 
     /** The device knows of transactions that the log lacks. A deposed leader hears this too, but its barrier never commits. */
-public void showsMoreThanTheLog(DeviceSpec device) {
-Cell cell = cells.get(device.getCell());
-Witnesses.Server server = cell == null ? null : cell.server();
-if (server != null) {
-tenure.log().afterBarrier(() -> {
-if (witnesses.heard(device.getName(), device.getCell(), server, tenure.loop().wallUs())) {
-tenure.halt("the devices " + witnesses.devices() + " know of transactions that this shard's log lacks;" + " its members may have been restored from old disks. 'rouse pause' starts a new epoch");
-}
-});
-}
-}
+    public void showsMoreThanTheLog(DeviceSpec device) {
+        Cell cell = cells.get(device.getCell());
+        Witnesses.Server server = cell == null ? null : cell.server();
+        if (server != null) {
+            tenure.log().afterBarrier(() -> {
+                if (witnesses.heard(
+                        device.getName(),
+                        device.getCell(),
+                        server,
+                        tenure.loop().wallUs())) {
+                    tenure.halt(
+                            "the devices " + witnesses.devices() + " know of transactions that this shard's log lacks;"
+                                    + " its members may have been restored from old disks. 'rouse pause' starts a new epoch");
+                }
+            });
+        }
+    }
 
-/** The cells that one gateway's word has stopped, and since when on the wall clock. */
-public Map<String, Long> halted() { return witnesses.haltedCells(); }
+    /** The cells that one gateway's word has stopped, and since when on the wall clock. */
+    public Map<String, Long> halted() {
+        return witnesses.haltedCells();
+    }
 
-public boolean isServed(String name) {
+    public boolean isServed(String name) {
         Cell cell = cells.get(name);
         return cell != null && cell.isServed();
     }

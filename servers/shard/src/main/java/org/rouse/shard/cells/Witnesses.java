@@ -46,7 +46,9 @@ final class Witnesses {
     }
 
     private void review(long wallUs) {
-        List<String> cells = byDevice.size() < ENOUGH ? List.of() : byDevice.values().stream().map(Statement::cell).distinct().toList();
+        List<String> cells = byDevice.size() < ENOUGH
+                ? List.of()
+                : byDevice.values().stream().map(Statement::cell).distinct().toList();
         haltedSinceUs.keySet().retainAll(cells);
         cells.forEach(cell -> haltedSinceUs.putIfAbsent(cell, wallUs));
     }

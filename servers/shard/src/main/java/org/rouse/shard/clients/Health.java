@@ -63,9 +63,15 @@ public final class Health {
         if (halted != null) {
             status.addAlarms(DeviceAlarms.alarmSince(
                     tenure.isPaused() ? "paused" : "halted", tenure.building(), halted, tenure.haltedWallUs()));
-} else {
-cells.halted().forEach((cell, sinceUs) -> status.addAlarms(DeviceAlarms.alarmSince("halted", cell, "its gateway says that devices know of transactions which the log lacks. If the coordinators have been restored from old disks," + " 'rouse pause' starts a new epoch; if not, the gateway lies, and 'rouse certificate revoke' shuts it out", sinceUs)));
-}
+        } else {
+            cells.halted()
+                    .forEach((cell, sinceUs) -> status.addAlarms(DeviceAlarms.alarmSince(
+                            "halted",
+                            cell,
+                            "its gateway says that devices know of transactions which the log lacks. If the coordinators have been restored from old disks,"
+                                    + " 'rouse pause' starts a new epoch; if not, the gateway lies, and 'rouse certificate revoke' shuts it out",
+                            sinceUs)));
+        }
 
         firings.throttled()
                 .forEach((rule, sinceUs) -> status.addAlarms(

@@ -1,9 +1,6 @@
 package org.rouse.shard.participant;
 
-import org.rouse.shard.cells.Cells;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
@@ -12,6 +9,7 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Vote;
 import org.rouse.rules.matching.Effect;
+import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Progress;
@@ -26,17 +24,16 @@ import org.rouse.tuples.Entry;
  * is therefore always seen before the decision, which is what keeps a quick true-false-true from firing twice or never.
  */
 final class Ballots {
-    
+
     private static final int MOST_LATER_READINGS = 256;
     private static final String WITHDREW = "the device withdrew its vote";
 
     private final Tenure tenure;
     private final Holds holds;
     private final Orders orders;
-private final Cells cells;
+    private final Cells cells;
     private final SharedVotes sharing;
     private final Listener listener;
-    
 
     /** Hears what becomes of the holds that wait for votes. */
     interface Listener {
@@ -49,7 +46,7 @@ private final Cells cells;
     }
 
     Ballots(Tenure tenure, Holds holds, Orders orders, Cells cells, SharedVotes sharing, Listener listener) {
-this.cells = cells;
+        this.cells = cells;
         this.tenure = tenure;
         this.holds = holds;
         this.orders = orders;
@@ -98,8 +95,8 @@ this.cells = cells;
     }
 
     void showsMoreThanTheLog(DeviceSpec device) {
- cells.showsMoreThanTheLog(device);
- }
+        cells.showsMoreThanTheLog(device);
+    }
 
     /** A sample has been logged. {@code reading} is its tuple, if it has one. */
     void sampled(DeviceSpec device, @Nullable Entry reading) {

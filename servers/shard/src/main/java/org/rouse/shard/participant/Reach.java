@@ -79,9 +79,7 @@ final class Reach {
         return true;
     }
 
-    
-
-void silent(DeviceSpec device) {
+    void silent(DeviceSpec device) {
         silentSince.putIfAbsent(device.getName(), tenure.steadyUs());
     }
 
@@ -114,8 +112,10 @@ void silent(DeviceSpec device) {
     }
 
     private @Nullable String absence(DeviceSpec device) {
-        if (cells.halted().containsKey(device.getCell())) { return "its cell " + device.getCell() + " is halted"; }
-if (!cells.isServed(device.getCell())) {
+        if (cells.halted().containsKey(device.getCell())) {
+            return "its cell " + device.getCell() + " is halted";
+        }
+        if (!cells.isServed(device.getCell())) {
             return "no gateway serves its cell " + device.getCell();
         }
         if (tenure.state().device(device.getName()).incarnation() == 0) {

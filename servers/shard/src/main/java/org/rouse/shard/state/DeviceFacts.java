@@ -25,9 +25,9 @@ import org.rouse.tuples.Value;
 /** Applies the facts about one device. */
 final class DeviceFacts {
     /** Far more than a device has room for. Only a gateway that makes events up gets here. */
-private static final int MOST_TUPLES = 4_096;
+    private static final int MOST_TUPLES = 4_096;
 
-private DeviceFacts() {}
+    private DeviceFacts() {}
 
     /**
      * The device's snapshot settles its pending parts, and its events went with its flash. Its readings stay until new
@@ -111,9 +111,10 @@ private DeviceFacts() {}
                         .filter(other -> !other.equals(point.getName()))
                         .toList();
             }
-        } else if (point.getRole() == PointSpec.Role.EVENT && requireNonNull(state.shelves.bag(name)).size() >= MOST_TUPLES) {
-device.overflows++;
-} else if (point.getRole() == PointSpec.Role.EVENT) {
+        } else if (point.getRole() == PointSpec.Role.EVENT
+                && requireNonNull(state.shelves.bag(name)).size() >= MOST_TUPLES) {
+            device.overflows++;
+        } else if (point.getRole() == PointSpec.Role.EVENT) {
             state.shelves.add(name, entry);
             if (point.getExpiresMs() > 0) {
                 device.expiries.put(entry.id(), device.sampledUs + point.getExpiresMs() * 1000);

@@ -15,7 +15,8 @@ class WitnessesTest {
     void oneGatewayStopsOnlyTheCellsThatItSpeaksForHoweverOftenItBoots() {
         for (int device = 0; device < 50; device++) {
             Server boot = new Server(THIEF.gateway(), device);
-            assertThat(witnesses.heard("a/d" + device, "a/gw-" + (1 + device % 2), boot, 7)).isFalse();
+            assertThat(witnesses.heard("a/d" + device, "a/gw-" + (1 + device % 2), boot, 7))
+                    .isFalse();
         }
 
         assertThat(witnesses.haltedCells()).containsOnlyKeys("a/gw-1", "a/gw-2");

@@ -24,9 +24,15 @@ public final class CertificateCommand {
     }
 
     @Command(description = "Shut a node out at once, until it has a renewed certificate.")
-    int revoke(@Parameters(paramLabel = "NODE", description = "A gateway's name, or one like coordinator-2.") String node, @Mixin ClusterOptions cluster, @Mixin Output output) throws IOException {
+    int revoke(
+            @Parameters(paramLabel = "NODE", description = "A gateway's name, or one like coordinator-2.") String node,
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output)
+            throws IOException {
         cluster.client().revokeCertificate(node);
-        output.result(Map.of("name", node), () -> "Revoked the certificate of " + node + ". 'rouse init --renew " + node + "' issues the next.");
+        output.result(
+                Map.of("name", node),
+                () -> "Revoked the certificate of " + node + ". 'rouse init --renew " + node + "' issues the next.");
         return Exit.FINE;
     }
 }

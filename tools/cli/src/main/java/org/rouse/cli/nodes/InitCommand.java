@@ -54,7 +54,7 @@ public final class InitCommand implements Callable<Integer> {
     private List<String> hosts = new ArrayList<>();
 
     @Mixin
-private RenewalOptions renewals;
+    private RenewalOptions renewals;
 
     @Option(names = "--server", split = ",", paramLabel = "URL", description = "Where commands find the cluster.")
     private List<URI> servers = new ArrayList<>();
@@ -74,7 +74,7 @@ private RenewalOptions renewals;
                 site == null ? Map.of() : GatewayShell.cellsByGateway(SiteLoader.load(SiteFiles.read(site)));
 
         boolean created = !Credentials.exist(folder);
-renewals.check(created ? null : Credentials.open(folder), cells);
+        renewals.check(created ? null : Credentials.open(folder), cells);
         Credentials credentials = created ? Credentials.create(folder, Token::hash) : Credentials.open(folder);
         int count = coordinators != null ? coordinators : created ? USUAL_COORDINATORS : 0;
         for (int number = 1; number <= count; number++) {
@@ -89,13 +89,14 @@ renewals.check(created ? null : Credentials.open(folder), cells);
             Credentials.writeServers(Credentials.clientFolder(folder), servers);
         }
         RenewalOptions.Renewed renewed = renewals.carryOut(credentials, cells);
-int gateways = renewed.certificates().size() + credentials.issueGateways(cells);
-Issued issued = new Issued(folder.toString(), created, wanted.size(), gateways, renewed);
+        int gateways = renewed.certificates().size() + credentials.issueGateways(cells);
+        Issued issued = new Issued(folder.toString(), created, wanted.size(), gateways, renewed);
         output.result(issued, issued::text);
         return Exit.FINE;
     }
 
-    private record Issued(String folder, boolean created, int coordinators, int gateways, RenewalOptions.Renewed renewed) {
+    private record Issued(
+            String folder, boolean created, int coordinators, int gateways, RenewalOptions.Renewed renewed) {
         String text() {
             String summary = "Issued certificates for " + Output.count(coordinators, "coordinator") + " and "
                     + Output.count(gateways, "gateway") + " in " + folder + "." + renewed.steps();

@@ -17,25 +17,44 @@ import picocli.CommandLine.Option;
 final class RenewalOptions {
     private static final String COORDINATOR = "(coordinator-)?[0-9]{1,6}";
 
-    @Option(names = "--renew", paramLabel = "NODE", description = "Give this gateway, or the coordinator of this name or number, a certificate that ends its old one.")
+    @Option(
+            names = "--renew",
+            paramLabel = "NODE",
+            description =
+                    "Give this gateway, or the coordinator of this name or number, a certificate that ends its old one.")
     private List<String> nodes = new ArrayList<>();
 
-    @Option(names = "--new-secret", paramLabel = "CELL", description = "Change this cell's radio secret. It needs --site.")
+    @Option(
+            names = "--new-secret",
+            paramLabel = "CELL",
+            description = "Change this cell's radio secret. It needs --site.")
     private List<String> cells = new ArrayList<>();
 
-    @Option(names = "--stolen", paramLabel = "GATEWAY", description = "Both, for this gateway and every cell that it serves or backs up.")
+    @Option(
+            names = "--stolen",
+            paramLabel = "GATEWAY",
+            description = "Both, for this gateway and every cell that it serves or backs up.")
     private List<String> stolen = new ArrayList<>();
 
     /** The gateways with new certificates, the cells with new secrets, and the gateways whose folders have changed. */
     record Renewed(Set<String> certificates, Set<String> secrets, Set<String> folders) {
         String steps() {
-            return (folders.isEmpty() ? "" : "\nCopy their folders to these gateways again, and restart them: " + String.join(", ", folders))
-                    + (secrets.isEmpty() ? "" : "\nInstall new keys in every device of these cells, which is not served until then: " + String.join(", ", secrets));
+            return (folders.isEmpty()
+                            ? ""
+                            : "\nCopy their folders to these gateways again, and restart them: "
+                                    + String.join(", ", folders))
+                    + (secrets.isEmpty()
+                            ? ""
+                            : "\nInstall new keys in every device of these cells, which is not served until then: "
+                                    + String.join(", ", secrets));
         }
     }
 
     List<Integer> coordinators() {
-        return nodes.stream().filter(node -> node.matches(COORDINATOR)).map(node -> Integer.valueOf(node.substring(node.indexOf('-') + 1))).toList();
+        return nodes.stream()
+                .filter(node -> node.matches(COORDINATOR))
+                .map(node -> Integer.valueOf(node.substring(node.indexOf('-') + 1)))
+                .toList();
     }
 
     /** Refuses before anything is written. {@code credentials} is null for a folder that has yet to be made. */
@@ -45,12 +64,14 @@ final class RenewalOptions {
         }
         for (String cell : cellsAndStolen()) {
             if (!cellsByGateway.containsKey(cell)) {
-                throw Exit.badInput("the site has no gateway " + Names.quoted(cell) + Names.suggestion(cell, cellsByGateway.keySet()));
+                throw Exit.badInput("the site has no gateway " + Names.quoted(cell)
+                        + Names.suggestion(cell, cellsByGateway.keySet()));
             }
         }
         for (String gateway : gateways()) {
             if (credentials == null || !(credentials.hasGateway(gateway) || cellsByGateway.containsKey(gateway))) {
-                throw Exit.badInput("no certificate of a gateway " + Names.quoted(gateway) + " is in this folder to be renewed");
+                throw Exit.badInput(
+                        "no certificate of a gateway " + Names.quoted(gateway) + " is in this folder to be renewed");
             }
         }
     }
