@@ -22,7 +22,8 @@ its report, and ends when the gateway reckons that the last device had the outco
 It takes the first frame after the device last showed that it lacked the outcome. The last frame before the acknowledgement would count
 every lost acknowledgement as a late action. On real processes, with four cells at the peak and the radio protocol of 0.1.0, the console read
 55 ms at the median and 236 ms at p99, where the devices recorded 74 and 268 ms. The rest is time that no gateway sees, such as a report's
-wait for the channel.
+wait for the channel, or which copy of an outcome got through. For 60 commands to a device three hops out at 10% loss a hop, in
+simulation, the estimated time of acting was off by 13 ms at the median and 54 ms at worst. The guess had been under 10 ms.
 
 The second screenshot showed a fan as "let go" in a firing that had changed its speed. Its line was after `then`, which
 is a transaction of its own, and those were also counted as waits. They now join their commit's timeline.

@@ -360,7 +360,7 @@ final class Workshop {
                 .doesNotHaveDuplicates();
     }
 
-    private Stream<DeviceLine> lines(DeviceLine.Event event) {
+    Stream<DeviceLine> lines(DeviceLine.Event event) {
         return recorder.lines().stream()
                 .filter(DeviceLine.class::isInstance)
                 .map(DeviceLine.class::cast)
