@@ -20,9 +20,12 @@ public record Device(
         List<Point> points,
         SortedMap<String, String> labels,
         boolean outOfService,
+ @Nullable Duration heartbeat,
         @Nullable Long hardwareId,
         @Nullable ModbusLink modbus) {
     public static final double DEFAULT_ALLOWANCE_UA = 6;
+    /** What a radio draws that never sleeps, so a device on the mains has no limit. */
+    public static final double MAINS_ALLOWANCE_UA = 6_000;
 
     public Device {
         points = List.copyOf(points);
@@ -36,14 +39,14 @@ public record Device(
             double allowanceUa,
             List<Point> points,
             SortedMap<String, String> labels) {
-        this(name, cell, wakePeriod, onDemand, allowanceUa, points, labels, false, null, null);
+        this(name, cell, wakePeriod, onDemand, allowanceUa, points, labels, false, null, null, null);
     }
 
     Device with(Point another, @Nullable ModbusLink wiring) {
         List<Point> more = new ArrayList<>(points);
         more.add(another);
         return new Device(
-                name, cell, wakePeriod, onDemand, allowanceUa, more, labels, outOfService, hardwareId, wiring);
+                name, cell, wakePeriod, onDemand, allowanceUa, more, labels, outOfService, heartbeat, hardwareId, wiring);
     }
 
     public String building() {

@@ -25,7 +25,7 @@ final class Inventory {
     private static final Table DEVICE_TABLE = new Table(
                     DEVICES,
                     List.of("device", "gateway", "wake_period_s", "on_demand"),
-                    List.of("allowance_ua", "out_of_service", HardwareIds.COLUMN))
+                    List.of("allowance_ua", "mains", HeartbeatPolicy.COLUMN, "out_of_service", HardwareIds.COLUMN))
             .alsoWith(ModbusColumns.OF_DEVICES);
     private static final Table POINT_TABLE = new Table(
                     POINTS,
@@ -132,15 +132,20 @@ final class Inventory {
                         : mistakes.cell(
                                 DEVICES, row, () -> row.seconds("wake_period_s", LONGEST_WAKE_PERIOD), Duration.ZERO),
                 wired || mistakes.cell(DEVICES, row, () -> row.truth("on_demand"), true),
-                mistakes.cell(DEVICES, row, () -> allowanceUa(row), 0.0),
+                wired || isOnMains(row) ? Device.MAINS_ALLOWANCE_UA : mistakes.cell(DEVICES, row, () -> allowanceUa(row), 0.0),
                 List.of(),
                 row.labels(),
                 mistakes.cell(DEVICES, row, () -> row.has("out_of_service") && row.truth("out_of_service"), false),
+ row.has(HeartbeatPolicy.COLUMN) ? mistakes.stricter().cell(DEVICES, row, () -> HeartbeatPolicy.read(row), HeartbeatPolicy.DEPENDED_ON) : null,
                 hardwareIds.read(row, mistakes.stricter()),
                 wired ? mistakes.cell(DEVICES, row, () -> ModbusColumns.link(row), ModbusColumns.NOWHERE) : null);
         if (!name.isEmpty()) {
             devices.put(name, device);
         }
+    }
+
+    private boolean isOnMains(Row row) {
+        return row.text("allowance_ua").equalsIgnoreCase("mains") || (row.has("mains") && mistakes.stricter().cell(DEVICES, row, () -> row.truth("mains"), false));
     }
 
     private static double allowanceUa(Row row) {

@@ -107,6 +107,14 @@ public final class Row {
         };
     }
 
+    /**
+     * A value as a sensor gives it. A number with too many places is rounded. What a broken probe gives in place of a number
+     * stays text, which no point of numbers holds.
+     */
+    public Value sample(String column, Point.Type type) {
+        return type == Point.Type.NUMBER ? SheetNumbers.sample(column, required(column), pointIsDecimal) : value(column, type);
+    }
+
     /** The cells that are not empty in the columns that the table was not asked for, by their headings. */
     public SortedMap<String, String> labels() {
         SortedMap<String, String> labels = new TreeMap<>();

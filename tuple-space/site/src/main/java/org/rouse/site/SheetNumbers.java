@@ -1,5 +1,7 @@
 package org.rouse.site;
 
+import org.rouse.tuples.Value;
+import java.math.RoundingMode;
 import java.math.BigDecimal;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,10 +16,29 @@ final class SheetNumbers {
     private static final Pattern GROUPED =
             Pattern.compile("([+-]?[1-9]\\d{0,2}([.,'\u2019\\h])\\d{3}(?:\\2\\d{3})*)(?:(?!\\2)[.,](\\d+))?");
 
+    private static final Pattern NO_NUMBER = Pattern.compile("[+-]?(nan|inf|infinity)", Pattern.CASE_INSENSITIVE);
+
     private SheetNumbers() {}
 
     /** {@code pointIsDecimal} says that 1.234 cannot be a thousand and more. */
     static BigDecimal parse(String column, String cell, boolean pointIsDecimal) {
+        BigDecimal number = unlimited(column, cell, pointIsDecimal);
+        if (!Limits.allows(number)) {
+            throw bad(column, cell, "has more than " + Limits.WHOLE_DIGITS + " digits before its point or " + Limits.FRACTION_DIGITS + " after it");
+        }
+        return number;
+    }
+
+    static Value sample(String column, String cell, boolean pointIsDecimal) {
+        if (NO_NUMBER.matcher(cell).matches()) {
+            return Value.of(cell);
+        }
+        BigDecimal number = unlimited(column, cell, pointIsDecimal);
+        BigDecimal rounded = number.setScale(Math.min(number.scale(), Limits.FRACTION_DIGITS), RoundingMode.HALF_UP);
+        return Limits.allows(rounded) ? Value.of(rounded) : Value.of(number.signum() < 0 ? "-Infinity" : "Infinity");
+    }
+
+    private static BigDecimal unlimited(String column, String cell, boolean pointIsDecimal) {
         if (cell.length() > MOST_CHARS) {
             throw bad(column, cell, "is too long for a number");
         }
@@ -32,15 +53,7 @@ final class SheetNumbers {
                     "can be read in two ways; write " + text.replaceAll("[.,]", "") + " if it is a whole number, or "
                             + text + "0 if it has decimals");
         }
-        BigDecimal number = new BigDecimal(plain(column, text));
-        if (!Limits.allows(number)) {
-            throw bad(
-                    column,
-                    cell,
-                    "has more than " + Limits.WHOLE_DIGITS + " digits before its point or " + Limits.FRACTION_DIGITS
-                            + " after it");
-        }
-        return number;
+        return new BigDecimal(plain(column, text));
     }
 
     private static String plain(String column, String text) {

@@ -1,5 +1,7 @@
 package org.rouse.coordinator.plans;
 
+import org.rouse.site.HeartbeatPolicy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -98,6 +100,7 @@ public final class PlanCompiler {
 
     private void addDevices() {
         Company company = new Company(site);
+ Map<String, Duration> heartbeats = HeartbeatPolicy.of(site);
         HoldClaims claims = new HoldClaims(site);
         Map<Long, String> namesByHardwareId = new HashMap<>();
         for (Device device : site.devices()) {
@@ -113,7 +116,7 @@ public final class PlanCompiler {
                     .setSettings(settings(device))
                     .addAllClaims(claims.on(device.name()))
                     .setHardwareId(Objects.requireNonNullElse(device.hardwareId(), 0L))
-                    .setOutOfService(device.outOfService());
+                    .setHeartbeatMs((int) heartbeats.getOrDefault(device.name(), Duration.ZERO).toMillis()).setOutOfService(device.outOfService());
             ModbusSpecs.addIfWired(device, spec);
             book.fit(spec);
             claimHardware(spec, namesByHardwareId);

@@ -19,7 +19,7 @@ final class Ration {
     private static final long QUIET_US = 60_000_000;
 
     /** So much may be wasted at once, and as much again in each hour. */
-    private static final double WASTE = 0.12;
+    private static final double WASTE = 0.1;
 
     /** The pause after a firing doubles with each such rise of the level, which so settles wherever parts cost more. */
     private static final double DOUBLES_EVERY = 0.02;
@@ -27,7 +27,7 @@ final class Ration {
     private static final double SUSTAINED = BatteryRation.SLOWEST - 4 * DOUBLES_EVERY;
 
     /** What an attempt costs a device that is woken, locks, votes and is let go at once. */
-    private static final double FAILED_PART_UC = 300;
+    private static final double FAILED_PART_UC = 450;
     /** A locked device listens for its outcome at first, and later only asks now and then. */
     private static final double LISTENS_FOR_MS = 500;
 

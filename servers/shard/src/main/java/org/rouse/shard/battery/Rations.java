@@ -16,7 +16,7 @@ import org.rouse.messages.proto.TxnId;
  * Decides which attempts may reach this building's devices. The allowance rations waste, not work:
  *
  * <pre>
- * attempts that fail        are paced, once they have wasted an eighth of a day's allowance
+ * attempts that fail        are paced, once they have wasted a tenth of a day's allowance
  * rules on readings         are slowed, as the device's level nears two days
  * events and commands       end with "budget", as it nears three
  * </pre>

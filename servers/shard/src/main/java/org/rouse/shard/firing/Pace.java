@@ -24,6 +24,8 @@ final class Pace {
     /** A loop that wakes devices slows down to this, at which it costs about their allowance. */
     private static final long SLOWEST_THROTTLE_US = 120_000_000;
 
+    private static final long SLOWS_FURTHER_AFTER_US = 30_000_000;
+
     private final Tenure tenure;
     private final RandomGenerator random;
     private final Priority priority;
@@ -75,7 +77,8 @@ final class Pace {
 
     /** Returns the length of the cascade that the firing ended. */
     int committed(boolean reachedDevices) {
-        if (isThrottled() && reachedDevices) {
+        boolean lasts = throttledSinceUs() != null && tenure.steadyUs() - throttledSinceUs > SLOWS_FURTHER_AFTER_US;
+        if (isThrottled() && reachedDevices && lasts) {
             throttledEveryUs = Math.min(throttledEveryUs + throttledEveryUs / 4, SLOWEST_THROTTLE_US);
         }
         int length = cascade;

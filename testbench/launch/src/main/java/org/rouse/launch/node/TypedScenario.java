@@ -50,11 +50,16 @@ public final class TypedScenario {
             throw new IllegalArgumentException(words[0] + " has no sensor or event named " + Names.quoted(words[1]));
         }
         Value value = value(words[2], point);
-        String objection = point.objectionTo(value);
+        String objection = measures(point) ? null : point.objectionTo(value);
         if (objection != null) {
             throw new IllegalArgumentException(objection);
         }
         return new Stimulus(0, 0, words[0], words[1], value, List.of());
+    }
+
+    /** Such a point may be given anything that a broken probe would show. */
+    private static boolean measures(Point point) {
+        return point.role() == Point.Role.SENSOR && point.type() == Point.Type.NUMBER;
     }
 
     private static Value value(String text, Point point) {
@@ -64,7 +69,7 @@ public final class TypedScenario {
                 .writtenByPrograms()
                 .read(
                         new StringReader("value\n\"" + text.replace("\"", "\"\"") + "\"\n"),
-                        row -> values.add(row.value("value", point.type())),
+                        row -> values.add(measures(point) ? row.sample("value", point.type()) : row.value("value", point.type())),
                         mistake -> mistakes.add(mistake.cause()));
         if (values.isEmpty()) {
             throw new IllegalArgumentException(String.join("; ", mistakes));

@@ -92,6 +92,13 @@ final class Stage {
         return this;
     }
 
+    /** A sensor whose readings go from 0 to this. */
+    Stage probe(String name, long max, long initial) {
+        device(name, "sensor", String.valueOf(initial));
+        points.replace(points.lastIndexOf(",,,"), points.length(), ",0," + max + "," + initial + "\n");
+        return this;
+    }
+
     Stage actuators(String... names) {
         List.of(names).forEach(name -> device(name, "actuator", "0"));
         return this;
@@ -104,6 +111,17 @@ final class Stage {
 
     Stage sample(long atMs, String device, long value, String expects) {
         stimuli.add(new Row(atMs, atMs + "," + device + ",v," + value + "," + expects + "\n"));
+        return this;
+    }
+
+    /** As a probe may give it, such as NaN. */
+    Stage shows(long atMs, String device, String value) {
+        stimuli.add(new Row(atMs, atMs + "," + device + ",v," + value + ",\n"));
+        return this;
+    }
+
+    Stage request(long atMs, String key, Priority priority, String lines) {
+        requests.add(new Request(atMs * 1000, key, Duration.ofSeconds(5), priority, lines));
         return this;
     }
 
@@ -128,6 +146,14 @@ final class Stage {
         return ask(atMs, "a", ShardRequest.newBuilder().setStatus(true))
                 .thenApply(reply -> reply.getStatus().getAlarmsList().stream()
                         .map(alarm -> alarm.getKind() + " " + alarm.getSubject())
+                        .toList());
+    }
+
+    CompletableFuture<List<String>> alarmTextsAt(long atMs, String kind) {
+        return ask(atMs, "a", ShardRequest.newBuilder().setStatus(true))
+                .thenApply(reply -> reply.getStatus().getAlarmsList().stream()
+                        .filter(alarm -> alarm.getKind().equals(kind))
+                        .map(alarm -> alarm.getSubject() + ": " + alarm.getText())
                         .toList());
     }
 

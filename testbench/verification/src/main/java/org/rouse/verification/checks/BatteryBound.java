@@ -97,14 +97,14 @@ final class BatteryBound {
 
     /**
      * For each device that has spent a twentieth of a day on transactions, how long the table may pace a rule that has failed
-     * there: until the hourly quarter of a day, or the half of it that is not spent at once, has paid for all that twice over.
+     * there: until a tenth of a day in each hour has paid for all that twice over.
      */
     static Map<String, Long> longestPacingUs(History history) {
         Map<String, Long> pacingUs = new HashMap<>();
         for (Energy energy : history.record().energy()) {
             double days = (energy.extraUc() - energy.unavoidableUc()) / energy.allowanceUcADay();
             if (days > 0.05) {
-                pacingUs.put(energy.device(), (long) (16 * Math.min(days, 0.5) * HOUR_US));
+                pacingUs.put(energy.device(), (long) (20 * Math.min(days, 0.5) * HOUR_US));
             }
         }
         return pacingUs;

@@ -1,0 +1,98 @@
+package org.rouse.simulation.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.record.Attempt;
+import org.rouse.record.DeviceLine;
+import org.rouse.record.Energy;
+import org.rouse.rules.Priority;
+
+/** The allowance rations waste, not work. Each play also passes the check of the battery table. */
+class BatteryRationTest {
+    private final Stage stage;
+
+    BatteryRationTest(@TempDir Path folder) {
+        stage = new Stage(folder).path(2, 0.1);
+    }
+
+    private static final String FOLLOW = "rule follow\nwhen\n rd a/temp (\"v\", ?x > 0)\ndo\n put a/valve (\"v\", ?x)\nend";
+    private static final String DOOR = "rule door\nwhen\n get a/reader (\"v\", ?id)\ndo\n put a/latch (\"v\", ?id)\nend";
+
+    @Test
+    void aRuleOnARestlessReadingIsSlowedNearTwoDaysItsLastChangeArrivesAndAnAlarmNamesIt() {
+        stage.allowanceUa(6_000).device("a/temp", "sensor", "0").allowanceUa(1).actuators("a/valve").rules(FOLLOW);
+        LongStream.rangeClosed(1, 2_400).forEach(step -> stage.sample(step * 250, "a/temp", step, ""));
+        CompletableFuture<List<String>> early = stage.alarmTextsAt(10_000, "battery");
+        CompletableFuture<List<String>> late = stage.alarmTextsAt(590_000, "battery");
+        Played played = stage.play(2_400);
+
+        assertThat(spentDays(played, "a/valve")).isBetween(1.6, 2.0);
+        assertThat(played.moves("a/valve")).hasSizeLessThan(2_000).endsWith(2_400L);
+        assertThat(played.attempts("follow")).noneMatch(attempt -> "budget".equals(attempt.reason()));
+        assertThat(early.join()).isEmpty();
+        assertThat(late.join()).singleElement().asString().contains("a/valve", "times its allowance", "follow", "years");
+    }
+
+    @Test
+    void aDoorIsServedUpToNearlyThreeDaysAndAManualCommandEvenThen() {
+        stage.allowanceUa(6_000).device("a/reader", "event", "").allowanceUa(1).actuators("a/latch").rules(DOOR);
+        LongStream.rangeClosed(1, 2_400).forEach(id -> stage.sample(id * 250, "a/reader", id, ""));
+        stage.request(590_000, "ordinary", Priority.NORMAL, "put a/latch (\"v\", 0)");
+        stage.request(595_000, "by-hand", Priority.MANUAL, "put a/latch (\"v\", 0)");
+        Played played = stage.play(600);
+
+        assertThat(spentDays(played, "a/latch")).isBetween(2.5, 3.0);
+        assertThat(played.result("ordinary").reason()).isEqualTo("budget");
+        assertThat(played.result("by-hand").committed()).isTrue();
+    }
+
+    @Test
+    void rulesThatFightAreSlowedLongBeforeAnyLimit() {
+        stage.actuators("a/fan").rules("""
+            rule on
+            when
+              rd a/fan ("v", 0)
+            do
+              put a/fan ("v", 1)
+            end
+            rule off
+            when
+              rd a/fan ("v", 1)
+            do
+              put a/fan ("v", 0)
+            end""").request(3_000_000, "by-hand", Priority.MANUAL, "hold a/fan (\"v\", 50)");
+        CompletableFuture<List<String>> alarms = stage.alarmsAt(3_500_000);
+        Played played = stage.play(3_600);
+
+        assertThat(played.totalEnergy("a/fan").days()).isLessThan(0.25);
+        assertThat(played.result("by-hand").committed()).isTrue();
+        assertThat(alarms.join()).anyMatch(alarm -> alarm.startsWith("throttled"));
+    }
+
+    @Test
+    void attemptsThatKeepFailingArePacedAndOtherWorkOnTheirDeviceIsNot() {
+        stage.device("a/reader", "event", "").actuators("a/latch").rules(DOOR).path(3, 0.2).actuators("a/far");
+        for (long attempt = 1; attempt <= 3_500; attempt++) {
+            stage.request(attempt * 1_000, "hasty" + attempt, 40, "put a/latch (\"v\", 0)\nput a/far (\"v\", 0)");
+        }
+        stage.sample(3_000_500, "a/reader", 7, "door");
+        Played played = stage.play(3_600);
+
+        assertThat(played.totalEnergy("a/far").days()).isBetween(0.03, 0.25);
+        assertThat(played.commits("door")).singleElement().satisfies(commit -> assertThat(commit.decidedUs()).isLessThan(3_002_000_000L));
+    }
+
+    private static double spentDays(Played played, String device) {
+        Energy energy = played.totalEnergy(device);
+        return (energy.extraUc() - energy.unavoidableUc()) / energy.allowanceUcADay();
+    }
+}
