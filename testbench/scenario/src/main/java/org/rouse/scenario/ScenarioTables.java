@@ -133,7 +133,9 @@ final class ScenarioTables {
         if (point.role() != Point.Role.SENSOR && point.role() != Point.Role.EVENT) {
             throw row.bad("point", "has the role " + point.role() + "; only a sensor or an event takes a stimulus");
         }
-        Value value = point.role() == Point.Role.SENSOR ? row.sample("value", point.type()) : row.value("value", point.type());
+        Value value = point.role() == Point.Role.SENSOR
+                ? row.sample("value", point.type())
+                : row.value("value", point.type());
         // A sensor may give no value of its point, but no frame can carry an overlong string.
         String objection = point.type() == Point.Type.STRING ? point.objectionTo(value) : null;
         if (objection != null) {

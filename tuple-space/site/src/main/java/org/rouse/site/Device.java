@@ -20,7 +20,7 @@ public record Device(
         List<Point> points,
         SortedMap<String, String> labels,
         boolean outOfService,
- @Nullable Duration heartbeat,
+        @Nullable Duration heartbeat,
         @Nullable Long hardwareId,
         @Nullable ModbusLink modbus) {
     public static final double DEFAULT_ALLOWANCE_UA = 6;
@@ -46,7 +46,17 @@ public record Device(
         List<Point> more = new ArrayList<>(points);
         more.add(another);
         return new Device(
-                name, cell, wakePeriod, onDemand, allowanceUa, more, labels, outOfService, heartbeat, hardwareId, wiring);
+                name,
+                cell,
+                wakePeriod,
+                onDemand,
+                allowanceUa,
+                more,
+                labels,
+                outOfService,
+                heartbeat,
+                hardwareId,
+                wiring);
     }
 
     public String building() {

@@ -43,7 +43,9 @@ public final class HeartbeatPolicy {
         }
         Map<String, Duration> heartbeats = new LinkedHashMap<>();
         for (Device device : site.devices()) {
-            Duration heartbeat = device.heartbeat() != null ? device.heartbeat() : dependedOn.contains(device.name()) ? DEPENDED_ON : LONGEST;
+            Duration heartbeat = device.heartbeat() != null
+                    ? device.heartbeat()
+                    : dependedOn.contains(device.name()) ? DEPENDED_ON : LONGEST;
             if (heartbeat.compareTo(LONGEST) < 0 && !device.outOfService()) {
                 heartbeats.put(device.name(), heartbeat);
             }
@@ -66,11 +68,14 @@ public final class HeartbeatPolicy {
         }
         Condition device = line.fields().get(0).condition();
         Line.Field state = line.fields().get(1);
-        if (device instanceof Condition.Compare named && named.relation() == Relation.EQUAL && named.operand() instanceof Value.Text name) {
+        if (device instanceof Condition.Compare named
+                && named.relation() == Relation.EQUAL
+                && named.operand() instanceof Value.Text name) {
             watched.add(name.text());
         } else if (state.variable() != null || accepts(state, Fitness.SILENT) != accepts(state, Fitness.OK)) {
             site.devices().stream()
-                    .filter(one -> one.building().equals(Names.building(line.bag())) && device.accepts(Value.of(one.name())))
+                    .filter(one ->
+                            one.building().equals(Names.building(line.bag())) && device.accepts(Value.of(one.name())))
                     .forEach(one -> watched.add(one.name()));
         }
     }

@@ -132,11 +132,16 @@ final class Inventory {
                         : mistakes.cell(
                                 DEVICES, row, () -> row.seconds("wake_period_s", LONGEST_WAKE_PERIOD), Duration.ZERO),
                 wired || mistakes.cell(DEVICES, row, () -> row.truth("on_demand"), true),
-                wired || isOnMains(row) ? Device.MAINS_ALLOWANCE_UA : mistakes.cell(DEVICES, row, () -> allowanceUa(row), 0.0),
+                wired || isOnMains(row)
+                        ? Device.MAINS_ALLOWANCE_UA
+                        : mistakes.cell(DEVICES, row, () -> allowanceUa(row), 0.0),
                 List.of(),
                 row.labels(),
                 mistakes.cell(DEVICES, row, () -> row.has("out_of_service") && row.truth("out_of_service"), false),
- row.has(HeartbeatPolicy.COLUMN) ? mistakes.stricter().cell(DEVICES, row, () -> HeartbeatPolicy.read(row), HeartbeatPolicy.DEPENDED_ON) : null,
+                row.has(HeartbeatPolicy.COLUMN)
+                        ? mistakes.stricter()
+                                .cell(DEVICES, row, () -> HeartbeatPolicy.read(row), HeartbeatPolicy.DEPENDED_ON)
+                        : null,
                 hardwareIds.read(row, mistakes.stricter()),
                 wired ? mistakes.cell(DEVICES, row, () -> ModbusColumns.link(row), ModbusColumns.NOWHERE) : null);
         if (!name.isEmpty()) {
@@ -145,7 +150,8 @@ final class Inventory {
     }
 
     private boolean isOnMains(Row row) {
-        return row.text("allowance_ua").equalsIgnoreCase("mains") || (row.has("mains") && mistakes.stricter().cell(DEVICES, row, () -> row.truth("mains"), false));
+        return row.text("allowance_ua").equalsIgnoreCase("mains")
+                || (row.has("mains") && mistakes.stricter().cell(DEVICES, row, () -> row.truth("mains"), false));
     }
 
     private static double allowanceUa(Row row) {

@@ -112,7 +112,9 @@ public final class Row {
      * stays text, which no point of numbers holds.
      */
     public Value sample(String column, Point.Type type) {
-        return type == Point.Type.NUMBER ? SheetNumbers.sample(column, required(column), pointIsDecimal) : value(column, type);
+        return type == Point.Type.NUMBER
+                ? SheetNumbers.sample(column, required(column), pointIsDecimal)
+                : value(column, type);
     }
 
     /** The cells that are not empty in the columns that the table was not asked for, by their headings. */

@@ -1,12 +1,12 @@
 package org.rouse.site;
 
-import org.rouse.tuples.Value;
-import java.math.RoundingMode;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Names;
+import org.rouse.tuples.Value;
 
 /** Numbers as spreadsheets write them in various locales. One that can be read in two ways is refused. */
 final class SheetNumbers {
@@ -24,7 +24,11 @@ final class SheetNumbers {
     static BigDecimal parse(String column, String cell, boolean pointIsDecimal) {
         BigDecimal number = unlimited(column, cell, pointIsDecimal);
         if (!Limits.allows(number)) {
-            throw bad(column, cell, "has more than " + Limits.WHOLE_DIGITS + " digits before its point or " + Limits.FRACTION_DIGITS + " after it");
+            throw bad(
+                    column,
+                    cell,
+                    "has more than " + Limits.WHOLE_DIGITS + " digits before its point or " + Limits.FRACTION_DIGITS
+                            + " after it");
         }
         return number;
     }

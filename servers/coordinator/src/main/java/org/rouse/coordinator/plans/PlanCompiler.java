@@ -1,6 +1,5 @@
 package org.rouse.coordinator.plans;
 
-import org.rouse.site.HeartbeatPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,6 +29,7 @@ import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
 import org.rouse.site.Device;
 import org.rouse.site.Gateway;
+import org.rouse.site.HeartbeatPolicy;
 import org.rouse.site.Mistake;
 import org.rouse.site.Point;
 import org.rouse.site.Site;
@@ -100,7 +100,7 @@ public final class PlanCompiler {
 
     private void addDevices() {
         Company company = new Company(site);
- Map<String, Duration> heartbeats = HeartbeatPolicy.of(site);
+        Map<String, Duration> heartbeats = HeartbeatPolicy.of(site);
         HoldClaims claims = new HoldClaims(site);
         Map<Long, String> namesByHardwareId = new HashMap<>();
         for (Device device : site.devices()) {
@@ -116,7 +116,10 @@ public final class PlanCompiler {
                     .setSettings(settings(device))
                     .addAllClaims(claims.on(device.name()))
                     .setHardwareId(Objects.requireNonNullElse(device.hardwareId(), 0L))
-                    .setHeartbeatMs((int) heartbeats.getOrDefault(device.name(), Duration.ZERO).toMillis()).setOutOfService(device.outOfService());
+                    .setHeartbeatMs((int) heartbeats
+                            .getOrDefault(device.name(), Duration.ZERO)
+                            .toMillis())
+                    .setOutOfService(device.outOfService());
             ModbusSpecs.addIfWired(device, spec);
             book.fit(spec);
             claimHardware(spec, namesByHardwareId);

@@ -2,10 +2,12 @@ package org.rouse.shard.firing;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
@@ -84,7 +86,7 @@ final class MatchTrigger extends Trigger {
         Map<String, Value> values = new LinkedHashMap<>();
         Map<String, Value> chosen = choice.hasAlternatives() ? choice.values(firedWith(mark), match) : match;
         used.forEach(variable -> values.put(variable, requireNonNull(chosen.get(variable))));
-        if (firing != null && !values.equals(pinned)) {
+        if (firing != null && !values.equals(pinned) && !outlasts(firing, values)) {
             firing.cancel("a value that its actions use changed before the decision");
         }
         if (firing != null && choice.isStale(values)) {
@@ -216,6 +218,26 @@ final class MatchTrigger extends Trigger {
             sinceWallUs = null;
         }
         super.ended(transaction, decision);
+    }
+
+    @Override
+    public Decided.Builder withValues(Decided.Builder cause, Map<String, Value> values) {
+        if (!values.isEmpty()) {
+            List<Value> fields = new ArrayList<>();
+            for (int index = 0; index < used.size(); index++) {
+                fields.add(values.getOrDefault(
+                        used.get(index),
+                        Protos.value(cause.getMark().getSignature().getFields(index))));
+            }
+            cause.getMarkBuilder().setSignature(Protos.data(new Tuple(fields)));
+        }
+        return cause;
+    }
+
+    private boolean outlasts(Transaction underWay, Map<String, Value> values) {
+        return used.stream()
+                .allMatch(variable ->
+                        Objects.equals(values.get(variable), pinned.get(variable)) || underWay.outlasts(variable));
     }
 
     private long beganUs() {

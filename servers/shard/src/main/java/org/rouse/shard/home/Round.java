@@ -22,12 +22,14 @@ import org.rouse.shard.proto.Delivery;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.Ops;
+import org.rouse.tuples.Value;
 
 /**
  * One try at taking a transaction from nothing to its commit.
  *
  * <pre>
  * bind each early step -> rehearse late steps -> gather votes -> bind each late step -> decide
+ *                ^-- between when and the actions, sensors whose values go to actuators vote
  * </pre>
  *
  * <p>It commits only when every other shard's branch is prepared, its own is still ready, and every vote that vouches
@@ -57,6 +59,8 @@ final class Round {
     private int nextRehearsal;
     private @Nullable List<Effect> takes;
     private boolean over;
+    private int nextTrial;
+    private boolean sensed;
 
     Round(Home home, Transaction transaction, Script script, int number) {
         this.home = home;
@@ -65,7 +69,7 @@ final class Round {
         this.script = script;
         this.number = number;
         resume = () -> tenure.agenda().soon(this::proceed);
-        bindings = Bindings.write(transaction.work.pinned());
+        bindings = Bindings.write(transaction.bindingsFor(script));
         rehearsed = bindings;
         int steps = script.steps().size();
         if (transaction.rehearsesAll()) {
@@ -96,7 +100,9 @@ final class Round {
             return;
         }
         int steps = script.steps().size();
-        if (nextStep < script.early()) {
+        if (sensesFirst()) {
+            return;
+        } else if (nextStep < script.early()) {
             bind(nextStep++, Advance.Goal.BIND);
         } else if (nextRehearsal < rehearsalsEnd) {
             bind(nextRehearsal++, Advance.Goal.REHEARSE);
@@ -222,6 +228,12 @@ final class Round {
             home.turns.leave(transaction);
         }
         share.tripUs = Math.max(0, tenure.steadyUs() - share.requestedUs - progress.getTookUs());
+        share.pins = progress.getPinnedCount() > 0;
+        if (share.pins && share.step < 0 && takes == null) {
+            Map<String, Value> vouched = new LinkedHashMap<>(Bindings.read(bindings));
+            vouched.putAll(Bindings.read(progress.getPinnedList()));
+            bindings = Bindings.write(vouched);
+        }
         if (share.step >= 0) {
             if (share.request.getGoal() != Advance.Goal.REHEARSE) {
                 bindings = progress.getBindingsList();
@@ -244,6 +256,29 @@ final class Round {
                 .sorted()
                 .toList();
         transaction.stopped(script, why, step, earlier);
+    }
+
+    /**
+     * Has the sensors whose values go to actuators vote before the actions are bound. The actions are rehearsed first, so that
+     * no sensor is woken for a round that cannot go on.
+     */
+    private boolean sensesFirst() {
+        if (sensed || script.sent().isEmpty() || nextStep < script.whenSteps()) {
+            return false;
+        }
+        List<Share> pinning =
+                shares.values().stream().filter(share -> share.pins).toList();
+        nextTrial = Math.max(nextTrial, nextStep);
+        if (!pinning.isEmpty() && nextTrial < script.early()) {
+            bind(nextTrial++, Advance.Goal.REHEARSE);
+            return true;
+        }
+        sensed = true;
+        if (!pinning.isEmpty()) {
+            transaction.voting(true);
+            pinning.forEach(share -> request(share, -1, Advance.Goal.VOTE));
+        }
+        return !pinning.isEmpty();
     }
 
     private void gatherVotes() {
@@ -321,7 +356,8 @@ final class Round {
                         .build());
             }
         }
-        transaction.commit(script.inLineOrder(ops), deliveries);
+        transaction.commit(
+                script.inLineOrder(ops), deliveries, script.sent().isEmpty() ? Map.of() : Bindings.read(bindings));
     }
 
     private void bind(int step, Advance.Goal goal) {
@@ -351,10 +387,11 @@ final class Round {
         if (step >= 0) {
             request.addAllBindings(goal == Advance.Goal.REHEARSE ? rehearsed : bindings)
                     .setSkip(transaction.skip(step))
-                    .addAllExact(script.exact());
+                    .addAllExact(script.exact())
+                    .addAllSent(script.sent());
             request.setLines(isHome(share.building) ? "" : RuleText.print(lines));
         }
-        boolean firstVote = step < 0 && share.step >= 0 && nextStep == script.early();
+        boolean firstVote = step < 0 && share.step >= 0 && nextStep <= script.early();
         share.request = request.build();
         share.requestedUs = tenure.steadyUs();
         share.step = step;

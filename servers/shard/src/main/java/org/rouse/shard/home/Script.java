@@ -24,6 +24,7 @@ import org.rouse.rules.Names;
  * @param early how many are early
  * @param standsAlone whether the last step is late, at home, and needs nothing from another late step
  * @param exact the variables that more than one line mentions
+ * @param sent those of them that only go from {@code when} to devices
  * @param width how many devices take part
  * @param staged whether it has {@code then}
  */
@@ -33,6 +34,7 @@ record Script(
         int early,
         boolean standsAlone,
         List<String> exact,
+        List<String> sent,
         int width,
         boolean staged,
         List<String> homeBags,
@@ -102,15 +104,28 @@ record Script(
         cut(home, phases.lateApartFrom(atHome), false, steps);
         cut(home, atHome, false, steps);
         return new Script(
-                lines, steps, early, !atHome.isEmpty(), exact, devices.size(), staged, homeBags, otherBuildings);
+                lines,
+                steps,
+                early,
+                !atHome.isEmpty(),
+                exact,
+                SentValues.of(when, actions, devices::contains),
+                devices.size(),
+                staged,
+                homeBags,
+                otherBuildings);
     }
 
     static String building(String home, String bag) {
         return Names.belongsToNoBuilding(bag) ? home : Names.building(bag);
     }
 
+    int whenSteps() {
+        return (int) steps.stream().filter(Step::when).count();
+    }
+
     Script allEarly() {
-        return new Script(lines, steps, steps.size(), false, exact, width, staged, homeBags, otherBuildings);
+        return new Script(lines, steps, steps.size(), false, exact, sent, width, staged, homeBags, otherBuildings);
     }
 
     /**

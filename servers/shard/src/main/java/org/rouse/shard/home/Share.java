@@ -18,6 +18,9 @@ final class Share {
 
     boolean awaited;
     boolean holds;
+    /** Whether it has sensors whose values go to actuators. */
+    boolean pins;
+
     long sentUs;
     long heardUs;
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +27,7 @@ import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Delivery;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Progress;
+import org.rouse.tuples.Value;
 
 /**
  * One attempt, with one id and one recorded result.
@@ -65,6 +67,7 @@ public final class Transaction {
 
     private @Nullable Program nextCourse;
 
+    private List<String> sent = List.of();
     private Rank rank;
     private @Nullable Round round;
     private int rounds;
@@ -143,6 +146,22 @@ public final class Transaction {
                     .setDetail(why)
                     .build());
         }
+    }
+
+    /** Whether it can go on although this variable of its match has a new value. */
+    public boolean outlasts(String variable) {
+        return sent.contains(variable);
+    }
+
+    /** What its match has bound, less what each round of this script binds afresh. */
+    Map<String, Value> bindingsFor(Script script) {
+        sent = script.sent();
+        if (sent.isEmpty()) {
+            return work.pinned();
+        }
+        Map<String, Value> kept = new LinkedHashMap<>(work.pinned());
+        sent.forEach(kept::remove);
+        return kept;
     }
 
     void start() {
@@ -242,13 +261,14 @@ public final class Transaction {
         }
     }
 
-    void commit(List<Op> ops, List<Delivery> deliveries) {
+    /** {@code vouched} has the values that it commits with, if they may differ from those that it began with. */
+    void commit(List<Op> ops, List<Delivery> deliveries, Map<String, Value> vouched) {
         if (!work.owner().stillWants()) {
             cancel("some of it is no longer wanted");
             return;
         }
         decide(
-                work.cause().toBuilder().addAllDeliveries(deliveries),
+                work.owner().withValues(work.cause().toBuilder(), vouched).addAllDeliveries(deliveries),
                 attempt().setOutcome(Outcome.COMMITTED).addAllOps(ops));
     }
 

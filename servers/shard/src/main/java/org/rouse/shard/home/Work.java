@@ -35,6 +35,11 @@ public record Work(
             return false;
         }
 
+        /** What to log with its commit, now that its variables have turned out so. */
+        default Decided.Builder withValues(Decided.Builder cause, Map<String, Value> values) {
+            return cause;
+        }
+
         /** Asked just before it would commit. */
         default boolean stillWants() {
             return true;

@@ -196,18 +196,56 @@ final class Ballots {
     private void accept(NumberedPart part, Vote vote) {
         long waitedUs = part.resent || part.offered ? 0 : vote.getWaitedMs() * 1000L;
         part.vouched(Math.min(tenure.steadyUs(), part.askedUs + waitedUs));
+        if (part.laterSample > vote.getSample()) {
+            drift(part);
+        }
         tenure.trace().voted(part.device.getName(), part.number, false);
         for (Hold hold : List.copyOf(part.served)) {
             for (Entry reading : hold.laterReadings) {
                 if (DeviceTupleIds.sampleNumber(reading.id()) <= vote.getSample()) {
-                    hold.effects.replaceAll(effect -> effect instanceof Effect.Read read && isOfPoint(read, reading)
-                            ? new Effect.Read(read.bag(), reading, read.pattern())
-                            : effect);
+                    hold.reads(reading);
                 }
             }
             hold.laterReadings.clear();
             listener.voted(hold);
         }
+    }
+
+    /** Gives up the drifted votes that have grown too old for their branch. */
+    void reviewPins(Branch branch) {
+        for (Effect.Read read : List.copyOf(branch.pins.values())) {
+            Hold hold = branch.holds.get(read.bag());
+            NumberedPart part = hold == null ? null : hold.part;
+            // Once it has told its home that it is ready, the home judges the age.
+            if (part != null
+                    && part.drifted
+                    && !branch.reachedGoal
+                    && branch.wantsVotes()
+                    && tenure.steadyUs() - part.vouchedUs() > branch.request.getOldestVoteUs()) {
+                listener.stop(
+                        branch, branch.lost(read.bag(), "the value that it sends had been out of date for too long"));
+            }
+        }
+    }
+
+    /** A reading that is held back keeps its sensor from voting for anyone else, so the less urgent make way. */
+    void makeWay(String device) {
+        int wanted = holds.allOn(device).stream()
+                .filter(hold -> !hold.hasVoted())
+                .mapToInt(hold -> DeviceLines.level(hold.branch.urgency))
+                .max()
+                .orElse(0);
+        for (Hold hold : List.copyOf(holds.allOn(device))) {
+            if (hold.part != null && hold.part.drifted && DeviceLines.level(hold.branch.urgency) < wanted) {
+                listener.stop(
+                        hold.branch, hold.branch.lost(device, "a more urgent transaction needs the newer reading"));
+            }
+        }
+    }
+
+    private void drift(NumberedPart part) {
+        part.drifted = true;
+        tenure.agenda().soon(() -> makeWay(part.device.getName()));
     }
 
     /** Parts close first, so that no reader moves to one that the reading breaks. */
@@ -217,13 +255,29 @@ final class Ballots {
                 .filter(part -> isBrokenBy(part.effects, reading, replaces))
                 .toList();
         broken.forEach(sharing::close);
+        for (NumberedPart part : List.copyOf(holds.parts(device))) {
+            if (replaces && part.pins && part.served.stream().anyMatch(hold -> hold.readsPointOf(reading))) {
+                part.laterSample = DeviceTupleIds.sampleNumber(reading.id());
+                sharing.close(part);
+                if (part.hasVote()) {
+                    drift(part);
+                }
+            } else if (part.pins && part.served.isEmpty()) {
+                sharing.close(part);
+            }
+        }
         for (Hold hold : holds.allOn(device)) {
             boolean moves = hold.part != null && broken.contains(hold.part);
-            if (replaces && (moves || !hold.hasVoted())) {
+            boolean changesAPin = replaces && hold.pins() && hold.readsPointOf(reading);
+            if (changesAPin && hold.part == null) {
+                hold.reads(reading);
+            } else if (replaces && (moves || !hold.hasVoted())) {
                 hold.laterReadings.add(reading);
             }
             if (isBrokenBy(hold.effects, reading, replaces) || hold.laterReadings.size() > MOST_LATER_READINGS) {
                 withdraw(hold, "its reading changed before the decision");
+            } else if (changesAPin && hold.branch.toldPins && !(hold.part != null && hold.part.drifted && !moves)) {
+                listener.stop(hold.branch, hold.branch.stop(Progress.Status.LOST, Reason.NOK, hold.bag, WITHDREW));
             } else if (moves && hold.branch.end == null) {
                 listener.needsAnotherPart(hold);
             }
@@ -260,16 +314,12 @@ final class Ballots {
                     ? absent.pattern().fits(reading.tuple())
                     : replaces
                             && effect instanceof Effect.Read read
-                            && isOfPoint(read, reading)
+                            && Hold.isOfPoint(read, reading)
                             && !read.pattern().fits(reading.tuple())) {
                 return true;
             }
         }
         return false;
-    }
-
-    private static boolean isOfPoint(Effect.Read read, Entry reading) {
-        return read.entry().tuple().get(0).equals(reading.tuple().get(0));
     }
 
     /** Before the device has said ok nothing was vouched for, and the lines can simply be bound again. */

@@ -259,8 +259,8 @@ final class Binder {
                         && hold.effects.stream().anyMatch(Effect.Put.class::isInstance));
     }
 
-    /** A field whose variable is used by another line has to keep its very value, not merely go on fitting. */
-    private static List<Effect> narrowed(Branch branch, List<Effect> effects) {
+    /** A field whose variable is used by another line has to keep its very value, not merely go on fitting. A sensor's value that only goes to actuators is pinned by its vote instead. */
+    private List<Effect> narrowed(Branch branch, List<Effect> effects) {
         List<String> exact = branch.request.getExactList();
         List<Effect> narrowed = new ArrayList<>(effects);
         int index = 0;
@@ -269,7 +269,12 @@ final class Binder {
                 List<Condition> conditions = new ArrayList<>(read.pattern().conditions());
                 for (int position = 0; position < conditions.size(); position++) {
                     String variable = seek.fields().get(position).variable();
-                    if (variable != null && exact.contains(variable)) {
+                    if (position == 1
+                            && variable != null
+                            && branch.request.getSentList().contains(variable)
+                            && Hold.looksAtASensor(tenure.plan().devices().get(read.bag()), read)) {
+                        branch.pins.put(variable, read);
+                    } else if (variable != null && exact.contains(variable)) {
                         conditions.set(
                                 position, Condition.equalTo(read.entry().tuple().get(position)));
                     }

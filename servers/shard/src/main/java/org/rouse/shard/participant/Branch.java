@@ -1,5 +1,7 @@
 package org.rouse.shard.participant;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -45,6 +47,11 @@ final class Branch {
 
     Map<String, Value> bindings = Map.of();
     long requestedUs;
+    /** The reads whose values go to actuators, as they were bound, by variable. */
+    final Map<String, Effect.Read> pins = new LinkedHashMap<>(0);
+    /** Its home has been told what the sensors vouched for, and builds on it. */
+    boolean toldPins;
+
     boolean reachedGoal;
     boolean prepared;
 
@@ -94,6 +101,17 @@ final class Branch {
                 .addAllBindings(Bindings.write(bindings))
                 .setTookUs(nowUs - requestedUs)
                 .setVoteAgeUs(voteAgeUs(nowUs));
+        if (!pins.isEmpty()) {
+            Map<String, Value> values = new LinkedHashMap<>();
+            pins.forEach((variable, read) -> values.put(
+                    variable,
+                    requireNonNull(holds.get(read.bag()))
+                            .readingFor(read)
+                            .tuple()
+                            .get(1)));
+            done.addAllPinned(Bindings.write(values));
+            toldPins |= wantsVotes();
+        }
         for (Hold hold : holds.values()) {
             done.setHasDevices(done.getHasDevices() || hold.device != null).setSenses(done.getSenses() || hold.senses);
         }
@@ -164,7 +182,9 @@ final class Branch {
 
     List<Op> ops() {
         List<Op> ops = new ArrayList<>();
-        holds.values().forEach(hold -> hold.effects.forEach(effect -> ops.add(Ops.op(effect, hold.number(), urgency))));
+        holds.values()
+                .forEach(hold -> hold.effects.forEach(effect ->
+                        ops.add(Ops.op(hold.pins() ? NumberedPart.exact(effect) : effect, hold.number(), urgency))));
         return ops;
     }
 

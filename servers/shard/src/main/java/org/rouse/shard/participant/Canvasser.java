@@ -122,7 +122,7 @@ final class Canvasser {
         if (part == null) {
             part = holds.newPart(sensor, number);
             part.open = true;
-            part.kept = busy && !offered;
+            part.kept = busy && !offered && !reader.pins();
         }
         holds.serve(reader, part);
         return part;
@@ -148,13 +148,17 @@ final class Canvasser {
 
     private void send(Hold hold, NumberedPart part) {
         part.effort = Orders.effort(hold.branch);
+        part.pins = part.served.stream().anyMatch(Hold::pins);
         part.asked(tenure.steadyUs());
         tenure.trace().called(hold.branch.txn, hold.bag, part.number);
         orders.ask(part);
     }
 
     private boolean isAging(NumberedPart part, Branch branch, int sensors) {
-        return part.hasVote() && !part.awaitsAnswer() && part.vouchedUs() < agingSinceUs(branch, sensors);
+        return part.hasVote()
+                && !part.awaitsAnswer()
+                && !part.drifted
+                && part.vouchedUs() < agingSinceUs(branch, sensors);
     }
 
     /** A vote from before this time would be too old by the time that others had been asked again. */

@@ -66,6 +66,40 @@ final class Hold {
                 || (device != null && effect instanceof Effect.Absent && role(device, effect) == PointSpec.Role.EVENT);
     }
 
+    /** Whether its device is to keep the very readings that it votes on, since their values go to actuators. */
+    boolean pins() {
+        for (Effect.Read read : branch.pins.values()) {
+            if (read.bag().equals(bag)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Takes a newer reading in place of what it has read of that point. */
+    void reads(Entry reading) {
+        effects.replaceAll(effect -> effect instanceof Effect.Read read && isOfPoint(read, reading)
+                ? new Effect.Read(read.bag(), reading, read.pattern())
+                : effect);
+    }
+
+    /** What it now has for a read as that was bound. */
+    Entry readingFor(Effect.Read bound) {
+        return effects.stream()
+                .filter(effect -> effect instanceof Effect.Read read && isOfPoint(read, bound.entry()))
+                .map(DeviceLines::entry)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    boolean readsPointOf(Entry reading) {
+        return effects.stream().anyMatch(effect -> effect instanceof Effect.Read read && isOfPoint(read, reading));
+    }
+
+    static boolean isOfPoint(Effect.Read read, Entry reading) {
+        return read.entry().tuple().get(0).equals(reading.tuple().get(0));
+    }
+
     /** The number of its device's part, or zero. */
     long number() {
         return part == null ? 0 : part.number;

@@ -36,6 +36,15 @@ final class NumberedPart {
     Effort effort = Effort.getDefaultInstance();
     Urgency urgency = Urgency.NORMAL;
 
+    /** Whether the device holds back every new reading, and not only those that break the lock. */
+    boolean pins;
+
+    /** The newest sample that the log has of a pinned point since the part was asked for, or zero. */
+    long laterSample;
+
+    /** The device holds back a reading that is newer than the one it voted on, so its vote can no longer be renewed. */
+    boolean drifted;
+
     /** Whether further readers may use its vote. */
     boolean open;
 
@@ -69,9 +78,9 @@ final class NumberedPart {
         this.number = number;
     }
 
-    /** A kept part starts with a second ask, which the gateway cannot answer from a lock that was taken unasked. */
+    /** A kept or pinning part starts with a second ask, which the gateway cannot answer from a lock that was taken unasked. */
     void asked(long nowUs) {
-        ask = wasAsked() ? ask + 1 : kept ? 1 : 0;
+        ask = wasAsked() ? ask + 1 : kept || pins ? 1 : 0;
         askedUs = nowUs;
         awaitsAnswer = true;
         voted &= !offered;
@@ -85,7 +94,7 @@ final class NumberedPart {
         ask = Math.max(ask, 0);
         awaitsAnswer = false;
         voted = true;
-        vouchedUs = atUs;
+        vouchedUs = drifted ? vouchedUs : atUs;
     }
 
     int ask() {
@@ -110,6 +119,9 @@ final class NumberedPart {
 
     /** Whether a device that keeps this lock thereby meets all of a reader's lines. */
     boolean serves(Hold reader) {
+        if (reader.pins() != pins && !(offered && effects.stream().allMatch(effect -> effect.equals(exact(effect))))) {
+            return false;
+        }
         for (Effect wanted : reader.effects) {
             if (effects.stream().noneMatch(locked -> implies(locked, wanted))) {
                 return false;
@@ -129,6 +141,11 @@ final class NumberedPart {
         return locked instanceof Effect.Read read
                 ? wanted instanceof Effect.Read other && read.pattern().equals(other.pattern())
                 : locked.equals(wanted);
+    }
+
+    /** A read as one of the very reading, and any other effect as it is. */
+    static Effect exact(Effect effect) {
+        return effect instanceof Effect.Read read ? pin(read.bag(), read.entry()) : effect;
     }
 
     /** A lock on the very reading. */

@@ -3,6 +3,7 @@ package org.rouse.shard.participant;
 import java.util.Set;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Commit;
+import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Effort;
 import org.rouse.messages.proto.Op;
@@ -12,6 +13,7 @@ import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.TupleData;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
+import org.rouse.messages.proto.Verb;
 import org.rouse.messages.proto.Welcome;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Tenure;
@@ -147,6 +149,12 @@ final class Orders {
                 branch.request.getStaged() || branch.request.getFollowUp() || branch.request.getForClient());
     }
 
+    private static DeviceOp pinning(DeviceOp op, NumberedPart part) {
+        return part.pins && op.getVerb() == Verb.RD && op.getEvent() == 0
+                ? op.toBuilder().setPins(true).build()
+                : op;
+    }
+
     private ShardItem.Builder prepare(NumberedPart part) {
         DeviceState state = tenure.state().device(part.device.getName());
         Prepare.Builder prepare = Prepare.newBuilder()
@@ -154,8 +162,8 @@ final class Orders {
                 .setAsk(part.ask())
                 .setEffort(part.effort)
                 .setKept(part.kept);
-        part.effects.forEach(
-                effect -> prepare.addOps(state.onDevice(DeviceLines.op(part.device, effect, part.urgency))));
+        part.effects.forEach(effect ->
+                prepare.addOps(state.onDevice(pinning(DeviceLines.op(part.device, effect, part.urgency), part))));
         return ShardItem.newBuilder().setPrepare(prepare);
     }
 

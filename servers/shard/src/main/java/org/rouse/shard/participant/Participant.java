@@ -58,6 +58,7 @@ public final class Participant {
     private final SharedVotes sharing;
     private final Canvasser canvasser;
     private final WideRounds wideRounds;
+    private final Ballots ballots;
     private final Devices devices;
     private final Sweeps sweeps;
     private final Map<TxnId, Branch> branches = new LinkedHashMap<>();
@@ -79,7 +80,7 @@ public final class Participant {
                 this::pursueGoal,
                 this::stop);
         sharing = new SharedVotes(tenure, holds, orders);
-        Ballots ballots = new Ballots(tenure, holds, orders, cells, sharing, new News());
+        ballots = new Ballots(tenure, holds, orders, cells, sharing, new News());
         Offers offers = new Offers(tenure, holds, ballots);
         canvasser = new Canvasser(tenure, holds, orders, offers, sharing);
         devices = new Devices(
@@ -241,11 +242,17 @@ public final class Participant {
                 }
             }
             canvasser.ask(branch, unasked);
+            for (Hold hold : unasked) {
+                if (holds.parts(hold.bag).stream().anyMatch(part -> part.drifted)) {
+                    tenure.agenda().soon(() -> ballots.makeWay(hold.bag));
+                }
+            }
         }
         checkGoal(branch);
     }
 
     private void checkGoal(Branch branch) {
+        ballots.reviewPins(branch);
         if (branch.reachedGoal
                 || branch.end != null
                 || !branch.unbound.isEmpty()

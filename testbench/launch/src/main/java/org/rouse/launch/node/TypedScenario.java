@@ -69,7 +69,8 @@ public final class TypedScenario {
                 .writtenByPrograms()
                 .read(
                         new StringReader("value\n\"" + text.replace("\"", "\"\"") + "\"\n"),
-                        row -> values.add(measures(point) ? row.sample("value", point.type()) : row.value("value", point.type())),
+                        row -> values.add(
+                                measures(point) ? row.sample("value", point.type()) : row.value("value", point.type())),
                         mistake -> mistakes.add(mistake.cause()));
         if (values.isEmpty()) {
             throw new IllegalArgumentException(String.join("; ", mistakes));

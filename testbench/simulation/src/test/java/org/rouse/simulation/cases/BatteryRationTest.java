@@ -6,13 +6,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.record.Attempt;
-import org.rouse.record.DeviceLine;
 import org.rouse.record.Energy;
 import org.rouse.rules.Priority;
 
@@ -24,12 +19,18 @@ class BatteryRationTest {
         stage = new Stage(folder).path(2, 0.1);
     }
 
-    private static final String FOLLOW = "rule follow\nwhen\n rd a/temp (\"v\", ?x > 0)\ndo\n put a/valve (\"v\", ?x)\nend";
-    private static final String DOOR = "rule door\nwhen\n get a/reader (\"v\", ?id)\ndo\n put a/latch (\"v\", ?id)\nend";
+    private static final String FOLLOW =
+            "rule follow\nwhen\n rd a/temp (\"v\", ?x > 0)\ndo\n put a/valve (\"v\", ?x)\nend";
+    private static final String DOOR =
+            "rule door\nwhen\n get a/reader (\"v\", ?id)\ndo\n put a/latch (\"v\", ?id)\nend";
 
     @Test
     void aRuleOnARestlessReadingIsSlowedNearTwoDaysItsLastChangeArrivesAndAnAlarmNamesIt() {
-        stage.allowanceUa(6_000).device("a/temp", "sensor", "0").allowanceUa(1).actuators("a/valve").rules(FOLLOW);
+        stage.allowanceUa(6_000)
+                .device("a/temp", "sensor", "0")
+                .allowanceUa(1)
+                .actuators("a/valve")
+                .rules(FOLLOW);
         LongStream.rangeClosed(1, 2_400).forEach(step -> stage.sample(step * 250, "a/temp", step, ""));
         CompletableFuture<List<String>> early = stage.alarmTextsAt(10_000, "battery");
         CompletableFuture<List<String>> late = stage.alarmTextsAt(590_000, "battery");
@@ -39,12 +40,19 @@ class BatteryRationTest {
         assertThat(played.moves("a/valve")).hasSizeLessThan(2_000).endsWith(2_400L);
         assertThat(played.attempts("follow")).noneMatch(attempt -> "budget".equals(attempt.reason()));
         assertThat(early.join()).isEmpty();
-        assertThat(late.join()).singleElement().asString().contains("a/valve", "times its allowance", "follow", "years");
+        assertThat(late.join())
+                .singleElement()
+                .asString()
+                .contains("a/valve", "times its allowance", "follow", "years");
     }
 
     @Test
     void aDoorIsServedUpToNearlyThreeDaysAndAManualCommandEvenThen() {
-        stage.allowanceUa(6_000).device("a/reader", "event", "").allowanceUa(1).actuators("a/latch").rules(DOOR);
+        stage.allowanceUa(6_000)
+                .device("a/reader", "event", "")
+                .allowanceUa(1)
+                .actuators("a/latch")
+                .rules(DOOR);
         LongStream.rangeClosed(1, 2_400).forEach(id -> stage.sample(id * 250, "a/reader", id, ""));
         stage.request(590_000, "ordinary", Priority.NORMAL, "put a/latch (\"v\", 0)");
         stage.request(595_000, "by-hand", Priority.MANUAL, "put a/latch (\"v\", 0)");
@@ -80,7 +88,11 @@ class BatteryRationTest {
 
     @Test
     void attemptsThatKeepFailingArePacedAndOtherWorkOnTheirDeviceIsNot() {
-        stage.device("a/reader", "event", "").actuators("a/latch").rules(DOOR).path(3, 0.2).actuators("a/far");
+        stage.device("a/reader", "event", "")
+                .actuators("a/latch")
+                .rules(DOOR)
+                .path(3, 0.2)
+                .actuators("a/far");
         for (long attempt = 1; attempt <= 3_500; attempt++) {
             stage.request(attempt * 1_000, "hasty" + attempt, 40, "put a/latch (\"v\", 0)\nput a/far (\"v\", 0)");
         }
@@ -88,7 +100,8 @@ class BatteryRationTest {
         Played played = stage.play(3_600);
 
         assertThat(played.totalEnergy("a/far").days()).isBetween(0.03, 0.25);
-        assertThat(played.commits("door")).singleElement().satisfies(commit -> assertThat(commit.decidedUs()).isLessThan(3_002_000_000L));
+        assertThat(played.commits("door")).singleElement().satisfies(commit -> assertThat(commit.decidedUs())
+                .isLessThan(3_002_000_000L));
     }
 
     private static double spentDays(Played played, String device) {

@@ -5,16 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.record.Attempt;
-import org.rouse.record.DeviceLine;
-import org.rouse.record.Energy;
-import org.rouse.rules.Priority;
 
 /** No rule builds on what a sensor has not really seen, and a device that matters is soon missed. */
 class SensorTrustTest {
@@ -35,21 +29,29 @@ class SensorTrustTest {
     @ParameterizedTest
     @ValueSource(strings = {"a/room", "b/room"})
     void whenForBeginsAgainAfterItsSensorHasBeenWithoutPower(String sensor) {
-        Played played = emptyRoom(sensor).fault("at: 20s, do: kill, target: device " + sensor + ", for: 285s").play(700);
+        Played played = emptyRoom(sensor)
+                .fault("at: 20s, do: kill, target: device " + sensor + ", for: 285s")
+                .play(700);
 
-        assertThat(played.commits("off")).singleElement().satisfies(commit -> assertThat(commit.decidedUs() / 1_000_000).isBetween(605L, 607L));
+        assertThat(played.commits("off")).singleElement().satisfies(commit -> assertThat(commit.decidedUs() / 1_000_000)
+                .isBetween(605L, 607L));
     }
 
     @Test
     void aTimerThatRanOutWhileItsSensorWasDeadDoesNotFireAtItsBoot() {
-        Played played = emptyRoom("a/room").fault("at: 20s, do: kill, target: device a/room, for: 330s").play(700);
+        Played played = emptyRoom("a/room")
+                .fault("at: 20s, do: kill, target: device a/room, for: 330s")
+                .play(700);
 
-        assertThat(played.commits("off")).singleElement().satisfies(commit -> assertThat(commit.decidedUs() / 1_000_000).isBetween(650L, 652L));
+        assertThat(played.commits("off")).singleElement().satisfies(commit -> assertThat(commit.decidedUs() / 1_000_000)
+                .isBetween(650L, 652L));
     }
 
     @Test
     void aMatchThatHasFiredDoesNotFireAgainForABoot() {
-        Played played = emptyRoom("a/room").fault("at: 320s, do: kill, target: device a/room, for: 5s").play(700);
+        Played played = emptyRoom("a/room")
+                .fault("at: 320s, do: kill, target: device a/room, for: 5s")
+                .play(700);
 
         assertThat(played.commits("off")).hasSize(1);
     }
@@ -57,7 +59,10 @@ class SensorTrustTest {
     @ParameterizedTest
     @ValueSource(strings = {"NaN", "-inf", "327.7", "3.4e38"})
     void aBrokenProbeShowsAsAFaultAndNoRuleCommitsOnItsOldReading(String shown) {
-        stage.probe("a/probe", 85, 10).device("a/switch", "sensor", "0").actuators("a/heater", "a/pump").rules("""
+        stage.probe("a/probe", 85, 10)
+                .device("a/switch", "sensor", "0")
+                .actuators("a/heater", "a/pump")
+                .rules("""
             rule heat
             when
               rd a/probe ("v", < 20)
@@ -90,33 +95,52 @@ class SensorTrustTest {
         assertThat(readings.join()).isEmpty();
         assertThat(mended.join()).isEmpty();
         assertThat(played.moves("a/heater")).containsExactly(0L, 1L);
-        assertThat(List.of(played.commits("heat").get(0), played.commits("circulate").get(0))).allMatch(commit -> commit.decidedUs() > 40_000_000);
+        assertThat(List.of(
+                        played.commits("heat").get(0),
+                        played.commits("circulate").get(0)))
+                .allMatch(commit -> commit.decidedUs() > 40_000_000);
     }
 
     @Test
     void aDeviceThatAHealthLineNamesIsMissedWithinAMinute() {
-        Played played = stage.actuators("a/lead", "a/lag").rules(LEAD_AND_LAG).fault("at: 100s, do: kill, target: device a/lead").play(200);
+        Played played = stage.actuators("a/lead", "a/lag")
+                .rules(LEAD_AND_LAG)
+                .fault("at: 100s, do: kill, target: device a/lead")
+                .play(200);
 
-        assertThat(played.commits("lag")).singleElement().satisfies(commit -> assertThat(commit.decidedUs() / 1_000_000).isBetween(100L, 160L));
+        assertThat(played.commits("lag")).singleElement().satisfies(commit -> assertThat(commit.decidedUs() / 1_000_000)
+                .isBetween(100L, 160L));
     }
 
     @Test
     void oneWithoutAWakeUpReceiverIsMissedAFewWindowsLater() {
-        Played played = stage.actuators("a/lag").withoutWakeReceiver().actuators("a/lead").rules(LEAD_AND_LAG).fault("at: 300s, do: kill, target: device a/lead").play(450);
+        Played played = stage.actuators("a/lag")
+                .withoutWakeReceiver()
+                .actuators("a/lead")
+                .rules(LEAD_AND_LAG)
+                .fault("at: 300s, do: kill, target: device a/lead")
+                .play(450);
 
-        assertThat(played.commits("lag")).singleElement().satisfies(commit -> assertThat(commit.decidedUs() / 1_000_000).isBetween(300L, 385L));
+        assertThat(played.commits("lag")).singleElement().satisfies(commit -> assertThat(commit.decidedUs() / 1_000_000)
+                .isBetween(300L, 385L));
     }
 
     @Test
     void aLiveDeviceOnABadPathIsNotMissed() {
-        Played played = stage.path(3, 0.2).actuators("a/lead", "a/lag").rules(LEAD_AND_LAG).play(3_600);
+        Played played = stage.path(3, 0.2)
+                .actuators("a/lead", "a/lag")
+                .rules(LEAD_AND_LAG)
+                .play(3_600);
 
         assertThat(played.attempts("lag")).isEmpty();
     }
 
     private Stage emptyRoom(String sensor) {
-        return stage.device("a/mode", "actuator", "1").device(sensor, "sensor", "1").actuators("a/lamp")
-                .rules("rule off\nwhen for 5m\n rd a/mode (\"v\", 1)\n rd " + sensor + " (\"v\", 0)\ndo\n put a/lamp (\"v\", 0)\nend")
+        return stage.device("a/mode", "actuator", "1")
+                .device(sensor, "sensor", "1")
+                .actuators("a/lamp")
+                .rules("rule off\nwhen for 5m\n rd a/mode (\"v\", 1)\n rd " + sensor
+                        + " (\"v\", 0)\ndo\n put a/lamp (\"v\", 0)\nend")
                 .sample(10_000, sensor, 0, "");
     }
 }
