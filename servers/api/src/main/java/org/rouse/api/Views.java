@@ -80,6 +80,7 @@ final class Views {
 
     static void status(JsonGenerator json, ClusterStatus status) throws IOException {
         json.writeNumberField("site_version", status.siteVersion());
+        json.writeNumberField("cluster_version", status.clusterVersion());
         json.writeStringField("catalog_leader", status.catalogLeader());
         json.writeNumberField("replicas", status.margin().replicas());
         json.writeNumberField("failures_to_spare", status.margin().failuresToSpare());
@@ -92,6 +93,7 @@ final class Views {
             json.writeBooleanField(
                     "safe_to_restart", status.margin().safeToRestart().contains(node.name()));
             Json.textOrNull(json, "url", node.apiUrl());
+            Json.textOrNull(json, "release", node.release());
         });
         Json.objects(json, "buildings", status.buildings(), building -> {
             json.writeStringField("name", building.name());
@@ -112,6 +114,11 @@ final class Views {
             json.writeNumberField(Protos.word(figure), figure.of(shard));
         }
         json.writeStringField("time_zone", shard.getTimeZone().isEmpty() ? "UTC" : shard.getTimeZone());
+        json.writeObjectFieldStart("gateway_releases");
+        for (Map.Entry<String, String> gateway : shard.getGatewayReleasesMap().entrySet()) {
+            json.writeStringField(gateway.getKey(), gateway.getValue());
+        }
+        json.writeEndObject();
         json.writeObjectFieldStart("health");
         for (Map.Entry<String, Integer> state : shard.getHealthMap().entrySet()) {
             json.writeNumberField(state.getKey(), state.getValue());

@@ -781,6 +781,7 @@ components:
         node: {type: string}
         rejoined: {type: boolean, description: Whether this node has a site and votes in every group that it holds.}
         site_version: {type: integer, format: int64}
+        cluster_version: {type: integer, description: Which fields the logs may hold. It rises once every coordinator has been upgraded.}
         catalog_leader: {type: string, nullable: true}
         replicas: {type: integer, description: How many each shard is meant to have.}
         failures_to_spare: {type: integer, description: How many more coordinators may fail with every shard going on.}
@@ -796,6 +797,7 @@ components:
         leads: {type: integer}
         safe_to_restart: {type: boolean, description: "Whether every shard would go on if this one, and no other, were restarted now."}
         url: {type: string, nullable: true, description: "Where it serves this API, while it is up."}
+        release: {type: string, nullable: true, description: "The version of its program, while it is up."}
     Building:
       type: object
       description: Without a leader it has only its name, its members and what it is waiting for.
@@ -816,6 +818,7 @@ components:
         committed: {type: integer, format: int64}
         aborted: {type: integer, format: int64}
         time_zone: {type: string}
+        gateway_releases: {type: object, description: The version of the program of each gateway that serves it or stands by., additionalProperties: {type: string}}
         health: {type: object, description: How many devices are in each state of health., additionalProperties: {type: integer}}
         alarms: {type: array, items: {$ref: "#/components/schemas/Alarm"}}
     Alarm:

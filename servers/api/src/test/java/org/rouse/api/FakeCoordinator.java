@@ -110,9 +110,9 @@ final class FakeCoordinator implements Coordinator {
                 .addAlarms(Alarm.newBuilder().setKind("overdue").setSubject("b1/fan"))
                 .build();
         return completedFuture(new ClusterStatus(
-                1,
+                1, 2,
                 name(),
-                List.of(new ClusterStatus.Node(name(), true, false, 2, 1, "")),
+                List.of(new ClusterStatus.Node(name(), true, false, 2, 1, "", "0.2.0")),
                 List.of(
                         new ClusterStatus.Building("b1", List.of(name()), led, ""),
                         new ClusterStatus.Building("b2", List.of(name()), null, "a majority")),

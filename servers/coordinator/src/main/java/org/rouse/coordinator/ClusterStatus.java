@@ -7,6 +7,7 @@ import org.rouse.messages.proto.ShardStatus;
 /** What one node could learn of the cluster. {@code siteVersion} is zero before the first site. */
 public record ClusterStatus(
         long siteVersion,
+        int clusterVersion,
         @Nullable String catalogLeader,
         List<Node> coordinators,
         List<Building> buildings,
@@ -21,8 +22,8 @@ public record ClusterStatus(
      */
     public record Margin(int replicas, int failuresToSpare, List<String> safeToRestart) {}
 
-    /** A coordinator, with how many shards it holds and leads. One that is {@code leaving} is being removed. Its URL is empty while it is down. */
-    public record Node(String name, boolean up, boolean leaving, int replicas, int leads, String apiUrl) {}
+    /** A coordinator, with how many shards it holds and leads. One that is {@code leaving} is being removed. Its URL and release are empty while it is down. */
+    public record Node(String name, boolean up, boolean leaving, int replicas, int leads, String apiUrl, String release) {}
 
     /** A building's shard. If no leader answered, its status is missing and {@code waitingFor} says why. */
     public record Building(

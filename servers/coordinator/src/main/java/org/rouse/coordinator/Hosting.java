@@ -1,5 +1,7 @@
 package org.rouse.coordinator;
 
+import org.rouse.coordinator.catalog.ClusterVersions;
+import org.rouse.messages.Release;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -58,6 +60,7 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
 
     private final NodeResources resources;
     private final NodeListener listener;
+    private final Release release;
     private final Loop loop;
     private final Directory founding;
     private final GuardedTransport transport;
@@ -77,7 +80,8 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
     private volatile Map<String, StoredToken> tokensByHash = Map.of();
     private volatile boolean stopping;
 
-    Hosting(Directory founding, Sizes sizes, NodeResources resources, NodeListener listener) {
+    Hosting(Directory founding, Sizes sizes, Release release, NodeResources resources, NodeListener listener) {
+        this.release = release;
         this.founding = founding;
         this.resources = resources;
         this.listener = listener;
@@ -179,6 +183,10 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
     }
 
     private void adopt(Directory newer) {
+        if (ClusterVersions.of(newer) > release.newestVersion()) {
+            listener.fatal(release.tooOldFor(ClusterVersions.of(newer), "the cluster"));
+            return;
+        }
         coordinators = newer.getCoordinatorsList().stream().map(Seat::getNode).collect(Collectors.toSet());
         Map<String, StoredToken> tokens = new HashMap<>();
         newer.getTokensList().forEach(token -> tokens.put(token.getHash(), token));
@@ -305,6 +313,16 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
     public List<String> members(String building) {
         Group group = group(building);
         return group == null ? List.of() : group.placement().getHoldersList();
+    }
+
+    @Override
+    public Release release() {
+        return release;
+    }
+
+    @Override
+    public int clusterVersion() {
+        return ClusterVersions.of(directory);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.rouse.coordinator;
 
+import org.rouse.messages.Release;
 import java.util.List;
 import org.rouse.replication.Sizes;
 
@@ -11,7 +12,11 @@ import org.rouse.replication.Sizes;
  * @param replicas the members of each group: 3 or 5, or 1 for a lone node
  * @param firstTokenHash {@link Token#hash} of the secret of {@link Token#FIRST}
  */
-public record NodeSettings(List<String> founders, int replicas, String firstTokenHash, Sizes sizes) {
+public record NodeSettings(List<String> founders, int replicas, String firstTokenHash, Sizes sizes, Release release) {
+    public NodeSettings(List<String> founders, int replicas, String firstTokenHash, Sizes sizes) {
+        this(founders, replicas, firstTokenHash, sizes, Release.CURRENT);
+    }
+
     public NodeSettings(List<String> founders, int replicas, String firstTokenHash) {
         this(founders, replicas, firstTokenHash, Sizes.DEFAULT);
     }

@@ -2,6 +2,7 @@ package org.rouse.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.rouse.messages.Release;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -79,11 +80,15 @@ final class TestCluster {
     }
 
     void start(int number) {
+        start(number, Release.CURRENT);
+    }
+
+    void start(int number, Release release) {
         Life life = connect(name(number));
         spareLoops.put(number, new SpareLoop(life));
         List<Loop> loops = hasSpareLoops ? List.of(life, life, spareLoop(number)) : List.of(life, life);
         NodeResources resources = new NodeResources(loops, life::execute, life, disk(number), random.split());
-        nodes.put(number, CoordinatorNode.start(settings, resources, why -> {
+        nodes.put(number, CoordinatorNode.start(new NodeSettings(settings.founders(), settings.replicas(), settings.firstTokenHash(), settings.sizes(), release), resources, why -> {
             throw new AssertionError(why);
         }));
     }

@@ -1,5 +1,6 @@
 package org.rouse.shard;
 
+import org.rouse.messages.Release;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ final class Ledger implements ShardState.Listener {
     private final Indexer indexer;
     private ShardState state = new ShardState();
     private volatile KeyBook keys = new KeyBook();
+    private int version = Release.FIRST_ROLLING_VERSION;
     private long steadyUs;
     private long wallUs;
     private long appliedUs;
@@ -82,6 +84,13 @@ final class Ledger implements ShardState.Listener {
         return justStarted && wallUs != 0 ? Math.max(0, loop.wallUs() - wallUs - (loop.nowUs() - appliedUs)) : 0;
     }
 
+    /** Marks an entry with the cluster version, having made sure that it holds nothing newer. */
+    LogEntry stamped(LogEntry entry) {
+        int now = Math.max(version, host.clusterVersion());
+        host.release().requireWritable(now, entry);
+        return entry.getFormat() == now ? entry : entry.toBuilder().setFormat(now).build();
+    }
+
     void apply(LogEntry entry) {
         reach(entry.getFormat(), entry.getSteadyUs(), entry.getWallUs());
         recent.trim(building, host.heap().outcomes());
@@ -113,7 +122,7 @@ final class Ledger implements ShardState.Listener {
         Capture capture = new Capture(state);
         List<byte[]> chunks = new ArrayList<>();
         chunks.add(SnapshotHeader.newBuilder()
-                .setFormat(Proposals.FORMAT)
+                .setFormat(version)
                 .setSteadyUs(steadyUs)
                 .setWallUs(wallUs)
                 .build()
@@ -136,10 +145,8 @@ final class Ledger implements ShardState.Listener {
     }
 
     private void reach(int format, long newSteadyUs, long newWallUs) {
-        if (format != Proposals.FORMAT) {
-            throw new IllegalStateException(
-                    "the shard's data has format " + format + ", which this release cannot read; upgrade this node");
-        }
+        host.release().requireReadable(format, "this shard's data");
+        version = Math.max(version, format);
         steadyUs = newSteadyUs;
         wallUs = newWallUs;
         hasKeptUp |= Math.abs(loop.wallUs() - newWallUs) < NEW_ENTRY_US;

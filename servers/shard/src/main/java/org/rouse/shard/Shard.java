@@ -212,15 +212,16 @@ public final class Shard implements Replica.Machine {
     /** The entry is encoded here because the leader's loop, where it has its own, is by far the busier. */
     private void propose(long term, LogEntry entry) {
         if (term == leadingTerm) {
-            proposed.add(entry);
-            requireNonNull(replica).propose(term, entry.toByteArray());
+            LogEntry stamped = ledger.stamped(entry);
+            proposed.add(stamped);
+            requireNonNull(replica).propose(term, stamped.toByteArray());
         }
     }
 
     private void propose(Overhaul order, long term, long steadyUs) {
         if (term == leadingTerm) {
             overhaul = order;
-            requireNonNull(replica).propose(term, order.entry(building, term, steadyUs, loop.wallUs()));
+            requireNonNull(replica).propose(term, ledger.stamped(order.entry(building, term, steadyUs, loop.wallUs())).toByteArray());
         } else {
             order.reply().accept(office.notLeading());
         }

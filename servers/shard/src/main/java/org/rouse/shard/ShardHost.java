@@ -1,5 +1,6 @@
 package org.rouse.shard;
 
+import org.rouse.messages.Release;
 import java.util.List;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.PartId;
@@ -12,6 +13,15 @@ public interface ShardHost {
     List<String> members(String building);
 
     Heap heap();
+
+    default Release release() {
+        return Release.CURRENT;
+    }
+
+    /** The newest that every coordinator is known to read. Any thread may ask. */
+    default int clusterVersion() {
+        return release().newestVersion();
+    }
 
     /**
      * This replica has applied a fact that gives devices their numbers. Like {@link #decided}, it is called on every

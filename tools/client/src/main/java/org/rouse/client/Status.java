@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 public record Status(
         String node,
         long siteVersion,
+        int clusterVersion,
         @Nullable String catalogLeader,
         int replicas,
         int failuresToSpare,
@@ -22,7 +23,7 @@ public record Status(
             int replicas,
             int leads,
             boolean safeToRestart,
-            @Nullable String url) {}
+            @Nullable String url, @Nullable String release) {}
 
     /** A building's shard. Without a leader, its numbers are all zero and {@code waitingFor} says why. {@code health} counts its devices. */
     public record Building(
@@ -42,6 +43,7 @@ public record Status(
             long committed,
             long aborted,
             @Nullable Map<String, Integer> health,
+            @Nullable Map<String, String> gatewayReleases,
             List<Alarm> alarms) {}
 
     /** Something that needs a person. Only one that can be acknowledged has an {@code id}, or a count above one. */

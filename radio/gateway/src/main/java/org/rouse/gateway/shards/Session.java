@@ -1,5 +1,6 @@
 package org.rouse.gateway.shards;
 
+import org.rouse.messages.Release;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -261,6 +262,9 @@ public final class Session {
                 .setEpoch(cell.epoch())
                 .setShardsUnheard(cell.shardsUnheard())
                 .setChannelPercent(cell.channelPercent());
+        if (id == 0 || batchesSent == 0) {
+            message.setRelease(Release.CURRENT.name());
+        }
         if (id != 0) {
             message.setSession(id).setBatch(++batchesSent).addAllItems(outgoing);
         }

@@ -41,7 +41,9 @@ public final class Catalog implements ReplicatedService {
     @Override
     public void apply(long index, long term, byte[] entry) {
         try {
-            state.apply(CatalogFact.parseFrom(entry));
+            CatalogFact fact = CatalogFact.parseFrom(entry);
+            host.release().requireReadable(fact.getFormat(), "the catalog");
+            state.apply(fact);
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("entry " + index + " of the catalog's log cannot be read", e);
         }
@@ -60,8 +62,9 @@ public final class Catalog implements ReplicatedService {
     @Override
     public void restore(List<byte[]> snapshot) {
         try {
-            state = new CatalogState(CatalogSnapshot.parseFrom(ByteString.copyFrom(
-                    snapshot.stream().map(ByteString::copyFrom).toList())));
+            CatalogSnapshot image = CatalogSnapshot.parseFrom(ByteString.copyFrom(snapshot.stream().map(ByteString::copyFrom).toList()));
+            host.release().requireReadable(image.getFormat(), "the catalog");
+            state = new CatalogState(image);
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("the catalog's snapshot cannot be read", e);
         }

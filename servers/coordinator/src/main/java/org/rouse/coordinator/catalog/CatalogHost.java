@@ -1,5 +1,6 @@
 package org.rouse.coordinator.catalog;
 
+import org.rouse.messages.Release;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.Directory;
@@ -11,6 +12,8 @@ import org.rouse.coordinator.proto.Result;
 public interface CatalogHost {
     /** A directory is on a majority of disks. It may be older than one that the node has heard of. */
     void offered(Directory directory);
+
+    Release release();
 
     /** The node's last heartbeat, or null if it is down. */
     @Nullable

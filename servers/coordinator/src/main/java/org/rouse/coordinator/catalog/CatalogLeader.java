@@ -163,7 +163,7 @@ final class CatalogLeader {
                 continue;
             }
             CatalogFact.Builder fact =
-                    CatalogFact.newBuilder().setFormat(CatalogState.FORMAT).setRequest(change.request);
+                    CatalogFact.newBuilder().setRequest(change.request);
             try {
                 fact.setDirectory(change.edit.apply(state.directory()).toBuilder()
                         .setVersion(state.directory().getVersion() + 1));
@@ -177,6 +177,8 @@ final class CatalogLeader {
             if (change.action != null) {
                 fact.setAction(change.action);
             }
+            fact.setFormat(ClusterVersions.of(fact.getDirectory()));
+            host.release().requireWritable(fact.getFormat(), fact.build());
             proposed = change;
             log.accept(fact.build());
         }
@@ -228,6 +230,10 @@ final class CatalogLeader {
             if (!tidy.equals(state.directory())) {
                 change(0, directory -> tidy, null, result -> {});
             }
+        }
+        int known = ClusterVersions.knownToAll(state.directory(), host);
+        if (proposed == null && queue.isEmpty() && known > ClusterVersions.of(state.directory())) {
+            change(0, directory -> directory.toBuilder().setClusterVersion(known).build(), null, result -> {});
         }
         Map<String, Long> loads = loadWatch.look(state.directory(), loop.nowUs());
         if (loads != null) {

@@ -17,7 +17,6 @@ import org.rouse.messages.proto.Recall;
 
 /** What the catalog's members agree on. A fact carries its whole result, so applying it decides nothing. */
 final class CatalogState {
-    static final int FORMAT = 1;
     static final int KEPT_VERSIONS = 50;
     private static final long KEPT_SOURCE_BYTES = 32L << 20;
     private static final int KEPT_REQUESTS = 256;
@@ -34,7 +33,6 @@ final class CatalogState {
     }
 
     CatalogState(CatalogSnapshot snapshot) {
-        checkFormat(snapshot.getFormat());
         directory = snapshot.getDirectory();
         book = snapshot.getCellsList();
         sites.addAll(snapshot.getSitesList());
@@ -44,7 +42,6 @@ final class CatalogState {
     }
 
     void apply(CatalogFact fact) {
-        checkFormat(fact.getFormat());
         directory = fact.getDirectory();
         if (fact.getRequest() != 0) {
             requests.add(fact.getRequest());
@@ -67,7 +64,7 @@ final class CatalogState {
 
     CatalogSnapshot snapshot() {
         return CatalogSnapshot.newBuilder()
-                .setFormat(FORMAT)
+                .setFormat(ClusterVersions.of(directory))
                 .setDirectory(directory)
                 .addAllSites(sites)
                 .addAllPlans(plans.values())
@@ -103,12 +100,5 @@ final class CatalogState {
 
     private long sourceBytes() {
         return sites.stream().mapToLong(site -> site.getSource().size()).sum();
-    }
-
-    private static void checkFormat(int format) {
-        if (format != FORMAT) {
-            throw new IllegalStateException("the catalog is in format " + format + ", and this release reads only "
-                    + FORMAT + "; run the release that wrote it");
-        }
     }
 }

@@ -178,6 +178,11 @@ final class SiteEditor {
                             + ", but version " + (version - 1) + " is in force; plan it again")));
             return;
         }
+        if (!ClusterVersions.canInstall(state.directory(), host.release(), compiled.changedPlans())) {
+            refuse(edit, CatalogLeader.mistakes(List.of(
+                    "the site uses something that not every coordinator knows yet; finish the upgrade first")));
+            return;
+        }
         SiteChange change = SiteChange.newBuilder()
                 .setSite(edit.site.toBuilder()
                         .clearUnits()

@@ -63,8 +63,8 @@ public final class BackupReader implements AutoCloseable {
             DataInputStream plain = new DataInputStream(new GZIPInputStream(file, BackupWriter.BUFFER_BYTES));
             int format = plain.readInt();
             BackupCheck.require(
-                    format == BackupWriter.FORMAT,
-                    "it has format " + format + ", and this release reads only " + BackupWriter.FORMAT);
+                    format >= 1 && format <= BackupWriter.FORMAT,
+                    "it has format " + format + ", and this release reads only up to " + BackupWriter.FORMAT);
             pieces = CodedInputStream.newInstance(plain, BackupWriter.BUFFER_BYTES);
             pieces.setSizeLimit(2 * BackupCheck.MOST_REST_BYTES);
         }

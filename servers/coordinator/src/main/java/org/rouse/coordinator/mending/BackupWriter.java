@@ -1,5 +1,6 @@
 package org.rouse.coordinator.mending;
 
+import org.rouse.messages.Release;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -11,7 +12,8 @@ import org.rouse.messages.proto.StorePage;
 
 /** Writes a backup's file, and makes the checks that reading will. Any thread may call it. */
 public final class BackupWriter implements AutoCloseable {
-    static final int FORMAT = 1;
+    /** A backup holds what a log does, so it has the same version. */
+    static final int FORMAT = Release.NEWEST_VERSION;
     static final int BUFFER_BYTES = 64 << 10;
 
     private final BackupCheck check = new BackupCheck();

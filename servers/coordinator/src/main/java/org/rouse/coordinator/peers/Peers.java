@@ -1,5 +1,6 @@
 package org.rouse.coordinator.peers;
 
+import org.rouse.messages.Release;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,8 @@ public final class Peers {
     /** The node that the heartbeats speak for. It is called from their loop. */
     public interface Node {
         Directory directory();
+
+        Release release();
 
         boolean isStopping();
 
@@ -110,7 +113,7 @@ public final class Peers {
         Gossip beat = Gossip.newBuilder()
                 .setHeartbeat(own.setDirectoryVersion(directory.getVersion())
                         .setStopping(node.isStopping())
-                        .setApiUrl(apiUrl)
+                        .setApiUrl(apiUrl).setRelease(node.release().name()).setNewestVersion(node.release().newestVersion())
                         .addAllLeads(node.leads())
                         .addAllHung(node.hung()))
                 .build();

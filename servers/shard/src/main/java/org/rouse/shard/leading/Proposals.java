@@ -1,5 +1,6 @@
 package org.rouse.shard.leading;
 
+import org.rouse.messages.Release;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,8 @@ import org.rouse.shard.state.ShardState;
  * <p>Entries are proposed on a beat that all shards share, so that one message to each node and one sync serve them all.
  */
 public final class Proposals {
-    public static final int FORMAT = 1;
+    /** An entry's format is the cluster version. The shard lowers it while the cluster is being upgraded. */
+    public static final int FORMAT = Release.NEWEST_VERSION;
 
     private static final long BEAT_US = 4_000;
     private static final long LAZY_US = 10 * BEAT_US;

@@ -75,7 +75,7 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply) {
                 : pagesLoaded != 0 && pagesLoaded != order.getLoad().getPages();
     }
 
-    public byte[] entry(String building, long logTerm, long steadyUs, long wallUs) {
+    public LogEntry entry(String building, long logTerm, long steadyUs, long wallUs) {
         Mend.Builder logged = order.toBuilder();
         if (order.hasPause()) {
             logged.getPauseBuilder().setEpoch(Epoch.at(wallUs)).setSinceWallUs(wallUs);
@@ -90,8 +90,7 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply) {
                                 .setLogTerm(logTerm)
                                 .setSteadyUs(steadyUs)))
                 .addFacts(Fact.newBuilder().setActed(action(building, wallUs)))
-                .build()
-                .toByteArray();
+                .build();
     }
 
     private Action action(String building, long wallUs) {

@@ -36,11 +36,12 @@ public final class StatusCommand implements Callable<Integer> {
     }
 
     private static String text(Status status) {
-        Columns nodes = new Columns("coordinator", "state", "replicas", "leads", "safe to restart");
+        Columns nodes = new Columns("coordinator", "state", "release", "replicas", "leads", "safe to restart");
         for (Status.Coordinator node : status.coordinators()) {
             nodes.add(
                     node.name(),
                     (node.up() ? "up" : "DOWN") + (node.leaving() ? ", leaving" : ""),
+                    Objects.requireNonNullElse(node.release(), ""),
                     node.replicas(),
                     node.leads(),
                     node.safeToRestart() ? "yes" : "NO");
@@ -54,7 +55,7 @@ public final class StatusCommand implements Callable<Integer> {
                 + ".\n\n" + nodes + "\n\n";
         return status.siteVersion() == 0
                 ? heading + "There is no site yet; use 'rouse apply'."
-                : heading + "Site version " + status.siteVersion() + "\n" + buildings(status) + notes(status);
+                : heading + "Site version " + status.siteVersion() + "\n" + buildings(status) + "\n\n" + Versions.of(status) + notes(status);
     }
 
     private static Columns buildings(Status status) {

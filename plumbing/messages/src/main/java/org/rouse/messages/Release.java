@@ -1,0 +1,44 @@
+package org.rouse.messages;
+
+import com.google.protobuf.Message;
+import java.util.function.ToIntFunction;
+
+/**
+ * What a node's program is, and so what it can read. A <em>cluster version</em> says which fields a log may hold. A cluster
+ * stays at the newest that all of its coordinators know, so that no replica drops a field which another applies.
+ *
+ * @param newestVersion the newest cluster version that it knows; it reads every earlier one too
+ * @param since the cluster version that brought each logged field and enum value, by its full name
+ */
+public record Release(String name, int newestVersion, ToIntFunction<String> since) {
+    /** Version 1 is read but never written, so a cluster leaves it with all of its nodes stopped. */
+    public static final int FIRST_ROLLING_VERSION = 2;
+
+    public static final int NEWEST_VERSION = 2;
+    public static final Release CURRENT = new Release(Resources.text("release.txt").strip(), NEWEST_VERSION, LoggedFields::since);
+
+    /** Whether a node that knows only this cluster version would read all of the message. Until the two differ, it is free. */
+    public boolean isReadableAt(int clusterVersion, Message message) {
+        return clusterVersion >= newestVersion
+                || LoggedFields.usedBy(message).allMatch(field -> since.applyAsInt(field) <= clusterVersion);
+    }
+
+    /** Throws if code has used something new without asking for the cluster version first. */
+    public void requireWritable(int clusterVersion, Message entry) {
+        if (!isReadableAt(clusterVersion, entry)) {
+            throw new IllegalStateException("a node of cluster version " + clusterVersion + " would misread this entry: "
+                    + LoggedFields.usedBy(entry).filter(field -> since.applyAsInt(field) > clusterVersion).distinct().toList());
+        }
+    }
+
+    public void requireReadable(int version, String what) {
+        if (version < 1 || version > newestVersion) {
+            throw new IllegalStateException(tooOldFor(version, what));
+        }
+    }
+
+    public String tooOldFor(int version, String what) {
+        return what + " is at cluster version " + version + ", and release " + name + " knows only up to " + newestVersion
+                + "; upgrade this node";
+    }
+}

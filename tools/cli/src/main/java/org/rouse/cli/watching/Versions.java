@@ -1,0 +1,37 @@
+package org.rouse.cli.watching;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.rouse.cli.terminal.Output;
+import org.rouse.client.Status;
+
+/** How far an upgrade has come, in a few lines of the status. */
+final class Versions {
+    private static final int NAMES_SHOWN = 5;
+
+    private Versions() {}
+
+    static String of(Status status) {
+        Map<String, String> gateways = new TreeMap<>();
+        for (Status.Building building : status.buildings()) {
+            gateways.putAll(requireNonNullElse(building.gatewayReleases(), Map.of()));
+        }
+        Map<String, List<String>> byRelease = gateways.entrySet().stream()
+                .collect(groupingBy(Map.Entry::getValue, TreeMap::new, mapping(Map.Entry::getKey, toList())));
+        return "Cluster version " + status.clusterVersion() + "."
+                + byRelease.entrySet().stream()
+                        .map(release -> "\nRelease " + release.getKey() + " on " + told(release.getValue(), byRelease.size() > 1) + ".")
+                        .collect(joining());
+    }
+
+    private static String told(List<String> gateways, boolean differ) {
+        return differ && gateways.size() <= NAMES_SHOWN ? String.join(", ", gateways) : Output.count(gateways.size(), "gateway");
+    }
+}
