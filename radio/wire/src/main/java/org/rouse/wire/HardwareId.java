@@ -2,6 +2,7 @@ package org.rouse.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.HexFormat;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -13,6 +14,16 @@ public final class HardwareId {
     /** Of the device's first, second or later unit. Each has keys of its own, since those follow from the id. */
     public static long of(String name, int unit) {
         return of(unit == 1 ? name : name + "#" + unit);
+    }
+
+    /** As it is printed on a radio, and in a form that a spreadsheet does not take for a number. */
+    public static String text(long id) {
+        return HexFormat.ofDelimiter(":").formatHex(ByteBuffer.allocate(Long.BYTES).putLong(id).array());
+    }
+
+    /** Reads what {@link #text} gave. */
+    public static long parse(String text) {
+        return ByteBuffer.wrap(HexFormat.ofDelimiter(":").parseHex(text)).getLong();
     }
 
     /** The first eight bytes of the SHA-256 of the name. */

@@ -1,5 +1,9 @@
 package org.rouse.hardware;
 
+import org.rouse.scenario.Link;
+import org.rouse.wire.HardwareId;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +23,7 @@ import org.rouse.wire.WakeAddress;
 /** One cell's channels and devices, on a virtual or a real loop. Everything is called on that loop. */
 public final class SimulatedCell {
     private static final long SECOND_US = 1_000_000;
+    private static final int MOST_NEW_UNITS = 1_000;
 
     private final String name;
     private final Recorder recorder;
@@ -28,6 +33,8 @@ public final class SimulatedCell {
     private final DeviceRack devices;
     private final List<Port> ports = new ArrayList<>();
     private final Map<Long, Air.Place> vacancies = new HashMap<>();
+    private final Map<Long, Link> linksByName = new HashMap<>();
+    private final Set<Long> units = new HashSet<>();
     private BiConsumer<Frame, List<Long>> overhearer = (frame, hardwareIds) -> {};
     private int callsThisSecond;
 
@@ -57,6 +64,8 @@ public final class SimulatedCell {
         this.devices = new DeviceRack(agenda, format, bench);
         for (DeviceSetup setup : setups) {
             Air.Place place = air.addPlace(setup.provisioning().hardwareId(), setup.link());
+            units.add(setup.provisioning().hardwareId());
+            linksByName.put(HardwareId.of(setup.provisioning().name()), setup.link());
             if (runsElsewhere.test(setup.provisioning().name())) {
                 vacancies.put(setup.provisioning().hardwareId(), place);
             } else {
@@ -79,6 +88,7 @@ public final class SimulatedCell {
 
     /** Puts up a new unit of a device, with its power on. The old one runs on, but stimuli and faults go to the new. */
     public void replace(DeviceSetup setup) {
+        units.add(setup.provisioning().hardwareId());
         Air.Place place = air.addPlace(setup.provisioning().hardwareId(), setup.link());
         place.occupy(devices.installPowered(setup, place));
     }
@@ -90,8 +100,15 @@ public final class SimulatedCell {
         return port;
     }
 
-    /** Gives a device that runs elsewhere its antenna, which may be used at any time. Empty if none was expected. */
-    public Optional<Antenna> admit(long hardwareId, Station station) {
+    /**
+     * Gives a unit that runs elsewhere its antenna, which may be used at any time. A new unit gets a path like its device's.
+     * Empty if the unit runs here, or is of no device of this cell.
+     */
+    public Optional<Antenna> admit(long deviceName, long hardwareId, Station station) {
+        Link link = linksByName.get(deviceName);
+        if (link != null && units.size() < linksByName.size() + MOST_NEW_UNITS && units.add(hardwareId)) {
+            vacancies.put(hardwareId, air.addPlace(hardwareId, link));
+        }
         Air.Place place = vacancies.get(hardwareId);
         if (place == null) {
             return Optional.empty();

@@ -1,5 +1,6 @@
 package org.rouse.cli;
 
+import org.rouse.cli.site.KeysCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -88,6 +89,7 @@ public final class Main {
         commands.put("check", CheckCommand.class);
         commands.put("plan", PlanCommand.class);
         commands.put("apply", ApplyCommand.class);
+        commands.put("keys", KeysCommand.class);
         commands.put("rollback", RollbackCommand.class);
         commands.put("disable", DisableCommand.class);
         commands.put("backup", BackupCommand.class);

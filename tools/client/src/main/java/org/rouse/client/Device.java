@@ -1,5 +1,6 @@
 package org.rouse.client;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 
 /** What the log knows of a device. A tuple is a point's name and its value, a String, Boolean or BigDecimal.
@@ -11,7 +12,7 @@ public record Device(
         List<List<Object>> tuples,
         List<Hold> holds,
         int hops,
-        int lossPercent) {
+        int lossPercent, @Nullable String hardwareId) {
     public Device {
         tuples = tuples.stream().map(Bag::decimals).toList();
     }

@@ -1,5 +1,7 @@
 package org.rouse.shard.inspect;
 
+import org.rouse.wire.HardwareId;
+import org.rouse.messages.Units;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -108,6 +110,7 @@ public final class Inspector {
         return DeviceRow.newBuilder()
                 .setName(name)
                 .setCell(device.getCell())
+.setHardwareId(device.hasModbus() ? "" : HardwareId.text(Units.hardwareId(device)))
                 .setHealth(health(name))
                 .addAllTuples(tenure.state().shelves().entries(name).stream()
                         .limit(TUPLES_SHOWN)

@@ -21,7 +21,7 @@ public final class CellHub {
     private final Map<Address, Guest> guests = new HashMap<>();
     private long dropped;
 
-    /** Only the named gateways, and the devices that the cell was told run elsewhere, can attach. */
+    /** Only the named gateways, the devices that the cell was told run elsewhere, and new units of its devices can attach. */
     public void host(SimulatedCell cell, List<String> gateways) {
         long cellId = HardwareId.of(cell.name());
         cells.put(cellId, cell);
@@ -35,7 +35,7 @@ public final class CellHub {
 
     public void receive(byte[] bytes, Peer from) {
         Datagram datagram = DatagramCodec.decode(bytes).orElse(null);
-        Guest guest = datagram == null ? null : guest(new Address(datagram.cell(), datagram.radio()));
+        Guest guest = datagram == null ? null : guest(datagram);
         if (datagram != null && guest != null && guest.take(datagram.body())) {
             guest.peer = from;
             if (guest instanceof GatewayGuest gateway && datagram.body() instanceof Datagram.Attach) {
@@ -51,14 +51,15 @@ public final class CellHub {
         return dropped;
     }
 
-    private @Nullable Guest guest(Address address) {
+    private @Nullable Guest guest(Datagram datagram) {
+        Address address = new Address(datagram.cell(), datagram.radio());
         Guest known = guests.get(address);
         SimulatedCell cell = cells.get(address.cell());
-        if (known != null || cell == null) {
+        if (known != null || cell == null || !(datagram.body() instanceof Datagram.Fit fit)) {
             return known;
         }
         DeviceGuest device = new DeviceGuest(address, cell.format().payloadLimitBytes());
-        device.antenna = cell.admit(address.radio(), device).orElse(null);
+        device.antenna = cell.admit(fit.deviceName(), address.radio(), device).orElse(null);
         if (device.antenna == null) {
             return null;
         }
@@ -104,7 +105,7 @@ public final class CellHub {
                 radio.wake(call.ticket(), call.addresses());
                 return true;
             }
-            return body instanceof Datagram.Attach attach && attach.isGateway();
+            return body instanceof Datagram.Attach;
         }
 
         @Override
@@ -150,7 +151,7 @@ public final class CellHub {
                 });
                 return true;
             }
-            return body instanceof Datagram.Attach attach && !attach.isGateway();
+            return body instanceof Datagram.Fit;
         }
 
         @Override

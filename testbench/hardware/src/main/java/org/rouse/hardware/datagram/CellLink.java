@@ -13,16 +13,16 @@ final class CellLink {
     private final long radio;
     private final Peer peer;
 
-    CellLink(Loop loop, String cell, String radio, Peer peer) {
+    CellLink(Loop loop, String cell, long radio, Peer peer) {
         this.loop = loop;
         this.cell = HardwareId.of(cell);
-        this.radio = HardwareId.of(radio);
+        this.radio = radio;
         this.peer = peer;
     }
 
-    void stayAttached(boolean isGateway) {
-        send(new Datagram.Attach(isGateway));
-        loop.after(ATTACH_PERIOD_US, () -> stayAttached(isGateway));
+    void stayAttached(Datagram.Body greeting) {
+        send(greeting);
+        loop.after(ATTACH_PERIOD_US, () -> stayAttached(greeting));
     }
 
     void send(Datagram.Body body) {

@@ -8,13 +8,16 @@ import org.rouse.wire.WakeAddress;
  * One message between a cell and a radio in another process. It stands for a wire to a radio chip, and takes no airtime.
  *
  * @param cell the {@link org.rouse.wire.HardwareId} of the cell's name
- * @param radio the same of the gateway's or device's name
+ * @param radio the same of the gateway's name, or the device's own hardware id
  */
 record Datagram(long cell, long radio, Body body) {
     sealed interface Body {}
 
-    /** To the cell: this radio is here. */
-    record Attach(boolean isGateway) implements Body {}
+    /** To the cell: this gateway's radio is here. */
+    record Attach() implements Body {}
+
+    /** To the cell: this radio is here, and is a unit of the device whose name gives this id. */
+    record Fit(long deviceName) implements Body {}
 
     /** From the cell, to a gateway that has said so. */
     record Attached(int payloadLimitBytes) implements Body {

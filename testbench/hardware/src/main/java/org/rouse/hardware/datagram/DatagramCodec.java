@@ -22,6 +22,7 @@ final class DatagramCodec {
     private static final byte ARRIVED = 5;
     private static final byte SENT = 6;
     private static final byte ATTACHED = 7;
+    private static final byte FIT = 8;
     private static final byte DEVICE = 1;
     private static final byte GROUP = 2;
     private static final byte CELL = 3;
@@ -37,8 +38,10 @@ final class DatagramCodec {
         }
         ByteBuffer out = ByteBuffer.allocate(MOST_BYTES_BUT_ADDRESSEES + addressees * Long.BYTES);
         out.put(VERSION).putLong(datagram.cell()).putLong(datagram.radio());
-        if (body instanceof Datagram.Attach attach) {
-            out.put(ATTACH).put(flag(attach.isGateway()));
+        if (body instanceof Datagram.Attach) {
+            out.put(ATTACH);
+        } else if (body instanceof Datagram.Fit fit) {
+            out.put(FIT).putLong(fit.deviceName());
         } else if (body instanceof Datagram.Attached attached) {
             out.put(ATTACHED).put((byte) attached.payloadLimitBytes());
         } else if (body instanceof Datagram.SendDown down) {
@@ -74,7 +77,8 @@ final class DatagramCodec {
 
     private static Datagram.Body body(ByteBuffer in) {
         return switch (in.get()) {
-            case ATTACH -> new Datagram.Attach(in.get() != 0);
+            case ATTACH -> new Datagram.Attach();
+            case FIT -> new Datagram.Fit(in.getLong());
             case ATTACHED -> new Datagram.Attached(in.get());
             case SEND_DOWN -> new Datagram.SendDown(in.getLong(), frame(in), addressees(in));
             case SEND_UP -> new Datagram.SendUp(in.getLong(), frame(in));

@@ -1,5 +1,6 @@
 package org.rouse.hardware.datagram;
 
+import org.rouse.wire.HardwareId;
 import java.util.HashMap;
 import java.util.Map;
 import org.rouse.hardware.Agenda;
@@ -32,10 +33,10 @@ public final class RemoteDevice {
     public RemoteDevice(Loop loop, String cell, DeviceSetup setup, FrameFormat format, Bench bench, Peer hub) {
         this.agenda = new Agenda(loop);
         this.format = format;
-        this.link = new CellLink(loop, cell, setup.provisioning().name(), hub);
+        this.link = new CellLink(loop, cell, setup.provisioning().hardwareId(), hub);
         this.rack = new DeviceRack(agenda, format, bench);
         this.station = rack.install(setup, this::send);
-        loop.execute(() -> link.stayAttached(false));
+        loop.execute(() -> link.stayAttached(new Datagram.Fit(HardwareId.of(setup.provisioning().name()))));
     }
 
     /** A rack of this one device. */

@@ -1,5 +1,6 @@
 package org.rouse.hardware.datagram;
 
+import org.rouse.wire.HardwareId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.platform.Loop;
@@ -14,7 +15,7 @@ public final class RemoteRadio implements GatewayRadio {
     private int payloadLimitBytes = Frame.LEAST_PAYLOAD_LIMIT_BYTES;
 
     public RemoteRadio(Loop loop, String cell, String gateway, Peer hub) {
-        this.link = new CellLink(loop, cell, gateway, hub);
+        this.link = new CellLink(loop, cell, HardwareId.of(gateway), hub);
     }
 
     /** Until the cell has said, it is what every radio can carry. */
@@ -27,7 +28,7 @@ public final class RemoteRadio implements GatewayRadio {
     @Override
     public void listen(Listener newListener) {
         if (listener == null) {
-            link.stayAttached(true);
+            link.stayAttached(new Datagram.Attach());
         }
         listener = newListener;
     }

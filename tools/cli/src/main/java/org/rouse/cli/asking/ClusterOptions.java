@@ -48,6 +48,10 @@ public final class ClusterOptions {
             description = "How long to keep asking, beyond a transaction's deadline (${DEFAULT-VALUE}).")
     private int patienceS;
 
+    public Path credentials() {
+        return credentials;
+    }
+
     public RouseClient client() throws IOException {
         Path inner = Credentials.clientFolder(credentials);
         Path folder = Files.isDirectory(inner) ? inner : credentials;

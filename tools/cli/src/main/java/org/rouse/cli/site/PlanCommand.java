@@ -38,7 +38,7 @@ public final class PlanCommand implements Callable<Integer> {
     private Output output;
 
     private record Plan(
-            long base, SiteDifference difference, Upheaval upheaval, Forecast forecast, RadioOutlook radio) {}
+            long base, SiteDifference difference, Upheaval upheaval, Commissioning needSecrets, Forecast forecast, RadioOutlook radio) {}
 
     @Override
     public Integer call() throws IOException {
@@ -54,6 +54,7 @@ public final class PlanCommand implements Callable<Integer> {
                 base,
                 difference,
                 upheaval,
+Commissioning.of(inForce, site, client),
                 Forecast.of(site, difference, client),
                 RadioOutlook.of(site, status, client));
         plan.radio.warnings().forEach(warning -> output.progress("warning: " + warning));
@@ -80,6 +81,8 @@ public final class PlanCommand implements Callable<Integer> {
         list(lines, "Renames", "device", plan.upheaval.renamed());
         list(lines, "Takes no part until it is installed with its new points", "device", plan.upheaval.otherPoints());
         list(lines, "Keeps its old settings until it is installed again", "device", plan.upheaval.otherSettings());
+        list(lines, "Cannot join until it is given keys ('rouse keys')", "device", plan.needSecrets.devices());
+        list(lines, "Needs new credentials ('rouse init --site')", "gateway", plan.needSecrets.gateways());
         list(lines, "Cannot be applied until these have ended", "hold", plan.upheaval.strandedHolds());
         List<Forecast.Prospect> rules = plan.forecast.rules();
         list(
