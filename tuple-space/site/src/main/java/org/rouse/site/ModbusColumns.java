@@ -3,6 +3,7 @@ package org.rouse.site;
 import static java.util.Objects.requireNonNull;
 import static org.rouse.site.SiteFiles.POINTS;
 
+import org.rouse.rules.Spelling;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Arrays;
@@ -64,7 +65,7 @@ final class ModbusColumns {
             throw new BadCell(
                     "Modbus equipment has only sensors and actuators, of numbers and booleans, and none is momentary");
         }
-        Matcher register = REGISTER.matcher(row.required("register").toLowerCase(Locale.ROOT));
+        Matcher register = REGISTER.matcher(Spelling.folded(row.required("register")));
         if (!register.matches()) {
             throw row.bad(
                     "register",
@@ -174,6 +175,6 @@ final class ModbusColumns {
     }
 
     private static String lower(Row row, String column) {
-        return row.text(column).toLowerCase(Locale.ROOT);
+        return Spelling.folded(row.text(column));
     }
 }

@@ -2,6 +2,7 @@ package org.rouse.site;
 
 import static org.rouse.site.SiteFiles.POINTS;
 
+import org.rouse.rules.Spelling;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Arrays;
@@ -65,7 +66,7 @@ final class PointRow {
     private <E extends Enum<E>> E oneOf(String column, E[] choices) {
         String text = row.required(column);
         for (E choice : choices) {
-            if (choice.name().equalsIgnoreCase(text)) {
+            if (choice.toString().equals(Spelling.folded(text))) {
                 return choice;
             }
         }

@@ -1,5 +1,6 @@
 package org.rouse.site;
 
+import org.rouse.rules.Spelling;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
@@ -65,7 +66,7 @@ public final class Row {
     }
 
     public BigDecimal decimal(String column) {
-        return SheetNumbers.parse(column, required(column), pointIsDecimal);
+        return SheetNumbers.parse(column, narrow(required(column)), pointIsDecimal);
     }
 
     public long whole(String column) {
@@ -86,7 +87,7 @@ public final class Row {
     }
 
     public boolean truth(String column) {
-        String word = required(column).toLowerCase(Locale.ROOT);
+        String word = Spelling.folded(required(column));
         if (!YES.contains(word) && !NO.contains(word)) {
             throw bad(column, "is neither yes nor no; write yes, no, true or false");
         }
@@ -135,6 +136,13 @@ public final class Row {
 
     Header header() {
         return header;
+    }
+
+    /** East Asian keyboards type wide digits and signs. Folding would do more, and turn 10² into 102. */
+    private static String narrow(String text) {
+        StringBuilder narrow = new StringBuilder(text.length());
+        text.chars().forEach(c -> narrow.append((char) (c >= '！' && c <= '～' ? c - '！' + '!' : c)));
+        return narrow.toString();
     }
 
     private String cell(int position) {

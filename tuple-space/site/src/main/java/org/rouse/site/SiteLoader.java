@@ -31,6 +31,11 @@ public final class SiteLoader {
         SiteFiles files = given.tidied(mistakes);
         CompletableFuture<SortedMap<String, RuleFile>> rules =
                 CompletableFuture.supplyAsync(() -> parseRules(files), helper);
+        files.files().forEach((file, text) -> {
+            if (SiteFiles.isRules(file) && text.isEmpty()) {
+                warnings.add(file, 0, "this file is empty, so any rules that it had are removed");
+            }
+        });
         ZoneId timeZone = SiteSettings.timeZone(files, mistakes);
         Inventory inventory = new Inventory(files, mistakes, warnings);
         RuleBook book = new RuleBook(

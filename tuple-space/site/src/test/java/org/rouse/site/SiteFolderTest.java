@@ -89,6 +89,13 @@ class SiteFolderTest {
     }
 
     @Test
+    void aFileOfRulesThatAFailedSaveLeftEmptyIsPointedOut() throws IOException {
+        write("rules/x.rules", "");
+
+        assertThat(SmallSite.warnings(load())).singleElement().asString().startsWith("rules/x.rules: this file is empty");
+    }
+
+    @Test
     void aPlanSaysWhichEditsChangeNothingThatIsRunning() {
         Site before = SiteLoader.load(SmallSite.files(RULES));
         Site after = SiteLoader.load(SmallSite.files(

@@ -27,6 +27,8 @@ class SpellingTest {
     b,gw,5,yes,exhaust,3 | b,gw,5,yes,Exhaust,3
     b,gw,5,yes,exhaust,3 | b,gw,5,yes,EXHAUST,03
     b,gw,5,yes,exhaust,3 | b,gw,5,yes,ｅｘｈａｕｓｔ,3.0
+    b,gw,5,yes,exhaust,3 | b,gw,５,ｙｅｓ,exhaust.,3
+    actuator,number      | Actuator,ｎｕｍｂｅｒ
     kind,floor           | KIND,Floor
     kind = "exhaust"     | Kind = Exhaust
     damper-b             | Damper-B
