@@ -27,6 +27,11 @@ class ClusterCase(unittest.TestCase):
         self.run_rouse("init", "--site", "site", "--coordinators", str(coordinators),
                        "--server", ",".join(f"http://{api}" for api in self.apis.values()))
 
+    def write_site(self, files):
+        for name, text in files.items():
+            (self.folder / "site" / name).parent.mkdir(parents=True, exist_ok=True)
+            (self.folder / "site" / name).write_text(text)
+
     def run_rouse(self, *arguments):
         return subprocess.run([self.launcher, *arguments], capture_output=True, text=True, cwd=self.folder)
 
@@ -44,7 +49,7 @@ class ClusterCase(unittest.TestCase):
     def start_coordinator(self, number):
         return self.start("coordinator", self.launcher, "coordinator", "--credentials", f"credentials/coordinator-{number}",
                           "--data", f"data/{number}", "--cluster", "cluster.csv", "--api", self.apis[number],
-                          "--replicas", str(len(self.apis)))
+                          *(["--replicas", "1"] if len(self.apis) == 1 else []))
 
     def start_gateways(self):
         return self.start("gateway", self.launcher, "gateway", "--cluster", "cluster.csv", "--radio", self.radio,

@@ -14,7 +14,7 @@ FIRST_ID, SECOND_ID = "f4:ce:36:00:00:00:00:01", "f4:ce:36:00:00:00:00:02"
 class CommissioningTest(ClusterCase):
     def setUp(self):
         super().setUp()
-        self.write_site(FIRST_ID, LAMP, "")
+        self.list_devices(FIRST_ID, LAMP, "")
         self.issue(1)
         self.start_coordinator(1)
         self.rouse("apply", "site")
@@ -22,15 +22,13 @@ class CommissioningTest(ClusterCase):
         self.cell = self.start_devices()
         self.await_joined(2)
 
-    def write_site(self, fan_id, lamp, lamp_id):
-        (self.folder / "site").mkdir(exist_ok=True)
-        for name, text in {
+    def list_devices(self, fan_id, lamp, lamp_id):
+        self.write_site({
             "gateways.csv": "gateway\nsüd/gw\n",
             "devices.csv": "device,gateway,wake_period_s,on_demand,hardware_id\n"
                            f"{FAN},süd/gw,1,yes,{fan_id}\n{lamp},süd/gw,1,yes,{lamp_id}\n",
             "points.csv": f"device,point,role,type,initial\n{FAN},stufe,actuator,number,0\n{lamp},stufe,actuator,number,0\n",
-        }.items():
-            (self.folder / "site" / name).write_text(text)
+        })
 
     def keys(self, *arguments):
         return list(csv.DictReader(self.run_rouse("keys", *arguments).stdout.splitlines()))
@@ -45,7 +43,7 @@ class CommissioningTest(ClusterCase):
     def test_a_unit_with_another_hardware_id_joins_from_a_process_of_its_own(self):
         self.command(FAN, 3)
         self.assertIn("write the new unit's there", self.run_rouse("replace", FAN).stderr)
-        self.write_site(SECOND_ID, LAMP, "")
+        self.list_devices(SECOND_ID, LAMP, "")
         self.assertEqual(self.needing_keys(), [FAN])
         (ahead,) = self.keys("--site", "site", "süd/küche")
         self.rouse("apply", "site")
@@ -67,9 +65,9 @@ class CommissioningTest(ClusterCase):
         unit = self.start_devices("--device", LAMP, "--unit", f"{LAMP}=2", flash="new-flash")
         unit.printed(r'燈 act \("stufe", 5\)')
 
-        self.write_site(FIRST_ID, "süd/flur/größe", "")
+        self.list_devices(FIRST_ID, "süd/flur/größe", "")
         self.assertEqual(self.needing_keys(), ["süd/flur/größe"])
-        self.write_site(FIRST_ID, "süd/flur/größe", self.keys(LAMP)[0]["hardware_id"])
+        self.list_devices(FIRST_ID, "süd/flur/größe", self.keys(LAMP)[0]["hardware_id"])
         self.assertEqual(self.needing_keys(), [])
         self.rouse("apply", "site")
 

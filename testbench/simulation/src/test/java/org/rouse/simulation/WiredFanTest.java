@@ -273,10 +273,14 @@ class WiredFanTest {
     }
 
     @Test
-    void aFloatIsReadInItsWordOrder() {
+    void aFloatIsReadInItsWordOrderAndOneThatIsNoNumberIsNoReading() {
         drive.registers.putAll(Map.of("INPUT 1", 0x999A, "INPUT 2", 0x41AD));
         site.pass(3);
         assertThat(site.tuples(FAN)).contains("(\"celsius\", 21.7)");
+
+        drive.registers.putAll(Map.of("INPUT 1", 0, "INPUT 2", 0x7FC0));
+        site.pass(3);
+        assertThat(site.tuples(FAN)).noneMatch(tuple -> tuple.contains("celsius"));
     }
 
     private void restartGateway() {

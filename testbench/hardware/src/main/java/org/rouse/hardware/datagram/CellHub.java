@@ -55,11 +55,12 @@ public final class CellHub {
         Address address = new Address(datagram.cell(), datagram.radio());
         Guest known = guests.get(address);
         SimulatedCell cell = cells.get(address.cell());
-        if (known != null || cell == null || !(datagram.body() instanceof Datagram.Fit fit)) {
+        if (known != null || cell == null) {
             return known;
         }
         DeviceGuest device = new DeviceGuest(address, cell.format().payloadLimitBytes());
-        device.antenna = cell.admit(fit.deviceName(), address.radio(), device).orElse(null);
+        long name = datagram.body() instanceof Datagram.Fit fit ? fit.deviceName() : 0;
+        device.antenna = cell.admit(name, address.radio(), device).orElse(null);
         if (device.antenna == null) {
             return null;
         }
