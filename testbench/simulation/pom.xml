@@ -38,4 +38,14 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <testResources>
+      <testResource>
+        <directory>src/test/releases</directory>
+        <includes>
+          <include>*/data.zip</include>
+        </includes>
+      </testResource>
+    </testResources>
+  </build>
 </project>

@@ -3,6 +3,7 @@ package org.rouse.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.util.zip.ZipInputStream;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.ByteBuffer;
@@ -42,7 +43,7 @@ final class StoredCampus extends OperatedCampus {
     }
 
     static StoredCampus of(String release, Path folder) throws IOException {
-        unpack(Path.of("src/test/releases", release, "data.zip"), folder);
+        unpack("/" + release + "/data.zip", folder);
         Instant stopped =
                 Instant.parse(Files.readString(folder.resolve("stopped.txt")).strip());
         SiteFiles files = SiteFiles.read(folder.resolve("site"));
@@ -87,14 +88,14 @@ final class StoredCampus extends OperatedCampus {
         pass(30);
     }
 
-    private static void unpack(Path archive, Path folder) throws IOException {
-        try (ZipFile zip = new ZipFile(archive.toFile())) {
-            for (ZipEntry entry : Collections.list(zip.entries())) {
+    private static void unpack(String archive, Path folder) throws IOException {
+        try (ZipInputStream zip = new ZipInputStream(requireNonNull(StoredCampus.class.getResourceAsStream(archive)))) {
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
                 Path path = folder.resolve(entry.getName());
                 if (entry.isDirectory()) {
                     Files.createDirectories(path);
                 } else {
-                    Files.copy(zip.getInputStream(entry), path);
+                    Files.copy(zip, path);
                     Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rw-------"));
                 }
             }
