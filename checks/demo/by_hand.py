@@ -18,6 +18,7 @@ class ClusterCase(unittest.TestCase):
         self.radio = f"127.0.0.1:{free_port(socket.SOCK_DGRAM)}"
         self.launcher = ROUSE
         self.programs = 0
+        self.release = self.run_rouse("--version").stdout.split()[1]
 
     def issue(self, coordinators):
         """Call it once the folder has its site."""

@@ -77,9 +77,8 @@ class UpgradeTest(ClusterCase):
 
         self.assertEqual(self.rouse("rd", "b1/admitted")["size"], len(waits))
         status = self.rouse("status")
-        release = self.run_rouse("--version").stdout.split()[1]
-        self.assertEqual({node["release"] for node in status["coordinators"]}, {release})
-        self.assertEqual(status["buildings"][0]["gateway_releases"], {"b1/gw": release, "b1/spare": release})
+        self.assertEqual({node["release"] for node in status["coordinators"]}, {self.release})
+        self.assertEqual(status["buildings"][0]["gateway_releases"], {"b1/gw": self.release, "b1/spare": self.release})
         print(f"\nrestarts in turn: {len(waits)} firings, median {sorted(waits)[len(waits) // 2]:.2f} s, longest {max(waits):.2f} s")
 
     @unittest.skipUnless(FIRST_RELEASE, "set ROUSE_0_1_0 to the launcher of a build of 0.1.0")

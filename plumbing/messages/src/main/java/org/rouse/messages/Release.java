@@ -15,7 +15,8 @@ public record Release(String name, int newestVersion, ToIntFunction<String> sinc
     public static final int FIRST_ROLLING_VERSION = 2;
 
     public static final int NEWEST_VERSION = 2;
-    public static final Release CURRENT = new Release(Resources.text("release.txt").strip(), NEWEST_VERSION, LoggedFields::since);
+    public static final Release CURRENT =
+            new Release(Resources.text("release.txt").strip(), NEWEST_VERSION, LoggedFields::since);
 
     /** Whether a node that knows only this cluster version would read all of the message. Until the two differ, it is free. */
     public boolean isReadableAt(int clusterVersion, Message message) {
@@ -26,8 +27,12 @@ public record Release(String name, int newestVersion, ToIntFunction<String> sinc
     /** Throws if code has used something new without asking for the cluster version first. */
     public void requireWritable(int clusterVersion, Message entry) {
         if (!isReadableAt(clusterVersion, entry)) {
-            throw new IllegalStateException("a node of cluster version " + clusterVersion + " would misread this entry: "
-                    + LoggedFields.usedBy(entry).filter(field -> since.applyAsInt(field) > clusterVersion).distinct().toList());
+            throw new IllegalStateException(
+                    "a node of cluster version " + clusterVersion + " would misread this entry: "
+                            + LoggedFields.usedBy(entry)
+                                    .filter(field -> since.applyAsInt(field) > clusterVersion)
+                                    .distinct()
+                                    .toList());
         }
     }
 
@@ -38,7 +43,7 @@ public record Release(String name, int newestVersion, ToIntFunction<String> sinc
     }
 
     public String tooOldFor(int version, String what) {
-        return what + " is at cluster version " + version + ", and release " + name + " knows only up to " + newestVersion
-                + "; upgrade this node";
+        return what + " is at cluster version " + version + ", and release " + name + " knows only up to "
+                + newestVersion + "; upgrade this node";
     }
 }

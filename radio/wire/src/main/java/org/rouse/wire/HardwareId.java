@@ -2,10 +2,10 @@ package org.rouse.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.HexFormat;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 
 /** The 64-bit address that a device's radio is given when it is installed. */
 public final class HardwareId {
@@ -18,7 +18,8 @@ public final class HardwareId {
 
     /** As it is printed on a radio, and in a form that a spreadsheet does not take for a number. */
     public static String text(long id) {
-        return HexFormat.ofDelimiter(":").formatHex(ByteBuffer.allocate(Long.BYTES).putLong(id).array());
+        return HexFormat.ofDelimiter(":")
+                .formatHex(ByteBuffer.allocate(Long.BYTES).putLong(id).array());
     }
 
     /** Reads what {@link #text} gave. */

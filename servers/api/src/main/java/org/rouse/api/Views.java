@@ -108,22 +108,23 @@ final class Views {
         });
     }
 
+    private static void map(JsonGenerator json, String name, Map<?, ?> entries) throws IOException {
+        json.writeObjectFieldStart(name);
+        for (Map.Entry<?, ?> entry : entries.entrySet()) {
+            json.writeObjectField(entry.getKey().toString(), entry.getValue());
+        }
+        json.writeEndObject();
+    }
+
     private static void shard(JsonGenerator json, ShardStatus shard) throws IOException {
         json.writeStringField("leader", shard.getLeader());
         for (ShardFigure figure : ShardFigure.values()) {
             json.writeNumberField(Protos.word(figure), figure.of(shard));
         }
         json.writeStringField("time_zone", shard.getTimeZone().isEmpty() ? "UTC" : shard.getTimeZone());
-        json.writeObjectFieldStart("gateway_releases");
-        for (Map.Entry<String, String> gateway : shard.getGatewayReleasesMap().entrySet()) {
-            json.writeStringField(gateway.getKey(), gateway.getValue());
-        }
-        json.writeEndObject();
-        json.writeObjectFieldStart("health");
-        for (Map.Entry<String, Integer> state : shard.getHealthMap().entrySet()) {
-            json.writeNumberField(state.getKey(), state.getValue());
-        }
-        json.writeEndObject();
+        map(json, "gateway_releases", shard.getGatewayReleasesMap());
+        map(json, "radio_versions", shard.getRadioVersionsMap());
+        map(json, "health", shard.getHealthMap());
         Json.objects(json, "alarms", shard.getAlarmsList(), alarm -> {
             json.writeStringField("kind", alarm.getKind());
             json.writeStringField("subject", alarm.getSubject());

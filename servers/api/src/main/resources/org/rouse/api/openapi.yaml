@@ -554,6 +554,7 @@ components:
         pending: {type: integer, format: int64}
         hops: {type: integer, format: int64, description: As its gateway has seen them. Zero until it has.}
         loss_percent: {type: integer, format: int64, description: On each hop.}
+        radio_version: {type: integer, format: int64, description: The version of the radio protocol in which it was last heard. Zero until it has been.}
         hardware_id: {type: string, nullable: true, description: "Of its present unit, as in f4:ce:36:00:1a:2b:3c:4d. Null for wired equipment."}
         outputs: {type: array, description: "Each actuator at its hold in force, or else at its tuple.", items: {type: array, items: {}}}
         holds: {type: array, items: {$ref: "#/components/schemas/HoldRow"}}
@@ -819,6 +820,7 @@ components:
         committed: {type: integer, format: int64}
         aborted: {type: integer, format: int64}
         time_zone: {type: string}
+        radio_versions: {type: object, description: How many devices were last heard in each version of the radio protocol., additionalProperties: {type: integer}}
         gateway_releases: {type: object, description: The version of the program of each gateway that serves it or stands by., additionalProperties: {type: string}}
         health: {type: object, description: How many devices are in each state of health., additionalProperties: {type: integer}}
         alarms: {type: array, items: {$ref: "#/components/schemas/Alarm"}}

@@ -110,7 +110,8 @@ final class FakeCoordinator implements Coordinator {
                 .addAlarms(Alarm.newBuilder().setKind("overdue").setSubject("b1/fan"))
                 .build();
         return completedFuture(new ClusterStatus(
-                1, 2,
+                1,
+                2,
                 name(),
                 List.of(new ClusterStatus.Node(name(), true, false, 2, 1, "", "0.2.0")),
                 List.of(

@@ -23,7 +23,8 @@ public record ClusterStatus(
     public record Margin(int replicas, int failuresToSpare, List<String> safeToRestart) {}
 
     /** A coordinator, with how many shards it holds and leads. One that is {@code leaving} is being removed. Its URL and release are empty while it is down. */
-    public record Node(String name, boolean up, boolean leaving, int replicas, int leads, String apiUrl, String release) {}
+    public record Node(
+            String name, boolean up, boolean leaving, int replicas, int leads, String apiUrl, String release) {}
 
     /** A building's shard. If no leader answered, its status is missing and {@code waitingFor} says why. */
     public record Building(

@@ -57,7 +57,8 @@ public final class CoordinatorNode implements Coordinator {
         StoredToken first = stored(Token.FIRST, settings.firstTokenHash());
         Hosting hosting = new Hosting(
                 Directories.founding(settings.founders(), settings.replicas(), first),
-                settings.sizes(), settings.release(),
+                settings.sizes(),
+                settings.release(),
                 resources,
                 listener);
         hosting.start();

@@ -1,7 +1,5 @@
 package org.rouse.coordinator;
 
-import org.rouse.coordinator.catalog.ClusterVersions;
-import org.rouse.messages.Release;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -19,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.catalog.Catalog;
 import org.rouse.coordinator.catalog.CatalogHost;
 import org.rouse.coordinator.catalog.Certificates;
+import org.rouse.coordinator.catalog.ClusterVersions;
 import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.history.History;
 import org.rouse.coordinator.history.OtherHistories;
@@ -35,6 +34,7 @@ import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.Seat;
 import org.rouse.coordinator.proto.StoredToken;
+import org.rouse.messages.Release;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.TxnId;

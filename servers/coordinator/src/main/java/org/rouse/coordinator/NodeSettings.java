@@ -1,7 +1,7 @@
 package org.rouse.coordinator;
 
-import org.rouse.messages.Release;
 import java.util.List;
+import org.rouse.messages.Release;
 import org.rouse.replication.Sizes;
 
 /**

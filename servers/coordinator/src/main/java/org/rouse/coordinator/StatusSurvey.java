@@ -83,10 +83,16 @@ final class StatusSurvey {
                     seat.getLeaving(),
                     (int) replicas,
                     (int) leads,
-                    beat == null ? "" : beat.getApiUrl(), beat == null ? "" : beat.getRelease()));
+                    beat == null ? "" : beat.getApiUrl(),
+                    beat == null ? "" : beat.getRelease()));
         }
         done.complete(new ClusterStatus(
-                directory.getSiteVersion(), hosting.clusterVersion(), catalogLeader(), nodes, List.copyOf(buildings.values()), margin()));
+                directory.getSiteVersion(),
+                hosting.clusterVersion(),
+                catalogLeader(),
+                nodes,
+                List.copyOf(buildings.values()),
+                margin()));
     }
 
     private ClusterStatus.Margin margin() {

@@ -40,8 +40,11 @@ class LoggedFieldsTest {
     void everyFieldThatCanBeLoggedHasItsClusterVersion() {
         declared.removeAll(listed);
 
-        assertThat(declared.stream().map(field -> Release.NEWEST_VERSION + " " + field + "\n").collect(Collectors.joining()))
-                .as("lines to add to logged-fields.txt; if this version has been released, raise Release.NEWEST_VERSION first")
+        assertThat(declared.stream()
+                        .map(field -> Release.NEWEST_VERSION + " " + field + "\n")
+                        .collect(Collectors.joining()))
+                .as(
+                        "lines to add to logged-fields.txt; if this version has been released, raise Release.NEWEST_VERSION first")
                 .isEmpty();
     }
 
@@ -60,13 +63,17 @@ class LoggedFieldsTest {
             if (field.getType() == FieldDescriptor.Type.MESSAGE) {
                 collect(field.getMessageType());
             } else if (field.getType() == FieldDescriptor.Type.ENUM) {
-                field.getEnumType().getValues().forEach(value -> declared.add(value.getFullName() + " " + value.getNumber()));
+                field.getEnumType()
+                        .getValues()
+                        .forEach(value -> declared.add(value.getFullName() + " " + value.getNumber()));
             }
         }
     }
 
     private static String typeOf(FieldDescriptor field) {
-        String type = field.getType() == FieldDescriptor.Type.MESSAGE ? field.getMessageType().getName() : field.getType().name();
+        String type = field.getType() == FieldDescriptor.Type.MESSAGE
+                ? field.getMessageType().getName()
+                : field.getType().name();
         return field.isRepeated() ? type + "[]" : type;
     }
 }

@@ -2,7 +2,6 @@ package org.rouse.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.rouse.messages.Release;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.rouse.messages.Release;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Submit;
@@ -88,9 +88,19 @@ final class TestCluster {
         spareLoops.put(number, new SpareLoop(life));
         List<Loop> loops = hasSpareLoops ? List.of(life, life, spareLoop(number)) : List.of(life, life);
         NodeResources resources = new NodeResources(loops, life::execute, life, disk(number), random.split());
-        nodes.put(number, CoordinatorNode.start(new NodeSettings(settings.founders(), settings.replicas(), settings.firstTokenHash(), settings.sizes(), release), resources, why -> {
-            throw new AssertionError(why);
-        }));
+        nodes.put(
+                number,
+                CoordinatorNode.start(
+                        new NodeSettings(
+                                settings.founders(),
+                                settings.replicas(),
+                                settings.firstTokenHash(),
+                                settings.sizes(),
+                                release),
+                        resources,
+                        why -> {
+                            throw new AssertionError(why);
+                        }));
     }
 
     void kill(int number) {

@@ -19,7 +19,8 @@ import org.rouse.site.SiteFiles;
 class UpgradeTest {
     private static final int NOW = Release.NEWEST_VERSION;
     private static final Release NEXT = next("rouse.DeviceSpec.hardware_id");
-    private static final SiteFiles SITE = Sites.of("gw,\n", "a/x,gw,5,yes\n", "a/x,s,sensor,number,,,7\n", "bag a/notes\n");
+    private static final SiteFiles SITE =
+            Sites.of("gw,\n", "a/x,gw,5,yes\n", "a/x,s,sensor,number,,,7\n", "bag a/notes\n");
 
     private final TestCluster cluster = new TestCluster(5, 5);
     private final List<Long> waitsUs = new ArrayList<>();
@@ -42,16 +43,25 @@ class UpgradeTest {
         loaded = false;
         cluster.clock.advance(2_000_000);
 
-        assertThat(cluster.status(via).coordinators()).extracting(ClusterStatus.Node::release).containsOnly("next");
+        assertThat(cluster.status(via).coordinators())
+                .extracting(ClusterStatus.Node::release)
+                .containsOnly("next");
         assertThat(waitsUs).hasSizeGreaterThan(50).allMatch(waitUs -> waitUs < 1_000_000);
-        ShardRequest.Builder read = ShardRequest.newBuilder().setRead(ReadBag.newBuilder().setBag("a/notes"));
-        assertThat(cluster.await(cluster.send(via, "a", read)).getContents().getBags(0).getSize()).isEqualTo(waitsUs.size());
+        ShardRequest.Builder read =
+                ShardRequest.newBuilder().setRead(ReadBag.newBuilder().setBag("a/notes"));
+        assertThat(cluster.await(cluster.send(via, "a", read))
+                        .getContents()
+                        .getBags(0)
+                        .getSize())
+                .isEqualTo(waitsUs.size());
     }
 
     @Test
     void whileOneNodeIsOldOrDownNothingNewIsLoggedAndAnyNodeCanGoBack() {
         Map<String, String> files = new HashMap<>(SITE.files());
-        files.put(SiteFiles.DEVICES, "device,gateway,wake_period_s,on_demand,hardware_id\na/x,gw,5,yes,f4ce36001a2b3c4d\n");
+        files.put(
+                SiteFiles.DEVICES,
+                "device,gateway,wake_period_s,on_demand,hardware_id\na/x,gw,5,yes,f4ce36001a2b3c4d\n");
         for (int number = 1; number <= 4; number++) {
             restart(number, NEXT);
         }
@@ -65,7 +75,9 @@ class UpgradeTest {
 
         cluster.start(5, NEXT);
         cluster.runUntil(() -> cluster.status(1).clusterVersion() == NOW + 1, 10);
-        assertThat(cluster.await(cluster.node(1).apply(SiteFiles.of(files), "a test", "")).changed()).isTrue();
+        assertThat(cluster.await(cluster.node(1).apply(SiteFiles.of(files), "a test", ""))
+                        .changed())
+                .isTrue();
     }
 
     @Test
@@ -103,16 +115,17 @@ class UpgradeTest {
     }
 
     private void submit(int key, long firstSentUs) {
-        var unused = cluster.submit(via, "a", "k" + key, "put a/notes (" + key + ")").thenAccept(reply -> {
-            if (reply.getAnswer().getDecision().getOutcome() == Outcome.UNDECIDED) {
-                cluster.clock.after(10_000, () -> submit(key, firstSentUs));
-                return;
-            }
-            waitsUs.add(cluster.clock.nowUs() - firstSentUs);
-            if (loaded) {
-                cluster.clock.after(20_000, () -> submit(key + 1, cluster.clock.nowUs()));
-            }
-        });
+        var unused = cluster.submit(via, "a", "k" + key, "put a/notes (" + key + ")")
+                .thenAccept(reply -> {
+                    if (reply.getAnswer().getDecision().getOutcome() == Outcome.UNDECIDED) {
+                        cluster.clock.after(10_000, () -> submit(key, firstSentUs));
+                        return;
+                    }
+                    waitsUs.add(cluster.clock.nowUs() - firstSentUs);
+                    if (loaded) {
+                        cluster.clock.after(20_000, () -> submit(key + 1, cluster.clock.nowUs()));
+                    }
+                });
     }
 
     private static Release next(String newField) {

@@ -1,15 +1,14 @@
 package org.rouse.shard;
 
-import org.rouse.messages.Release;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.rouse.messages.Release;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.platform.Loop;
 import org.rouse.shard.clients.RecentDecisions;
-import org.rouse.shard.leading.Proposals;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
@@ -88,7 +87,9 @@ final class Ledger implements ShardState.Listener {
     LogEntry stamped(LogEntry entry) {
         int now = Math.max(version, host.clusterVersion());
         host.release().requireWritable(now, entry);
-        return entry.getFormat() == now ? entry : entry.toBuilder().setFormat(now).build();
+        return entry.getFormat() == now
+                ? entry
+                : entry.toBuilder().setFormat(now).build();
     }
 
     void apply(LogEntry entry) {

@@ -221,7 +221,11 @@ public final class Shard implements Replica.Machine {
     private void propose(Overhaul order, long term, long steadyUs) {
         if (term == leadingTerm) {
             overhaul = order;
-            requireNonNull(replica).propose(term, ledger.stamped(order.entry(building, term, steadyUs, loop.wallUs())).toByteArray());
+            requireNonNull(replica)
+                    .propose(
+                            term,
+                            ledger.stamped(order.entry(building, term, steadyUs, loop.wallUs()))
+                                    .toByteArray());
         } else {
             order.reply().accept(office.notLeading());
         }

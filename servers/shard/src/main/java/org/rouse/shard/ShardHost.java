@@ -1,7 +1,7 @@
 package org.rouse.shard;
 
-import org.rouse.messages.Release;
 import java.util.List;
+import org.rouse.messages.Release;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.TxnId;

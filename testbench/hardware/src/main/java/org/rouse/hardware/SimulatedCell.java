@@ -1,23 +1,23 @@
 package org.rouse.hardware;
 
-import org.rouse.scenario.Link;
-import org.rouse.wire.HardwareId;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.platform.Loop;
 import org.rouse.record.RecordLine;
 import org.rouse.record.Recorder;
+import org.rouse.scenario.Link;
 import org.rouse.scenario.Settings;
 import org.rouse.wire.Frame;
 import org.rouse.wire.GatewayRadio;
+import org.rouse.wire.HardwareId;
 import org.rouse.wire.WakeAddress;
 
 /** One cell's channels and devices, on a virtual or a real loop. Everything is called on that loop. */

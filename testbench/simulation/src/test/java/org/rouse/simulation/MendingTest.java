@@ -222,9 +222,9 @@ class MendingTest {
 
         ByteArrayOutputStream later = new ByteArrayOutputStream();
         try (GZIPOutputStream out = new GZIPOutputStream(later)) {
-            out.write(new byte[] {0, 0, 0, 2});
+            out.write(new byte[] {0, 0, 0, 99});
         }
-        assertThatThrownBy(reader(later.toByteArray())::checkWhole).hasMessageContaining("format 2");
+        assertThatThrownBy(reader(later.toByteArray())::checkWhole).hasMessageContaining("format 99");
         Backup rest = reader(file).checkWhole();
         assertThatThrownBy(() ->
                         write(pages(file), rest.toBuilder().removeBuildings(1).build()))

@@ -1,6 +1,5 @@
 package org.rouse.cli;
 
-import org.rouse.cli.site.KeysCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -43,6 +42,7 @@ import org.rouse.cli.scenarios.VerifyCommand;
 import org.rouse.cli.site.ApplyCommand;
 import org.rouse.cli.site.CheckCommand;
 import org.rouse.cli.site.DisableCommand;
+import org.rouse.cli.site.KeysCommand;
 import org.rouse.cli.site.PlanCommand;
 import org.rouse.cli.site.RollbackCommand;
 import org.rouse.cli.terminal.Exit;
@@ -56,6 +56,7 @@ import org.rouse.cli.watching.WhyCommand;
 import org.rouse.client.NoAnswerException;
 import org.rouse.client.RejectedException;
 import org.rouse.launch.fleet.RunFailure;
+import org.rouse.messages.Release;
 import org.rouse.record.BadRecordException;
 import org.rouse.rules.Names;
 import org.rouse.site.Mistake;
@@ -71,13 +72,20 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
         name = "rouse",
         description = "All-or-nothing automation rules over sleepy wireless devices.",
-        version = "rouse 0.1.0",
+        versionProvider = Main.Version.class,
         mixinStandardHelpOptions = true,
         sortOptions = false,
         usageHelpAutoWidth = true,
         scope = ScopeType.INHERIT)
 public final class Main {
     private Main() {}
+
+    static final class Version implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"rouse " + Release.CURRENT.name()};
+        }
+    }
 
     static Map<String, Class<?>> commands() {
         Map<String, Class<?>> commands = new LinkedHashMap<>();

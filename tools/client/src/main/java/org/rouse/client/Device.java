@@ -1,7 +1,7 @@
 package org.rouse.client;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the log knows of a device. A tuple is a point's name and its value, a String, Boolean or BigDecimal.
  * {@code hops} and {@code lossPercent}, on each hop, are what its gateway has seen. Both are zero until it has. */
@@ -12,7 +12,9 @@ public record Device(
         List<List<Object>> tuples,
         List<Hold> holds,
         int hops,
-        int lossPercent, @Nullable String hardwareId) {
+        int lossPercent,
+        @Nullable String hardwareId,
+        int radioVersion) {
     public Device {
         tuples = tuples.stream().map(Bag::decimals).toList();
     }

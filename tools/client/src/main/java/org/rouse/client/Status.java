@@ -23,7 +23,8 @@ public record Status(
             int replicas,
             int leads,
             boolean safeToRestart,
-            @Nullable String url, @Nullable String release) {}
+            @Nullable String url,
+            @Nullable String release) {}
 
     /** A building's shard. Without a leader, its numbers are all zero and {@code waitingFor} says why. {@code health} counts its devices. */
     public record Building(
@@ -44,6 +45,7 @@ public record Status(
             long aborted,
             @Nullable Map<String, Integer> health,
             @Nullable Map<String, String> gatewayReleases,
+            @Nullable Map<String, Integer> radioVersions,
             List<Alarm> alarms) {}
 
     /** Something that needs a person. Only one that can be acknowledged has an {@code id}, or a count above one. */

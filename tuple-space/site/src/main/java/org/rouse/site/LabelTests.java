@@ -111,7 +111,9 @@ final class LabelTests {
     /** People vary a word's hyphens and full stop. A spreadsheet turns 03 into 3, 2.5 into 2,5, and true into TRUE or WAHR. */
     private String meaning(String label) {
         return meanings.computeIfAbsent(label, text -> {
-            String folded = Spelling.folded(Header.trimmed(text)).replaceAll("(?<=\\p{L})[-_\\s]+(?=\\p{L})|\\s+", " ").replaceAll("(?<=.)[.,;:!]+$", "");
+            String folded = Spelling.folded(Header.trimmed(text))
+                    .replaceAll("(?<=\\p{L})[-_\\s]+(?=\\p{L})|\\s+", " ")
+                    .replaceAll("(?<=.)[.,;:!]+$", "");
             if (folded.matches("[0-9]+([.,]0+)?")) {
                 return folded.replaceAll("^0+(?=[0-9])|[.,]0+$", "");
             }

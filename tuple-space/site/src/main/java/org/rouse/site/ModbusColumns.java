@@ -3,7 +3,6 @@ package org.rouse.site;
 import static java.util.Objects.requireNonNull;
 import static org.rouse.site.SiteFiles.POINTS;
 
-import org.rouse.rules.Spelling;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Arrays;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.rouse.rules.Spelling;
 import org.rouse.site.ModbusLink.Format;
 import org.rouse.site.ModbusLink.Place;
 

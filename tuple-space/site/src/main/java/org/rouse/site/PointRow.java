@@ -2,7 +2,6 @@ package org.rouse.site;
 
 import static org.rouse.site.SiteFiles.POINTS;
 
-import org.rouse.rules.Spelling;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Arrays;
@@ -12,6 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Names;
+import org.rouse.rules.Spelling;
 import org.rouse.tuples.Value;
 
 /** Reads one row of points.csv, and reports each of its cells that is wrong. */

@@ -1,17 +1,16 @@
 package org.rouse.site;
 
-import org.rouse.rules.Spelling;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Names;
+import org.rouse.rules.Spelling;
 import org.rouse.tuples.Value;
 
 /** A data row of a {@link Table}. A cell that is not what it is asked to be throws {@link BadCell}. */

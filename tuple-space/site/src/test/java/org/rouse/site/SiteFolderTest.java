@@ -92,7 +92,10 @@ class SiteFolderTest {
     void aFileOfRulesThatAFailedSaveLeftEmptyIsPointedOut() throws IOException {
         write("rules/x.rules", "");
 
-        assertThat(SmallSite.warnings(load())).singleElement().asString().startsWith("rules/x.rules: this file is empty");
+        assertThat(SmallSite.warnings(load()))
+                .singleElement()
+                .asString()
+                .startsWith("rules/x.rules: this file is empty");
     }
 
     @Test

@@ -9,7 +9,7 @@ import java.util.List;
 /** A class, named from below {@code org.rouse}. The first part of that name is its module. */
 record JavaClass(String name) {
     private static final List<String> GROUPS =
-            List.of("tuple-space", "plumbing", "radio", "servers", "testbench", "tools");
+            List.of("tuple-space", "plumbing", "radio", "equipment", "servers", "testbench", "tools");
 
     String fullName() {
         return "org.rouse." + name;

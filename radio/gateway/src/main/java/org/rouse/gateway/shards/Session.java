@@ -1,9 +1,9 @@
 package org.rouse.gateway.shards;
 
-import org.rouse.messages.Release;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Release;
 import org.rouse.messages.proto.FromGateway;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Roster;

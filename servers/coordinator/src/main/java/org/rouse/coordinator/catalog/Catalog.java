@@ -62,7 +62,8 @@ public final class Catalog implements ReplicatedService {
     @Override
     public void restore(List<byte[]> snapshot) {
         try {
-            CatalogSnapshot image = CatalogSnapshot.parseFrom(ByteString.copyFrom(snapshot.stream().map(ByteString::copyFrom).toList()));
+            CatalogSnapshot image = CatalogSnapshot.parseFrom(ByteString.copyFrom(
+                    snapshot.stream().map(ByteString::copyFrom).toList()));
             host.release().requireReadable(image.getFormat(), "the catalog");
             state = new CatalogState(image);
         } catch (InvalidProtocolBufferException e) {

@@ -1,12 +1,12 @@
 package org.rouse.coordinator.catalog;
 
-import org.rouse.messages.Release;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
+import org.rouse.messages.Release;
 
 /** What the catalog needs from the node that hosts it. It is called, and answers, on the catalog's loop. */
 public interface CatalogHost {

@@ -162,8 +162,7 @@ final class CatalogLeader {
                 change.logged.accept(reply(CatalogReply.newBuilder()));
                 continue;
             }
-            CatalogFact.Builder fact =
-                    CatalogFact.newBuilder().setRequest(change.request);
+            CatalogFact.Builder fact = CatalogFact.newBuilder().setRequest(change.request);
             try {
                 fact.setDirectory(change.edit.apply(state.directory()).toBuilder()
                         .setVersion(state.directory().getVersion() + 1));
@@ -233,7 +232,11 @@ final class CatalogLeader {
         }
         int known = ClusterVersions.knownToAll(state.directory(), host);
         if (proposed == null && queue.isEmpty() && known > ClusterVersions.of(state.directory())) {
-            change(0, directory -> directory.toBuilder().setClusterVersion(known).build(), null, result -> {});
+            change(
+                    0,
+                    directory -> directory.toBuilder().setClusterVersion(known).build(),
+                    null,
+                    result -> {});
         }
         Map<String, Long> loads = loadWatch.look(state.directory(), loop.nowUs());
         if (loads != null) {

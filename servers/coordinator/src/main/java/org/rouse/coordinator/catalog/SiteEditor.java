@@ -179,8 +179,10 @@ final class SiteEditor {
             return;
         }
         if (!ClusterVersions.canInstall(state.directory(), host.release(), compiled.changedPlans())) {
-            refuse(edit, CatalogLeader.mistakes(List.of(
-                    "the site uses something that not every coordinator knows yet; finish the upgrade first")));
+            refuse(
+                    edit,
+                    CatalogLeader.mistakes(List.of(
+                            "the site uses something that not every coordinator knows yet; finish the upgrade first")));
             return;
         }
         SiteChange change = SiteChange.newBuilder()

@@ -1,11 +1,11 @@
 package org.rouse.coordinator.mending;
 
-import org.rouse.messages.Release;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.zip.GZIPOutputStream;
+import org.rouse.messages.Release;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.BackupPiece;
 import org.rouse.messages.proto.StorePage;
@@ -14,6 +14,7 @@ import org.rouse.messages.proto.StorePage;
 public final class BackupWriter implements AutoCloseable {
     /** A backup holds what a log does, so it has the same version. */
     static final int FORMAT = Release.NEWEST_VERSION;
+
     static final int BUFFER_BYTES = 64 << 10;
 
     private final BackupCheck check = new BackupCheck();

@@ -1,6 +1,5 @@
 package org.rouse.coordinator.peers;
 
-import org.rouse.messages.Release;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +11,7 @@ import org.rouse.coordinator.proto.Gossip;
 import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.Lead;
 import org.rouse.coordinator.proto.Seat;
+import org.rouse.messages.Release;
 import org.rouse.platform.Loop;
 
 /**
@@ -113,7 +113,9 @@ public final class Peers {
         Gossip beat = Gossip.newBuilder()
                 .setHeartbeat(own.setDirectoryVersion(directory.getVersion())
                         .setStopping(node.isStopping())
-                        .setApiUrl(apiUrl).setRelease(node.release().name()).setNewestVersion(node.release().newestVersion())
+                        .setApiUrl(apiUrl)
+                        .setRelease(node.release().name())
+                        .setNewestVersion(node.release().newestVersion())
                         .addAllLeads(node.leads())
                         .addAllHung(node.hung()))
                 .build();

@@ -41,6 +41,7 @@ final class Cell {
     private final Serving serving;
     private final Map<String, Ration> rations = new HashMap<>();
     final CellMonitor monitor;
+    final CellVersions versions = new CellVersions();
     private final Map<Integer, DeviceSpec> devices = new LinkedHashMap<>();
     private final Map<Integer, RadioPath> paths = new HashMap<>();
     private final List<ShardItem> outbox = new ArrayList<>();
@@ -84,6 +85,7 @@ final class Cell {
             devices.clear();
             members.forEach(device -> devices.put(device.getAddress(), device));
             paths.keySet().retainAll(devices.keySet());
+            versions.keepOnly(spec, devices.keySet());
             session = null;
         }
     }
@@ -134,6 +136,7 @@ final class Cell {
         if (!ration.spend(1L + message.getItemsCount(), tenure.steadyUs())) {
             return;
         }
+        versions.gatewayRuns(gateway, message.getRelease());
         if (!serving.hear(spec, gateway, message)) {
             tell(gateway, ToGateway.newBuilder().setStandby(true));
             return;
@@ -149,6 +152,8 @@ final class Cell {
             DeviceSpec device = devices.get(item.getDevice());
             if (device != null && item.hasPath()) {
                 paths.put(device.getAddress(), item.getPath());
+            } else if (device != null && item.hasRadioVersion()) {
+                versions.deviceSpeaks(device.getAddress(), item.getRadioVersion());
             } else if (device != null) {
                 listener.heard(device, item);
             }

@@ -14,6 +14,7 @@ import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Member;
 import org.rouse.messages.proto.RadioPath;
 import org.rouse.messages.proto.ShardItem;
+import org.rouse.messages.proto.ShardStatus;
 import org.rouse.platform.Transport;
 import org.rouse.shard.leading.Tenure;
 
@@ -105,6 +106,16 @@ public final class Cells {
     public RadioPath path(DeviceSpec device) {
         Cell cell = cells.get(device.getCell());
         return cell == null ? RadioPath.getDefaultInstance() : cell.path(device);
+    }
+
+    /** The version of the radio protocol in which the device was last heard, or zero. */
+    public int radioVersion(DeviceSpec device) {
+        Cell cell = cells.get(device.getCell());
+        return cell == null ? 0 : cell.versions.radioVersion(device.getAddress());
+    }
+
+    public void describeVersions(ShardStatus.Builder status) {
+        cells.values().forEach(cell -> cell.versions.describe(status));
     }
 
     /** The device knows of transactions that the log lacks. A deposed leader hears this too, but its barrier never commits. */

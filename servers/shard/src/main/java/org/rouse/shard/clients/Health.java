@@ -58,6 +58,7 @@ public final class Health {
                 .setUndecided(home.undecided())
                 .setCommitted(tenure.state().committed())
                 .setAborted(tenure.state().aborted());
+        cells.describeVersions(status);
         long nowUs = tenure.steadyUs();
         String halted = tenure.halted();
         if (halted != null) {

@@ -1,7 +1,5 @@
 package org.rouse.shard.inspect;
 
-import org.rouse.wire.HardwareId;
-import org.rouse.messages.Units;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -11,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.rouse.messages.Figures;
 import org.rouse.messages.Protos;
+import org.rouse.messages.Units;
 import org.rouse.messages.proto.BatteryRow;
 import org.rouse.messages.proto.DeviceRow;
 import org.rouse.messages.proto.DeviceSpec;
@@ -33,6 +32,7 @@ import org.rouse.shard.state.HealthFacts;
 import org.rouse.shard.state.Notes;
 import org.rouse.shard.tracing.Timeline;
 import org.rouse.shard.tracing.Trace;
+import org.rouse.wire.HardwareId;
 
 /** Answers with one page of one list, after one pass over what the leader knows. It wakes no device. */
 public final class Inspector {
@@ -110,7 +110,7 @@ public final class Inspector {
         return DeviceRow.newBuilder()
                 .setName(name)
                 .setCell(device.getCell())
-.setHardwareId(device.hasModbus() ? "" : HardwareId.text(Units.hardwareId(device)))
+                .setHardwareId(device.hasModbus() ? "" : HardwareId.text(Units.hardwareId(device)))
                 .setHealth(health(name))
                 .addAllTuples(tenure.state().shelves().entries(name).stream()
                         .limit(TUPLES_SHOWN)
@@ -121,6 +121,7 @@ public final class Inspector {
                 .setPending(state.pending().size())
                 .addAllOutputs(HoldRows.outputs(tenure, name, holds))
                 .addAllHolds(holds)
+                .setRadioVersion(cells.radioVersion(device))
                 .setHops(cells.path(device).getHops())
                 .setLossPercent(cells.path(device).getLossPercent())
                 .build();

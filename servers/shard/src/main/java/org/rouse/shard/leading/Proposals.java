@@ -1,10 +1,10 @@
 package org.rouse.shard.leading;
 
-import org.rouse.messages.Release;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.rouse.messages.Release;
 import org.rouse.platform.Loop;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;

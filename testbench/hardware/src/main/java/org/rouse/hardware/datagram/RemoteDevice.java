@@ -1,6 +1,5 @@
 package org.rouse.hardware.datagram;
 
-import org.rouse.wire.HardwareId;
 import java.util.HashMap;
 import java.util.Map;
 import org.rouse.hardware.Agenda;
@@ -13,6 +12,7 @@ import org.rouse.hardware.Physics;
 import org.rouse.hardware.Station;
 import org.rouse.platform.Loop;
 import org.rouse.wire.Frame;
+import org.rouse.wire.HardwareId;
 
 /**
  * One device in a process of its own. Its clock, flash and meter are here; its path and channels are in the cell that a
@@ -36,7 +36,8 @@ public final class RemoteDevice {
         this.link = new CellLink(loop, cell, setup.provisioning().hardwareId(), hub);
         this.rack = new DeviceRack(agenda, format, bench);
         this.station = rack.install(setup, this::send);
-        loop.execute(() -> link.stayAttached(new Datagram.Fit(HardwareId.of(setup.provisioning().name()))));
+        loop.execute(() -> link.stayAttached(
+                new Datagram.Fit(HardwareId.of(setup.provisioning().name()))));
     }
 
     /** A rack of this one device. */

@@ -1,11 +1,11 @@
 package org.rouse.hardware.datagram;
 
-import org.rouse.wire.HardwareId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.platform.Loop;
 import org.rouse.wire.Frame;
 import org.rouse.wire.GatewayRadio;
+import org.rouse.wire.HardwareId;
 import org.rouse.wire.WakeAddress;
 
 /** A gateway's radio on a cell that a {@link CellHub} hosts. Everything is called on the gateway's loop. */

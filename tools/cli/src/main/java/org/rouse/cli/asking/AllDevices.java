@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.rouse.client.Device;
-import org.rouse.client.NoAnswerException;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Rows;
 
@@ -19,9 +18,14 @@ public final class AllDevices {
         List<Device> devices = new ArrayList<>();
         Rows<Device> page;
         do {
-            page = client.devices(null, devices.isEmpty() ? "" : devices.get(devices.size() - 1).name(), PAGE, null);
+            page = client.devices(
+                    null,
+                    devices.isEmpty() ? "" : devices.get(devices.size() - 1).name(),
+                    PAGE,
+                    null);
             if (!page.missing().isEmpty()) {
-                throw new IOException("no leader of " + String.join(", ", page.missing()) + " has listed its devices; ask again");
+                throw new IOException(
+                        "no leader of " + String.join(", ", page.missing()) + " has listed its devices; ask again");
             }
             devices.addAll(page.rows());
         } while (page.more());

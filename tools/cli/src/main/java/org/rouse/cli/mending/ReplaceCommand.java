@@ -38,7 +38,8 @@ public final class ReplaceCommand implements Callable<Integer> {
         output.result(
                 Map.of("device", device, "unit", unit, "hardware_id", hardwareId),
                 () -> "Earlier units of " + device + " are shut out. Install unit " + unit + " with the hardware id "
-                        + hardwareId + " and the keys that 'rouse keys " + device + "' now gives; it is restored when it joins.");
+                        + hardwareId + " and the keys that 'rouse keys " + device
+                        + "' now gives; it is restored when it joins.");
         return Exit.FINE;
     }
 }

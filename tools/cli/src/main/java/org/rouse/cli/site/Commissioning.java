@@ -23,7 +23,8 @@ record Commissioning(List<String> devices, List<String> gateways) {
         // Only the cluster knows the id of a device that has been replaced.
         Set<List<String>> installed = new HashSet<>();
         if (before != null && unsure.stream().anyMatch(device -> device.hardwareId() != null)) {
-            AllDevices.of(client).forEach(unit -> installed.add(List.of(unit.cell(), String.valueOf(unit.hardwareId()))));
+            AllDevices.of(client)
+                    .forEach(unit -> installed.add(List.of(unit.cell(), String.valueOf(unit.hardwareId()))));
         }
         Map<String, Set<String>> served = before == null ? Map.of() : GatewayShell.cellsByGateway(before);
         return new Commissioning(
@@ -33,7 +34,8 @@ record Commissioning(List<String> devices, List<String> gateways) {
                         .map(Device::name)
                         .toList(),
                 GatewayShell.cellsByGateway(after).entrySet().stream()
-                        .filter(gateway -> !served.getOrDefault(gateway.getKey(), Set.of()).containsAll(gateway.getValue()))
+                        .filter(gateway ->
+                                !served.getOrDefault(gateway.getKey(), Set.of()).containsAll(gateway.getValue()))
                         .map(Map.Entry::getKey)
                         .toList());
     }

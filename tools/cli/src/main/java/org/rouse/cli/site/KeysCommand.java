@@ -40,7 +40,8 @@ public final class KeysCommand implements Callable<Integer> {
     @Option(
             names = "--site",
             paramLabel = "SITE",
-            description = "Go by this folder, not the cluster. A device with no hardware_id gets the keys of its first unit.")
+            description =
+                    "Go by this folder, not the cluster. A device with no hardware_id gets the keys of its first unit.")
     private @Nullable Path site;
 
     @Mixin
@@ -60,7 +61,8 @@ public final class KeysCommand implements Callable<Integer> {
         for (String name : names) {
             if (units.stream().noneMatch(unit -> covers(new Glob(name), unit.device))) {
                 throw Exit.badInput(Names.quoted(name) + " names no radio device"
-                        + Names.suggestion(name, units.stream().map(Unit::device).toList()));
+                        + Names.suggestion(
+                                name, units.stream().map(Unit::device).toList()));
             }
         }
         List<Glob> globs = names.stream().map(Glob::new).toList();
@@ -68,14 +70,21 @@ public final class KeysCommand implements Callable<Integer> {
         for (Unit unit : units) {
             if (globs.stream().anyMatch(glob -> covers(glob, unit.device))) {
                 DeviceKeys its = credentials.cellSecret(unit.cell).keysOf(unit.hardwareId);
-                keys.add(new Keys(unit.device, unit.cell, HardwareId.text(unit.hardwareId), text(its.device()), text(its.cell())));
+                keys.add(new Keys(
+                        unit.device,
+                        unit.cell,
+                        HardwareId.text(unit.hardwareId),
+                        text(its.device()),
+                        text(its.cell())));
             }
         }
         output.result(
                 keys,
                 () -> "device,cell,hardware_id,device_key,cell_key"
                         + keys.stream()
-                                .map(row -> "\n" + String.join(",", row.device, row.cell, row.hardwareId, row.deviceKey, row.cellKey))
+                                .map(row -> "\n"
+                                        + String.join(
+                                                ",", row.device, row.cell, row.hardwareId, row.deviceKey, row.cellKey))
                                 .collect(joining()));
         return Exit.FINE;
     }
@@ -83,7 +92,8 @@ public final class KeysCommand implements Callable<Integer> {
     private List<Unit> inForce() throws IOException {
         return AllDevices.of(cluster.client()).stream()
                 .filter(device -> device.hardwareId() != null)
-                .map(device -> new Unit(device.name(), device.cell(), HardwareId.parse(requireNonNull(device.hardwareId()))))
+                .map(device ->
+                        new Unit(device.name(), device.cell(), HardwareId.parse(requireNonNull(device.hardwareId()))))
                 .toList();
     }
 
@@ -91,7 +101,9 @@ public final class KeysCommand implements Callable<Integer> {
         return SiteLoader.load(SiteFiles.read(folder)).devices().stream()
                 .filter(device -> device.modbus() == null)
                 .map(device -> new Unit(
-                        device.name(), device.cell(), requireNonNullElseGet(device.hardwareId(), () -> HardwareId.of(device.name()))))
+                        device.name(),
+                        device.cell(),
+                        requireNonNullElseGet(device.hardwareId(), () -> HardwareId.of(device.name()))))
                 .toList();
     }
 

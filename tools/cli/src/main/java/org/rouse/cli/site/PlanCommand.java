@@ -38,7 +38,12 @@ public final class PlanCommand implements Callable<Integer> {
     private Output output;
 
     private record Plan(
-            long base, SiteDifference difference, Upheaval upheaval, Commissioning needSecrets, Forecast forecast, RadioOutlook radio) {}
+            long base,
+            SiteDifference difference,
+            Upheaval upheaval,
+            Commissioning needSecrets,
+            Forecast forecast,
+            RadioOutlook radio) {}
 
     @Override
     public Integer call() throws IOException {
@@ -54,7 +59,7 @@ public final class PlanCommand implements Callable<Integer> {
                 base,
                 difference,
                 upheaval,
-Commissioning.of(inForce, site, client),
+                Commissioning.of(inForce, site, client),
                 Forecast.of(site, difference, client),
                 RadioOutlook.of(site, status, client));
         plan.radio.warnings().forEach(warning -> output.progress("warning: " + warning));

@@ -6,13 +6,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.rouse.cli.asking.AllDevices;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
+import org.rouse.client.Device;
 import org.rouse.client.Status;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "status",
@@ -22,6 +25,9 @@ import picocli.CommandLine.Mixin;
 public final class StatusCommand implements Callable<Integer> {
     private static final int ALARMS_SHOWN = 20;
 
+    @Option(names = "--devices", description = "List each device instead, with its hardware id and radio protocol.")
+    private boolean devices;
+
     @Mixin
     private ClusterOptions cluster;
 
@@ -30,6 +36,11 @@ public final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        if (devices) {
+            List<Device> all = AllDevices.of(cluster.client());
+            output.result(all, () -> Versions.ofEach(all));
+            return Exit.FINE;
+        }
         Status status = cluster.client().status();
         output.result(status, () -> text(status));
         return status.buildings().stream().allMatch(building -> building.leader() != null) ? Exit.FINE : Exit.FAILED;
@@ -55,7 +66,8 @@ public final class StatusCommand implements Callable<Integer> {
                 + ".\n\n" + nodes + "\n\n";
         return status.siteVersion() == 0
                 ? heading + "There is no site yet; use 'rouse apply'."
-                : heading + "Site version " + status.siteVersion() + "\n" + buildings(status) + "\n\n" + Versions.of(status) + notes(status);
+                : heading + "Site version " + status.siteVersion() + "\n" + buildings(status) + "\n\n"
+                        + Versions.of(status) + notes(status);
     }
 
     private static Columns buildings(Status status) {
