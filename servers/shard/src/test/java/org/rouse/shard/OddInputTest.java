@@ -103,6 +103,20 @@ class OddInputTest {
     }
 
     @Test
+    void madeUpJoinsCannotUseUpADevicesIncarnations() {
+        for (int nonce = 100; nonce < 1_100; nonce++) {
+            gateway.send("a/fan", GatewayItem.newBuilder().setJoin(nonce));
+            campus.pass(1);
+        }
+
+        assertThat(gateway.items.stream()
+                        .mapToInt(item -> item.getWelcome().getIncarnation())
+                        .max()
+                        .orElseThrow())
+                .isBetween(2, 12);
+    }
+
+    @Test
     void aShortTextCannotMakeAHugeDecision() {
         campus.submit("put a/store (" + LONGEST + ")");
         List<ShardReply> reply = campus.submit("rd a/store (?s);" + ("put a/tokens " + WIDEST + ";").repeat(1_500));

@@ -9,6 +9,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rouse.site.Mistake;
 import org.rouse.site.Site;
@@ -24,6 +25,15 @@ public final class ScenarioFolder {
 
     /** Throws {@link SiteMistakes} with every mistake that it finds. */
     public static Scenario load(Path folder) {
+        return load(folder, SiteLoader::load);
+    }
+
+    /** The scenario of a record, whose site passed the checks of the release that played it. */
+    public static Scenario loadPlayed(Path record) {
+        return load(inRecord(record), SiteLoader::loadStored);
+    }
+
+    private static Scenario load(Path folder, Function<SiteFiles, Site> loader) {
         if (!Files.isDirectory(folder)) {
             String cause = "there is no such folder; name the folder that holds " + SettingsFile.NAME;
             throw new SiteMistakes(List.of(new Mistake(folder.toString(), 0, cause)));
@@ -33,7 +43,7 @@ public final class ScenarioFolder {
         Site site = null;
         try {
             files = SiteFiles.read(folder.resolve(SITE));
-            site = SiteLoader.load(files);
+            site = loader.apply(files);
         } catch (SiteMistakes found) {
             found.mistakes().forEach(mistake -> mistakes.add(inSite(mistake, folder)));
         }

@@ -14,6 +14,7 @@ import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.Op;
 import org.rouse.record.Outcome;
+import org.rouse.verification.Verifier;
 
 class HoldTest {
     private static final String FAN = "b1/ward/fan-1";
@@ -107,11 +108,28 @@ class HoldTest {
         assertThat(ward.violationsWith(disowned, ward.record.bags())).contains("priority-array");
     }
 
+    @Test
+    void aRecordFromBeforeOwnersFailsIfOneReleaseEndedTwoRulesHolds() throws IOException {
+        Ward ward = new Ward(folder, SHARED.replace("\"speed\", 5", "\"speed\", 100"), """
+        1000,b1/ward/smoke-1,smoke,9
+        4000,b1/ward/temp,celsius,1
+        10000,b1/ward/temp,celsius,20
+        """, "duration: 15s\n");
+        List<Attempt> ownerless = ward.record.transactions().stream()
+                .map(attempt -> madeBy("", attempt))
+                .toList();
+
+        assertThat(Verifier.verify(ward.scenario, ward.recordWith(ward.record.devices(), ownerless, ward.record.bags()))
+                        .violations())
+                .anyMatch(violation -> violation.toString().contains("one release ended the holds of [frost, smoke]"));
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
                 "{at: 50s, do: kill, target: device b1/ward/fan-1, for: 40s}",
                 "{at: 50s, do: wipe, target: device b1/ward/fan-1, for: 1s}",
+                "{at: 150s, do: wipe, target: device b1/ward/fan-1, for: 1s}, {at: 165s, do: kill, target: device b1/ward/fan-1, for: 1s}",
                 "{at: 50s, do: kill, target: leader b1, for: 9s}, {at: 170s, do: kill, target: device b1/ward/fan-1, for: 1s}"
             })
     void aLongHoldOutlastsAPowerCutAndStillEndsOnTime(String faults) throws IOException {

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
 import org.rouse.site.SiteFiles;
@@ -200,6 +201,20 @@ class SiteEditTest {
         assertThat(shop.outputs()).containsExactly("b1/fan (\"speed\", 20)");
         assertThat(shop.moves()).doesNotContain("b1/fan 0");
         assertThat(shop.alarms("b1")).isEmpty();
+    }
+
+    @Test
+    void aRenameUnderLoadFromAnotherBuildingLeavesNoCommitHalfApplied() {
+        for (int client = 0; client < 3; client++) {
+            shop.keepSubmitting("put b2/notes (1); put b1/fan (\"speed\", 1)", Urgency.NORMAL, reply -> {});
+        }
+        for (int round = 0; round < 11; round++) {
+            shop.passMs(200 + 7 * round);
+            shop.await(shop.campus.apply(round % 2 == 0 ? renamed("b1/blower") : shop.files()));
+        }
+        shop.pass(5);
+
+        assertThat(shop.moves()).hasSizeGreaterThan(20).hasSameSizeAs(shop.tuples("b2/notes"));
     }
 
     @Test

@@ -163,18 +163,20 @@ final class Ward {
     }
 
     List<String> violationsWith(List<DeviceLine> devices, List<Attempt> transactions, List<RecordLine.Bag> bags) {
-        return failedChecks(
-                scenario,
-                new RunRecord(
-                        record.run(),
-                        record.uncertaintyUs(),
-                        devices,
-                        transactions,
-                        record.answers(),
-                        bags,
-                        record.energy(),
-                        record.faults(),
-                        record.extras()));
+        return failedChecks(scenario, recordWith(devices, transactions, bags));
+    }
+
+    RunRecord recordWith(List<DeviceLine> devices, List<Attempt> transactions, List<RecordLine.Bag> bags) {
+        return new RunRecord(
+                record.run(),
+                record.uncertaintyUs(),
+                devices,
+                transactions,
+                record.answers(),
+                bags,
+                record.energy(),
+                record.faults(),
+                record.extras());
     }
 
     private static List<String> failedChecks(Scenario scenario, RunRecord record) {

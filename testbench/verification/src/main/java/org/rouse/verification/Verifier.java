@@ -42,7 +42,7 @@ public final class Verifier {
         if (!merged) {
             RecordFolder.write(record, folder);
         }
-        Report report = verify(ScenarioFolder.load(ScenarioFolder.inRecord(folder)), record);
+        Report report = verify(ScenarioFolder.loadPlayed(folder), record);
         report.write(folder);
         return report;
     }

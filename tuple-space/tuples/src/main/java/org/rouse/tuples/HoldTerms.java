@@ -18,6 +18,11 @@ public final class HoldTerms {
         return lastsMs > 0 && lastsMs <= LONGEST_BRIEF_MS;
     }
 
+    /** What is left of a long hold, as a snapshot gives it: never so little that the device would take it for a brief one. */
+    public static int leftOfLong(long leftMs) {
+        return (int) Math.max(leftMs, LONGEST_BRIEF_MS + 1);
+    }
+
     /** What stands for an owner on the radio. It is zero only for the empty name. */
     public static int digest(String owner) {
         CRC32 crc = new CRC32();

@@ -31,6 +31,8 @@ final class Serving {
     /** By then neither has answered, and the first to return is heard without being called. */
     private static final long CALL_FOR_US = 1_500_000;
 
+    private static final long EPOCH_REMEMBERED_US = 5_000_000;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Tenure tenure;
@@ -47,6 +49,7 @@ final class Serving {
 
     private int holderUnheard;
     private int highestEpoch;
+    private long highestHeardUs;
     /** A connection that closed before this leader heard its gateway may be old news. */
     private String lastHeardHolder = "";
 
@@ -63,8 +66,7 @@ final class Serving {
     /** Whether the sender serves the cell from now on. */
     boolean hear(CellSpec cell, String gateway, FromGateway message) {
         if (!keeps(cell)) {
-            highestEpoch = Math.max(highestEpoch, message.getEpoch());
-            return message.getEpoch() > 0 && message.getEpoch() == highestEpoch;
+            return follows(message.getEpoch());
         }
         Served served = tenure.state().served(cell.getGateway());
         String holder =
@@ -121,6 +123,16 @@ final class Serving {
     int issuedEpoch(CellSpec cell) {
         Served served = tenure.state().served(cell.getGateway());
         return keeps(cell) && served != null ? served.getEpoch() : 0;
+    }
+
+    /** An epoch that is no longer heard is forgotten, since a stolen gateway may have made it up. */
+    private boolean follows(int epoch) {
+        if (epoch <= 0 || (epoch < highestEpoch && tenure.steadyUs() - highestHeardUs < EPOCH_REMEMBERED_US)) {
+            return false;
+        }
+        highestEpoch = epoch;
+        highestHeardUs = tenure.steadyUs();
+        return true;
     }
 
     private boolean keeps(CellSpec cell) {

@@ -26,7 +26,7 @@ final class SiteAlarms {
                         "settings",
                         device.getName(),
                         "it goes by another wake period, receiver, allowance or deadband than the site's; install it again",
-                        state.diagnosedUs()));
+                        state.fitting().getSinceSteadyUs()));
             }
             state.holds().stream()
                     .filter(hold -> isOrphan(hold, device))

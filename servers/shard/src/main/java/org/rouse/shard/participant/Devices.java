@@ -21,6 +21,7 @@ import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.platform.Ration;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Expired;
@@ -37,6 +38,7 @@ import org.rouse.tuples.Value;
 /** Takes what devices say into the log: joins, samples in their order, and acknowledgements. */
 public final class Devices implements Cells.Listener {
     private static final int MOST_EARLY_SAMPLES = 256;
+    private static final int JOINS_AT_ONCE = 8;
 
     private final Tenure tenure;
     private final Holds holds;
@@ -47,6 +49,7 @@ public final class Devices implements Cells.Listener {
     private final Nameplates nameplates;
     private final Consumer<TxnId> onApplied;
     private final Map<String, Map<Long, Sample>> earlySamples = new HashMap<>();
+    private final Map<String, Ration> joins = new HashMap<>();
     private final SampleFilter filter = new SampleFilter();
     /** The devices that have events which can expire, and a time before which none does. */
     private final Map<String, Long> withEvents = new LinkedHashMap<>();
@@ -68,11 +71,11 @@ public final class Devices implements Cells.Listener {
         this.reach = reach;
         this.ballots = ballots;
         this.onApplied = onApplied;
-        followPlan();
     }
 
     /** Finds the events that can expire, some of which may now be under other names. */
     public void followPlan() {
+        nameplates.followPlan();
         for (String name : tenure.plan().devices().keySet()) {
             if (!tenure.state().device(name).expiries().isEmpty()) {
                 withEvents.put(name, Long.MIN_VALUE);
@@ -158,7 +161,7 @@ public final class Devices implements Cells.Listener {
     private void join(DeviceSpec device, DeviceState state, long nonce) {
         if (state.incarnation() == 0 || state.mustJoin() || state.nonce() != nonce) {
             ballots.wiped(device);
-            if (!holds.parts(device.getName()).isEmpty() || !state.fits()) {
+            if (!holds.parts(device.getName()).isEmpty() || !state.fits() || !mayJoin(device)) {
                 return;
             }
             tenure.rations().joined(device);
@@ -178,6 +181,12 @@ public final class Devices implements Cells.Listener {
         if (state.fits()) {
             orders.welcome(device);
         }
+    }
+
+    /** A device has only so many incarnations, and a stolen gateway must not use them up. */
+    private boolean mayJoin(DeviceSpec device) {
+        return joins.computeIfAbsent(device.getName(), any -> new Ration(1, JOINS_AT_ONCE, tenure.steadyUs()))
+                .spend(1, tenure.steadyUs());
     }
 
     private void sample(DeviceSpec device, DeviceState state, Sample sample) {

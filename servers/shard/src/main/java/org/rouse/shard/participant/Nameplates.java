@@ -9,6 +9,7 @@ import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Fitted;
+import org.rouse.shard.proto.Fitting;
 import org.rouse.shard.state.DeviceState;
 
 /** Logs what devices say that they were installed with, and names the points of their samples as the plan does. */
@@ -41,16 +42,31 @@ final class Nameplates {
         }
         if (!nameplate.build().equals(state.fitting().getNameplate())) {
             int incarnation = state.incarnation();
-            tenure.log()
-                    .record(Fact.newBuilder()
-                            .setFitted(Fitted.newBuilder()
-                                    .setDevice(device.getName())
-                                    .setNameplate(nameplate)
-                                    .setJoined(boots)));
+            log(device.getName(), nameplate.build(), boots);
             if (state.incarnation() != incarnation) {
                 cells.reopen(device.getCell());
             }
         }
+    }
+
+    /** Dates the differences in settings that a new plan has made. */
+    void followPlan() {
+        for (String device : tenure.plan().devices().keySet()) {
+            Fitting fitting = tenure.state().device(device).fitting();
+            if (fitting.getOtherSettings() && fitting.getSinceSteadyUs() == 0) {
+                log(device, fitting.getNameplate(), false);
+            }
+        }
+    }
+
+    private void log(String device, ValueData nameplate, boolean joined) {
+        tenure.log()
+                .record(Fact.newBuilder()
+                        .setFitted(Fitted.newBuilder()
+                                .setDevice(device)
+                                .setNameplate(nameplate)
+                                .setJoined(joined)
+                                .setSteadyUs(tenure.steadyUs())));
     }
 
     /** The sample as the log keeps it. That of a device with other points than the site's tells nothing. */

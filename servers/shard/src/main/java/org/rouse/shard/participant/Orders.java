@@ -135,7 +135,7 @@ final class Orders {
                         .setValue(tuple.getFields(1))
                         .setLevel(DeviceLines.level(op.getPriority()))
                         .setOwner(HoldTerms.digest(op.getOwner()))
-                        .setLastsMs(ActuatorHolds.isTimed(hold) ? (int) leftMs : 0));
+                        .setLastsMs(ActuatorHolds.isTimed(hold) ? HoldTerms.leftOfLong(leftMs) : 0));
             }
         }
         afterCommit(device, ShardItem.newBuilder().setWelcome(welcome));

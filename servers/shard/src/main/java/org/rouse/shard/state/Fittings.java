@@ -26,7 +26,7 @@ public final class Fittings {
         DeviceSpec spec = state.plan.devices().get(fitted.getDevice());
         if (spec != null) {
             Fitting before = device.fitting;
-            device.fitting = compare(spec, fitted.getNameplate());
+            device.fitting = compare(spec, fitted.getNameplate(), fitted.getSteadyUs());
             if (fitted.getJoined() && device.fits() && !before.getPlacesList().equals(device.fitting.getPlacesList())) {
                 MendingFacts.fence(state, spec.getName(), 0);
             }
@@ -37,7 +37,7 @@ public final class Fittings {
         DeviceState device = state.device(spec.getName());
         if (device.fitting.hasNameplate()) {
             boolean fitted = device.fits();
-            device.fitting = compare(spec, device.fitting.getNameplate());
+            device.fitting = compare(spec, device.fitting.getNameplate(), device.fitting.getSinceSteadyUs());
             if (!fitted && device.fits()) {
                 MendingFacts.fence(state, spec.getName(), 0);
             }
@@ -50,13 +50,14 @@ public final class Fittings {
                 .points();
     }
 
-    private static Fitting compare(DeviceSpec spec, ValueData told) {
+    private static Fitting compare(DeviceSpec spec, ValueData told, long sinceUs) {
         Nameplate nameplate = Nameplate.of(Protos.value(told));
 
         Fitting.Builder fitting = Fitting.newBuilder()
                 .setNameplate(told)
                 .setOtherPoints(nameplate.points() != pointsDigest(spec))
                 .setOtherSettings(spec.getSettings() != 0 && spec.getSettings() != nameplate.settings());
+        fitting.setSinceSteadyUs(fitting.getOtherSettings() ? sinceUs : 0);
         int[] places = nameplate.placesIn(
                 spec.getPointsList().stream().map(PointSpec::getName).toList());
         if (!fitting.getOtherPoints()

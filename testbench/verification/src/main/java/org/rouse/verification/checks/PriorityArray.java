@@ -1,17 +1,23 @@
 package org.rouse.verification.checks;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.Op;
 import org.rouse.rules.Names;
 import org.rouse.rules.Owners;
+import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.site.Point;
 import org.rouse.tuples.Entry;
@@ -43,6 +49,7 @@ final class PriorityArray {
     private final String point;
     private final Findings findings;
     private final HoldStack holds = new HoldStack();
+    private final Map<Priority, Set<String>> ownerless = new EnumMap<>(Priority.class);
 
     private @Nullable Tuple base;
     private @Nullable Tuple position;
@@ -139,6 +146,9 @@ final class PriorityArray {
         Part part = line.txn() == null ? null : history.part(line.txn(), device.name());
         long decidedUs = part == null ? line.atUs() : part.commit().decidedUs();
         List<Hold> ended = holds.claim(claim, decidedUs, line.atUs());
+        if (part != null && requireNonNull(claim.claim()).owner().isEmpty()) {
+            claimWithoutOwner(claim, part.commit().attempt());
+        }
         if (part != null
                 && Owners.TIME_IS_UP.equals(part.commit().attempt().rule())
                 && (claim.verb() != Op.Verb.RELEASE
@@ -146,6 +156,19 @@ final class PriorityArray {
             findings.add(
                     "the shard ended a hold on " + device.name() + " whose time was not up",
                     part.commit().attempt());
+        }
+    }
+
+    /** In a record from before holds had owners, one release ended the holds of all the rules of its priority. */
+    private void claimWithoutOwner(Op claim, Attempt attempt) {
+        Set<String> holders = ownerless.computeIfAbsent(HoldStack.priority(claim), any -> new TreeSet<>());
+        if (claim.verb() == Op.Verb.RELEASE) {
+            if (holders.size() > 1) {
+                findings.add("one release ended the holds of " + holders + " on " + device.name(), attempt);
+            }
+            holders.clear();
+        } else if (requireNonNull(claim.claim()).lastsUs() == 0) {
+            holders.add(Objects.requireNonNullElse(attempt.rule(), Owners.CLIENT));
         }
     }
 
