@@ -3,7 +3,7 @@ package org.rouse.network;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
-import org.rouse.platform.Ration;
+import org.rouse.platform.TokenBucket;
 
 /**
  * Another node. Messages go on a connection that this node dials if it knows an address, and otherwise on the newest
@@ -19,7 +19,7 @@ final class Peer {
     private static final long GATEWAY_BURST_BYTES = 4L << 20;
     private static final int BYTES_TO_HANDLE_A_MESSAGE = 100;
 
-    private final @Nullable Ration ration;
+    private final @Nullable TokenBucket ration;
     private final String name;
     private final TlsTransport transport;
     private volatile @Nullable Dialler dialler;
@@ -28,7 +28,9 @@ final class Peer {
 
     Peer(String name, TlsTransport transport) {
         this.name = name;
-        ration = Identity.isCoordinator(name) ? null : new Ration(GATEWAY_BYTES_A_SECOND, GATEWAY_BURST_BYTES, nowUs());
+        ration = Identity.isCoordinator(name)
+                ? null
+                : new TokenBucket(GATEWAY_BYTES_A_SECOND, GATEWAY_BURST_BYTES, nowUs());
         this.transport = transport;
     }
 

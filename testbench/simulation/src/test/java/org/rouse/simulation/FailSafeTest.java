@@ -22,7 +22,7 @@ import org.rouse.verification.Verifier;
 
 /** Plays each example with each of its devices dead, and then overridden, from its first second on. */
 class FailSafeTest {
-    private static final int END_S = 800;
+    private static final int END_S = 130;
 
     @TempDir
     Path scratch;

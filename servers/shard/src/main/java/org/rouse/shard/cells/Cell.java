@@ -16,7 +16,7 @@ import org.rouse.messages.proto.Roster;
 import org.rouse.messages.proto.ShardBatch;
 import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.ToGateway;
-import org.rouse.platform.Ration;
+import org.rouse.platform.TokenBucket;
 import org.rouse.platform.Transport;
 import org.rouse.shard.leading.Tenure;
 
@@ -39,7 +39,7 @@ final class Cell {
     private final Transport transport;
     private final RandomGenerator random;
     private final Serving serving;
-    private final Map<String, Ration> rations = new HashMap<>();
+    private final Map<String, TokenBucket> rations = new HashMap<>();
     final CellMonitor monitor;
     final CellVersions versions = new CellVersions();
     private final Map<Integer, DeviceSpec> devices = new LinkedHashMap<>();
@@ -131,8 +131,8 @@ final class Cell {
         if (!gateway.equals(spec.getGateway()) && !gateway.equals(spec.getBackup())) {
             return;
         }
-        Ration ration =
-                rations.computeIfAbsent(gateway, any -> new Ration(ITEMS_A_SECOND, ITEMS_AT_ONCE, tenure.steadyUs()));
+        TokenBucket ration = rations.computeIfAbsent(
+                gateway, any -> new TokenBucket(ITEMS_A_SECOND, ITEMS_AT_ONCE, tenure.steadyUs()));
         if (!ration.spend(1L + message.getItemsCount(), tenure.steadyUs())) {
             return;
         }

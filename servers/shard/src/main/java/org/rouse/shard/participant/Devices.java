@@ -21,7 +21,7 @@ import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.TxnId;
-import org.rouse.platform.Ration;
+import org.rouse.platform.TokenBucket;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Expired;
@@ -49,7 +49,7 @@ public final class Devices implements Cells.Listener {
     private final Nameplates nameplates;
     private final Consumer<TxnId> onApplied;
     private final Map<String, Map<Long, Sample>> earlySamples = new HashMap<>();
-    private final Map<String, Ration> joins = new HashMap<>();
+    private final Map<String, TokenBucket> joins = new HashMap<>();
     private final SampleFilter filter = new SampleFilter();
     /** The devices that have events which can expire, and a time before which none does. */
     private final Map<String, Long> withEvents = new LinkedHashMap<>();
@@ -185,7 +185,7 @@ public final class Devices implements Cells.Listener {
 
     /** A device has only so many incarnations, and a stolen gateway must not use them up. */
     private boolean mayJoin(DeviceSpec device) {
-        return joins.computeIfAbsent(device.getName(), any -> new Ration(1, JOINS_AT_ONCE, tenure.steadyUs()))
+        return joins.computeIfAbsent(device.getName(), any -> new TokenBucket(1, JOINS_AT_ONCE, tenure.steadyUs()))
                 .spend(1, tenure.steadyUs());
     }
 

@@ -1,13 +1,13 @@
 package org.rouse.platform;
 
-/** A token bucket: so much a second, of which so much may be saved up. It starts full. */
-public final class Ration {
+/** So much a second, of which so much may be saved up. It starts full. */
+public final class TokenBucket {
     private final double perUs;
     private final double most;
     private double left;
     private long countedUs;
 
-    public Ration(long perSecond, long most, long nowUs) {
+    public TokenBucket(long perSecond, long most, long nowUs) {
         this.perUs = perSecond / 1e6;
         this.most = (double) most;
         this.left = this.most;
