@@ -17,6 +17,9 @@ public final class Figures {
     /** About what one report costs: see journal/console.md. */
     public static final double SAMPLE_UC = 150;
 
+    /** About what one heartbeat costs a device that is asked after: see docs/health.md. */
+    public static final double HEARTBEAT_UC = 30;
+
     /** Two AA cells, 2,400 mAh. */
     private static final double BATTERY_UA_YEARS = 2_400_000 / (365.25 * 24);
     /** 5.5 uA asleep, and 6 mA for the 1% of the time that a device listens by its schedule. */

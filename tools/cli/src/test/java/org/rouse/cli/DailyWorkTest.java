@@ -141,6 +141,23 @@ class DailyWorkTest {
     }
 
     @Test
+    void planShowsWhatTheHeartbeatsOfANewHealthRuleCost(@TempDir Path site) throws IOException {
+        copyTheDemosSite(site);
+        assertThat(rouse("plan", site).out()).doesNotContain("Heartbeats");
+        Files.writeString(site.resolve("rules/extra.rules"), """
+                rule watch
+                when
+                  rd b02/health (_, "silent")
+                do
+                  alarm "a device is silent"
+                end
+                """);
+
+        assertThat(rouse("plan", site).out())
+                .containsPattern("Heartbeats: [1-9]\\d* devices, at up to [1-9]\\d*% of a battery allowance");
+    }
+
+    @Test
     void historyShowsADevicesDecisionsAndKeepsAKeyAsTextInASpreadsheet() {
         rouse("put", "b02/c02/lab-2/fan", "(\"speed\", 42)", "--key", "=1+1");
 

@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Answer;
 import org.rouse.record.Attempt;
-import org.rouse.record.DeviceLine;
+import org.rouse.record.Energy;
 import org.rouse.record.Outcome;
 import org.rouse.record.RunRecord;
 import org.rouse.rules.Priority;
@@ -16,6 +16,7 @@ import org.rouse.site.Device;
 import org.rouse.site.Point;
 import org.rouse.site.Site;
 import org.rouse.site.StoreBag;
+import org.rouse.tuples.BatteryRation;
 
 /** What is demanded once the faults are over, beyond the promises that hold at all times. */
 final class Recovery {
@@ -24,10 +25,8 @@ final class Recovery {
     private static final long STARVING_US = 60_000_000;
     private static final int STARVING_ATTEMPTS = 3;
 
-    private static final double DEAF_DAYS = 1.9;
-
-    /** A device that loses power charges itself for what it may have spent and not yet written down. */
-    private static final double BOOT_UC = 2_400;
+    /** What a device may have spent before the meters start, on the rules that fire at install. */
+    private static final double BEFORE_ZERO_UC = 12_000;
 
     private Recovery() {}
 
@@ -107,32 +106,19 @@ final class Recovery {
         return device != null && device.allowanceUa() < 1;
     }
 
-    /**
-     * The record's meters start at time 0, when a very small bucket may be empty already. A device that has used up its
-     * overdraft too is deaf to wake calls, and looks unreachable.
-     */
+    /** A device that is deaf to wake calls looks unreachable. On a tiny allowance, a few failed probes are paced for hours. */
     private static boolean isSpent(Answer answer, Device device, RunRecord record) {
-        double days = record.energy().stream()
-                .filter(energy -> energy.device().equals(device.name()))
-                .mapToDouble(energy -> energy.extraUc() / energy.allowanceUcADay())
-                .max()
-                .orElse(0);
+        boolean spent =
+                record.energy().stream().anyMatch(energy -> energy.device().equals(device.name()) && isSpent(energy));
         return "budget".equals(answer.reason())
-                ? days > 0.5 || device.allowanceUa() < 1
-                : "unreachable".equals(answer.reason()) && mayBeDeaf(device.allowanceUa(), days, boots(device, record));
+                ? spent || device.allowanceUa() < 1
+                : "unreachable".equals(answer.reason()) && spent;
     }
 
-    /** Even from a bucket that was empty at time 0, it takes the whole overdraft. */
-    static boolean mayBeDeaf(double allowanceUa, double spentDays, long boots) {
-        double bootDays = boots * BOOT_UC / (allowanceUa * Duration.ofDays(1).toSeconds());
-        return spentDays > 1 && spentDays + bootDays > DEAF_DAYS;
-    }
-
-    private static long boots(Device device, RunRecord record) {
-        return record.devices().stream()
-                .filter(line -> line.event() == DeviceLine.Event.BOOT && line.atUs() >= 0)
-                .filter(line -> line.device().equals(device.name()))
-                .count();
+    /** Only transactions can use up a ration. Boots and outages are no excuse. */
+    static boolean isSpent(Energy energy) {
+        return energy.extraUc() - energy.unavoidableUc() + BEFORE_ZERO_UC
+                > BatteryRation.SPENT * energy.allowanceUcADay();
     }
 
     private static String keyPrefix(String bag) {

@@ -43,7 +43,8 @@ public final class PlanCommand implements Callable<Integer> {
             Upheaval upheaval,
             Commissioning needSecrets,
             Forecast forecast,
-            RadioOutlook radio) {}
+            RadioOutlook radio,
+            HeartbeatCost heartbeats) {}
 
     @Override
     public Integer call() throws IOException {
@@ -61,7 +62,8 @@ public final class PlanCommand implements Callable<Integer> {
                 upheaval,
                 Commissioning.of(inForce, site, client),
                 Forecast.of(site, difference, client),
-                RadioOutlook.of(site, status, client));
+                RadioOutlook.of(site, status, client),
+                HeartbeatCost.of(inForce, site));
         plan.radio.warnings().forEach(warning -> output.progress("warning: " + warning));
         output.result(plan, () -> text(plan));
         return Exit.FINE;
@@ -107,6 +109,7 @@ public final class PlanCommand implements Callable<Integer> {
                 .min(Comparator.comparing(rule -> requireNonNull(rule.affordableADay())))
                 .ifPresent(rule -> lines.add("The tightest battery allowance pays for about " + rule.affordableADay()
                         + " firings a day, of " + rule.rule() + "."));
+        lines.addAll(plan.heartbeats.lines());
         lines.add("To apply just this: rouse apply " + folder + (plan.base == 0 ? "" : " --base " + plan.base));
         return String.join("\n", lines);
     }
