@@ -8,9 +8,6 @@ import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -24,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 /** The socket threads of one process, which any number of nodes may share. */
 public final class Network implements AutoCloseable {
     private static final int CONNECT_TIMEOUT_MS = 1_000;
+    private static final SocketKind SOCKETS = SocketKind.best();
     private static final int BACKLOG = 4_096;
 
     private final EventLoopGroup threads;
@@ -69,7 +67,7 @@ public final class Network implements AutoCloseable {
     Bootstrap dialler() {
         return new Bootstrap()
                 .group(threads.next())
-                .channel(NioSocketChannel.class)
+                .channelFactory(SOCKETS.dialled())
                 .option(ChannelOption.TCP_NODELAY, true)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
     }
@@ -77,7 +75,7 @@ public final class Network implements AutoCloseable {
     ServerBootstrap listener() {
         return new ServerBootstrap()
                 .group(threads)
-                .channel(NioServerSocketChannel.class)
+                .channelFactory(SOCKETS.listening())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.SO_BACKLOG, BACKLOG)
                 .childOption(ChannelOption.TCP_NODELAY, true);
@@ -91,7 +89,7 @@ public final class Network implements AutoCloseable {
 
     private static final class PacedThreads extends MultiThreadIoEventLoopGroup {
         PacedThreads(int count, Duration nap) {
-            super(count, new DefaultThreadFactory("network", true), NioIoHandler.newFactory(), nap);
+            super(count, new DefaultThreadFactory("network", true), SOCKETS.handlers(), nap);
         }
 
         @Override

@@ -8,7 +8,6 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFactory;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -146,7 +145,7 @@ class TlsTransportTest {
             if (sockets.incrementAndGet() == 1) {
                 throw new ChannelException("Too many open files");
             }
-            return new NioSocketChannel();
+            return SocketKind.best().dialled().newChannel();
         };
         Bootstrap bootstrap =
                 new Bootstrap().group(network.dialler().config().group()).channelFactory(scarce);
