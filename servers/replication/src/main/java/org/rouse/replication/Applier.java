@@ -62,7 +62,7 @@ final class Applier {
         bytesSinceSnapshot += weight(entry);
         long least = sizes.snapshotAfterBytes();
         // At the multiples MicroRaft would otherwise take a snapshot of its own, and wait for the disk.
-        if (bytesSinceSnapshot >= stagger * Math.max(least, Math.min(8 * least, 2 * snapshotBytes))
+        if (bytesSinceSnapshot >= stagger * Math.max(least / 8, Math.min(8 * least, 2 * snapshotBytes))
                 || index % sizes.snapshotEveryEntries() == 0) {
             compact(raft, index);
         }

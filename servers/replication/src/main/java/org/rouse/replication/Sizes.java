@@ -5,11 +5,12 @@ package org.rouse.replication;
  * run meets snapshots and segment changes.
  *
  * @param pieceBytes the most of one entry or snapshot that travels or is logged in one piece
- * @param snapshotAfterBytes the least log between two snapshots; up to ten times as much if they are large
+ * @param snapshotAfterBytes the log between two snapshots is twice the last of them, but from an eighth of this to eight times
+ *     this. A start replays it, with code that is not yet compiled
  * @param snapshotEveryEntries a snapshot is also taken at each multiple of this index
  */
 public record Sizes(int pieceBytes, long snapshotAfterBytes, int snapshotEveryEntries, long segmentBytes) {
-    public static final Sizes DEFAULT = new Sizes(256 << 10, 8 << 20, 200_000, 16 << 20);
+    public static final Sizes DEFAULT = new Sizes(256 << 10, 8 << 20, 200_000, 4 << 20);
 
     public Sizes {
         if (pieceBytes < 1 || snapshotAfterBytes < 1 || snapshotEveryEntries < 100 || segmentBytes < 1024) {

@@ -78,7 +78,7 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
                 Threads.freshRandom().nextInt());
         // A client's transaction passes through these loops seven times, and would meet a nap at each.
         Duration loopsNap = thrifty ? THRIFTY_NAP : Duration.ZERO;
-        List<Loop> loops = IntStream.range(0, Math.max(2, Math.min(MOST_LOOPS, Threads.cores() / 2)))
+        List<Loop> loops = IntStream.range(0, Math.max(2, Math.min(MOST_LOOPS, Threads.cores())))
                 .mapToObj(number -> threads.loop("shards-" + number, loopsNap))
                 .toList();
         CoordinatorNode node = CoordinatorNode.start(
