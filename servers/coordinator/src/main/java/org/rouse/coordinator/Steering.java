@@ -10,6 +10,7 @@ import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.Lead;
 import org.rouse.coordinator.proto.Placement;
 import org.rouse.platform.Loop;
+import org.rouse.platform.Transport;
 import org.rouse.replication.Member;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,7 @@ final class Steering {
     private final Group group;
     private final Loop loop;
     private final Peers peers;
+    private final Transport transport;
     private final String self;
     private final Member member;
     private final ReplicatedService service;
@@ -50,7 +52,8 @@ final class Steering {
         this.service = service;
         this.term = term;
         peers = node.peers();
-        self = node.transport().self();
+        transport = node.transport();
+        self = transport.self();
         countedUs = loop.nowUs();
         countedBytes = group.appliedBytes();
         unfitUntilUs = loop.nowUs() + PROBATION_US;
@@ -146,7 +149,12 @@ final class Steering {
                                     fit.indexOf(heir) + group.name().hashCode(), fit.size())))
                     .orElse(null);
         }
-        return loop.nowUs() >= unfitUntilUs ? preferred : null;
+        // Going back is never urgent, and on a bad link it would leave the group without a leader for seconds.
+        return loop.nowUs() >= unfitUntilUs
+                        && transport.delays(preferred).isSteady()
+                        && !says(preferred, Heartbeat::getLagging)
+                ? preferred
+                : null;
     }
 
     private boolean mustLeave(Heartbeat beat) {

@@ -84,6 +84,7 @@ class BadNetworkTest {
     @ValueSource(
             strings = {
                 "faults: [{at: 5s, do: slow, target: coordinators}]",
+                "faults: [{at: 5s, do: slow, target: coordinators}, {at: 9s, do: pause, target: leader b1, for: 2s}]",
                 "faults: [{at: 5s, do: slow-disk, target: coordinators}]",
                 "wire_loss: 0.2",
                 "wire_delay: 350ms"

@@ -1,5 +1,7 @@
 package org.rouse.platform.mesh;
 
+import static org.rouse.platform.Delays.MOST_JITTER_US;
+
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
@@ -23,7 +25,6 @@ final class Gauges {
     /** The next stall may well be longer than those seen: TCP doubles its wait at each loss. */
     private static final int STALL_MARGIN = 3;
 
-    private static final long MOST_JITTER_US = 5_000_000;
     private static final int TRIPS_KEPT = 8;
 
     private final Map<String, ArrayDeque<Long>> tripsUs = new HashMap<>();

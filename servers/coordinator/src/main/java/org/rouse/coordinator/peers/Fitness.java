@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import org.rouse.coordinator.proto.Heartbeat;
+import org.rouse.platform.Delays;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 import org.slf4j.Logger;
@@ -22,7 +23,7 @@ final class Fitness {
     private static final long TOLERATED_TRIP_US = 15_000;
 
     private static final int TIMES_THE_BEST = 3;
-    private static final long FAR_FOR_US = 1_000_000;
+    private static final long FAR_FOR_US = 1_500_000;
 
     /** A starved node may keep up as a follower and not as a leader, so it rests, for twice as long after each relapse. */
     private static final long FIRST_REST_US = 60_000_000;
@@ -38,6 +39,7 @@ final class Fitness {
     private final LongSupplier machineUs;
     private final List<LoopWatch> loops;
     private long nearUs;
+    private long allStarvedUs = Long.MIN_VALUE / 2;
     private long measuredUs;
     private long measuredMachineUs;
     private long ownWorkUs = Long.MIN_VALUE / 2;
@@ -80,16 +82,28 @@ final class Fitness {
                 .map(LoopWatch::state)
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
-        boolean far = isFar(tripUs, others.values(), nowUs);
+        if (processor == Processor.STARVED
+                && 2 * others.values().stream().filter(Heartbeat::getLagging).count() > others.size()) {
+            allStarvedUs = nowUs;
+        }
+        boolean far = isFar(tripUs, processor, others, nowUs);
         boolean resting = isResting(!hadOwnWork(nowUs) && processor == Processor.STARVED, others.values(), nowUs);
         own.setRoundTripUs(tripUs).setLagging(processor != Processor.PROMPT).setSlow(far || resting);
     }
 
-    private boolean isFar(long tripUs, Collection<Heartbeat> others, long nowUs) {
-        if (tripUs <= TOLERATED_TRIP_US
-                || others.stream()
-                        .noneMatch(
-                                beat -> beat.getRoundTripUs() > 0 && tripUs > TIMES_THE_BEST * beat.getRoundTripUs())) {
+    /** Whether this node and most others were short of processor time within the longest stall that is waited for. */
+    boolean areAllStarved(long nowUs) {
+        return nowUs - allStarvedUs < Delays.MOST_JITTER_US;
+    }
+
+    /** A round trip also counts the waits of a lagging node, and what comes over a link that stalls may be out of date. */
+    private boolean isFar(long tripUs, Processor processor, Map<String, Heartbeat> others, long nowUs) {
+        long nearer = others.entrySet().stream()
+                .filter(other -> transport.delays(other.getKey()).isSteady())
+                .mapToLong(other -> other.getValue().getRoundTripUs())
+                .filter(theirsUs -> theirsUs > 0 && tripUs > TIMES_THE_BEST * theirsUs)
+                .count();
+        if (tripUs <= TOLERATED_TRIP_US || processor != Processor.PROMPT || nearer == 0 || 2 * nearer < others.size()) {
             nearUs = nowUs;
         }
         return nowUs - nearUs >= FAR_FOR_US;

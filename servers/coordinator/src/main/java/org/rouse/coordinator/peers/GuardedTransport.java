@@ -14,9 +14,12 @@ public final class GuardedTransport implements Transport {
     public static final String DIRECTORY = "directory";
     private static final Logger LOG = LoggerFactory.getLogger(GuardedTransport.class);
 
+    private static final Delays STARVED = new Delays(0, Delays.MOST_JITTER_US);
+
     private final Transport transport;
     private final Predicate<String> isCoordinator;
     private final AtomicLong drops = new AtomicLong();
+    private volatile boolean allStarved;
 
     public GuardedTransport(Transport transport, Predicate<String> isCoordinator) {
         this.transport = transport;
@@ -58,7 +61,7 @@ public final class GuardedTransport implements Transport {
 
     @Override
     public boolean isSilent(String node) {
-        return transport.isSilent(node);
+        return !allStarved && transport.isSilent(node);
     }
 
     @Override
@@ -73,7 +76,12 @@ public final class GuardedTransport implements Transport {
 
     @Override
     public Delays delays(String node) {
-        return transport.delays(node);
+        return allStarved ? transport.delays(node).or(STARVED) : transport.delays(node);
+    }
+
+    /** While the whole cluster is short of processor time, any node may stall for long, and an election only adds work. */
+    void setAllStarved(boolean starved) {
+        allStarved = starved;
     }
 
     /** How many messages were malformed, or came from a node that may not send them. */

@@ -110,6 +110,7 @@ public final class Peers {
         }
         Heartbeat.Builder own = Heartbeat.newBuilder();
         fitness.describe(own, others, loop.nowUs());
+        transport.setAllStarved(fitness.areAllStarved(loop.nowUs()));
         Gossip beat = Gossip.newBuilder()
                 .setHeartbeat(own.setDirectoryVersion(directory.getVersion())
                         .setStopping(node.isStopping())
