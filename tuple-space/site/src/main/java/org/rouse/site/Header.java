@@ -15,9 +15,10 @@ final class Header {
     private final Map<String, Integer> positions = new HashMap<>();
     private final Map<String, Integer> labels = new LinkedHashMap<>();
     private final List<String> repeated = new ArrayList<>();
+    private final List<String> unknown = new ArrayList<>();
     private int width;
 
-    Header(List<String> headings, char delimiter, List<String> columns) {
+    Header(List<String> headings, char delimiter, List<String> columns, List<String> alsoLabels) {
         this.delimiter = delimiter;
         this.columns = columns;
         Map<String, String> columnsByLetters = new HashMap<>();
@@ -33,6 +34,11 @@ final class Header {
                     column == null ? labels.putIfAbsent(heading, position) : positions.putIfAbsent(column, position);
             if (earlier != null) {
                 repeated.add(heading);
+            }
+            if (column == null) {
+                unknown.add(heading);
+            } else if (alsoLabels.contains(column)) {
+                labels.put(heading, position);
             }
         }
     }
@@ -63,7 +69,7 @@ final class Header {
     List<String> doubts() {
         List<String> doubts = new ArrayList<>();
         for (String column : columns) {
-            String near = positionOf(column) < 0 ? Names.nearest(column, labels.keySet()) : null;
+            String near = positionOf(column) < 0 ? Names.nearest(column, unknown) : null;
             if (near != null) {
                 doubts.add("the column " + Names.quoted(near) + " is only a label; did you mean " + column + "?");
             }
@@ -76,7 +82,7 @@ final class Header {
         List<String> flaws = new ArrayList<>();
         for (String column : required) {
             if (positionOf(column) < 0) {
-                String near = Names.nearest(column, labels.keySet());
+                String near = Names.nearest(column, unknown);
                 flaws.add("the header has no column " + column
                         + (near == null ? "; add it" : "; rename " + Names.quoted(near) + " if that is the one"));
             }

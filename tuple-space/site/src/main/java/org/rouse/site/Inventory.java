@@ -25,13 +25,14 @@ final class Inventory {
     private static final Table DEVICE_TABLE = new Table(
                     DEVICES,
                     List.of("device", "gateway", "wake_period_s", "on_demand"),
-                    List.of("allowance_ua", "mains", HeartbeatPolicy.COLUMN, "out_of_service", HardwareIds.COLUMN))
-            .alsoWith(ModbusColumns.OF_DEVICES);
+                    List.of("allowance_ua", "out_of_service"))
+            .withLabelColumns(List.of("mains", HeartbeatPolicy.COLUMN, HardwareIds.COLUMN))
+            .withLabelColumns(ModbusColumns.OF_DEVICES);
     private static final Table POINT_TABLE = new Table(
                     POINTS,
                     List.of("device", "point", "role", "type"),
                     List.of("min", "max", "initial", "expires_s", "deadband", "momentary"))
-            .alsoWith(ModbusColumns.OF_POINTS);
+            .withLabelColumns(ModbusColumns.OF_POINTS);
     private static final Duration LONGEST_WAKE_PERIOD = Duration.ofDays(1);
 
     private final Findings mistakes;

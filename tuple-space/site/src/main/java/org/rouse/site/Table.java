@@ -30,20 +30,19 @@ public final class Table {
     private final String file;
     private final List<String> required;
     private final List<String> columns;
+    private final List<String> alsoLabels;
     private final boolean pointIsDecimal;
 
     private record Heading(Header header, int line) {}
 
     /** {@code file} is what mistakes call it. Columns are named in lower case, such as {@code wake_period_s}. */
     public Table(String file, List<String> required, List<String> optional) {
-        this(
-                file,
-                List.copyOf(required),
-                Stream.concat(required.stream(), optional.stream()).toList(),
-                false);
+        this(file, List.copyOf(required), joined(required, optional), List.of(), false);
     }
 
-    private Table(String file, List<String> required, List<String> columns, boolean pointIsDecimal) {
+    private Table(
+            String file, List<String> required, List<String> columns, List<String> alsoLabels, boolean pointIsDecimal) {
+        this.alsoLabels = alsoLabels;
         this.file = file;
         this.required = required;
         this.columns = columns;
@@ -55,15 +54,16 @@ public final class Table {
      * thousand just so, which is why other tables refuse it.
      */
     public Table writtenByPrograms() {
-        return new Table(file, required, columns, true);
+        return new Table(file, required, columns, alsoLabels, true);
     }
 
-    Table alsoWith(List<String> optional) {
-        return new Table(
-                file,
-                required,
-                Stream.concat(columns.stream(), optional.stream()).toList(),
-                pointIsDecimal);
+    /** With more optional columns, which are labels as well: a site may have tested them since before they had a meaning. */
+    Table withLabelColumns(List<String> optional) {
+        return new Table(file, required, joined(columns, optional), joined(alsoLabels, optional), pointIsDecimal);
+    }
+
+    private static List<String> joined(List<String> first, List<String> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
     }
 
     /** Reads a UTF-8 file as {@link #read(Reader, Consumer, Consumer)} does. */
@@ -116,7 +116,8 @@ public final class Table {
                 break;
             }
             for (char delimiter : DELIMITERS) {
-                Header header = new Header(split(text.replace("\uFEFF", ""), delimiter), delimiter, columns);
+                Header header =
+                        new Header(split(text.replace("\uFEFF", ""), delimiter), delimiter, columns, alsoLabels);
                 if (header.knownColumns() > (best == null ? 0 : best.header().knownColumns())) {
                     best = new Heading(header, line);
                 }

@@ -42,6 +42,13 @@ class SpellingTest {
     }
 
     @Test
+    void aLabelThatHasSinceBecomeASettingCanStillBeTested() {
+        Site site = SiteLoader.load(SmallSite.files(PURGE, "kind", "Mains", "exhaust", "yes", "supply", "no"));
+
+        assertThat(purged(site)).containsExactly("h/lab/damper-a", "h/lab/damper-b");
+    }
+
+    @Test
     void aClientsGlobIgnoresLetterCaseToo() {
         assertThat(new Glob("h/*/STRASSE-*").matches("h/İç/Straße-1")).isTrue();
         assertThat(new Glob("h/iç/*").matches("h/İÇ/fan")).isTrue();

@@ -42,7 +42,11 @@ class HardwareIdTest {
     void writingDownTheIdThatADeviceHasKeepsItsUnitAndAnotherIdIsANewUnit() {
         DeviceSpec first = fan("", "");
 
-        assertThat(fan(OF_ITS_NAME, "").toBuilder().clearHardwareId().build()).isEqualTo(first);
+        assertThat(fan(OF_ITS_NAME, "").toBuilder()
+                        .clearHardwareId()
+                        .clearLabels()
+                        .build())
+                .isEqualTo(first);
         DeviceSpec second = fan("f4:ce:36:00:1a:2b:3c:4d", "");
         assertThat(second.getReplacements()).isOne();
         assertThat(second.getAddress()).isNotEqualTo(first.getAddress());
