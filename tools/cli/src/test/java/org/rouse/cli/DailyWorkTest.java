@@ -141,20 +141,18 @@ class DailyWorkTest {
     }
 
     @Test
-    void planShowsWhatTheHeartbeatsOfANewHealthRuleCost(@TempDir Path site) throws IOException {
+    void planShowsWhatShorterHeartbeatsCost(@TempDir Path site) throws IOException {
         copyTheDemosSite(site);
-        assertThat(rouse("plan", site).out()).doesNotContain("Heartbeats");
-        Files.writeString(site.resolve("rules/extra.rules"), """
-                rule watch
-                when
-                  rd b02/health (_, "silent")
-                do
-                  alarm "a device is silent"
-                end
-                """);
+        Path devices = site.resolve("devices.csv");
+        Files.writeString(
+                devices,
+                Files.readString(devices)
+                        .replace("allowance_ua", "allowance_ua,heartbeat_s")
+                        .replace(",600", ",600,20"));
 
         assertThat(rouse("plan", site).out())
-                .containsPattern("Heartbeats: [1-9]\\d* devices, at up to [1-9]\\d*% of a battery allowance");
+                .contains(
+                        "Heartbeats: 40 devices, at up to 1% of a battery allowance and 40 a minute in the busiest cell.");
     }
 
     @Test
