@@ -1,8 +1,10 @@
 package org.rouse.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -234,6 +236,86 @@ class WiredFanTest {
         assertThat(drive.holding(1)).isEqualTo(committed ? 800 : 0);
         assertThat(site.moves("b1/damper")).hasSize(committed ? 1 : 0);
         assertThat(site.lookUp("k").getPartsList()).allMatch(part -> part.getState() == PartState.State.APPLIED);
+        assertThat(decide("put b1/fan (\"speed\", 1)").getOutcome()).isEqualTo(Outcome.COMMITTED);
+    }
+
+    static IntStream seeds() {
+        return IntStream.rangeClosed(1, Integer.getInteger("seeds", 20));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void underAnyMixOfFaultsTheDriveIsWrittenTheCommitsAloneAndInTheirOrder(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int value = 1; value <= 60; value++) {
+            String lines = "put b1/fan (\"speed\", %d); put b1/damper (\"position\", %<d)".formatted(value);
+            var unused = site.send("b1", "k" + value, Urgency.NORMAL, lines);
+            site.clock.advance(random.nextLong(60_000));
+            if (random.nextInt(5) == 0) {
+                strike(random);
+            }
+            site.clock.advance(random.nextLong(random.nextBoolean() ? 50_000 : 2_000_000));
+        }
+        site.pass(90);
+
+        List<String> committed = IntStream.rangeClosed(1, 60)
+                .filter(value -> site.lookUp("k" + value).getDecision().getOutcome() == Outcome.COMMITTED)
+                .mapToObj(value -> "(\"position\", " + value + ")")
+                .toList();
+        List<String> written = new ArrayList<>();
+        drive.writes.stream()
+                .map(write -> write.replaceAll("b1/gw HOLDING 1 \\[(.*)0]", "(\"position\", $1)"))
+                .filter(write ->
+                        written.isEmpty() || !written.get(written.size() - 1).equals(write))
+                .forEach(written::add);
+        assertThat(site.moves("b1/damper")).isNotEmpty().containsExactlyInAnyOrderElementsOf(committed);
+        assertThat(site.moves("b1/damper")).containsSubsequence(written).endsWith(written.get(written.size() - 1));
+        assertThat(alarms()).isEmpty();
+    }
+
+    private void strike(SplittableRandom random) {
+        long lastsUs = random.nextLong(1_000, 4_000_000);
+        String leader = site.campus.leaderOf("b1");
+        switch (random.nextInt(5)) {
+            case 0 -> harm(Target.GATEWAY, "b1/gw", Action.KILL, lastsUs);
+            case 1 -> harm(Target.GATEWAY, "b1/gw", random.nextBoolean() ? Action.PAUSE : Action.ISOLATE, lastsUs);
+            case 2 -> harm(Target.COORDINATOR, leader == null ? "coordinator-1" : leader, Action.KILL, lastsUs);
+            case 3 -> {
+                drive.refusesWrites = true;
+                site.clock.after(lastsUs, () -> drive.refusesWrites = false);
+            }
+            default -> {
+                drive.answers = false;
+                site.clock.after(lastsUs, () -> drive.answers = true);
+            }
+        }
+    }
+
+    private void harm(Target target, String name, Action action, long lastsUs) {
+        site.campus.fault(target, name, action, true);
+        site.clock.advance(lastsUs);
+        site.campus.fault(target, name, action, false);
+    }
+
+    @Test
+    void aNewEpochIsComparedWithTheDriveAndResumed() {
+        decide(BOTH);
+        Repairs repairs = new Repairs(site.node());
+        int epoch = requireNonNull(
+                        site.await(repairs.pause(List.of("b1"), "a test", "")).get("b1"))
+                .getPause()
+                .getEpoch();
+        site.await(repairs.compare(List.of("b1"), true));
+        site.pass(20);
+        assertThat(requireNonNull(site.await(repairs.compare(List.of("b1"), false))
+                                .get("b1"))
+                        .getAgreeing())
+                .isEqualTo(2);
+
+        site.await(repairs.resume("b1", epoch, "a test"));
+        site.pass(20);
+
+        assertThat(drive.writes).containsOnly("b1/gw HOLDING 1 [800]");
         assertThat(decide("put b1/fan (\"speed\", 1)").getOutcome()).isEqualTo(Outcome.COMMITTED);
     }
 
