@@ -1,5 +1,7 @@
 package org.rouse.cli.scenarios;
 
+import org.rouse.cli.terminal.Output;
+import picocli.CommandLine.Mixin;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -23,20 +25,18 @@ public final class ShardBenchCommand implements Callable<Integer> {
             description = "Let the leader fall behind, as on a processor so many times slower than this one.")
     private double slowdown;
 
-    @Spec
-    private CommandSpec spec;
+    @Mixin
+    private Output output;
 
     @Override
     public Integer call() {
-        new ShardBench(ScenarioFolder.load(folder), System::nanoTime).play(slowdown, this::print);
+        new ShardBench(ScenarioFolder.load(folder), System::nanoTime).play(slowdown, lap -> output.result(lap, () -> text(lap)));
         return 0;
     }
 
-    private void print(ShardBench.Lap lap) {
+    private static String text(ShardBench.Lap lap) {
         double commits = Math.max(1, lap.commits());
-        spec.commandLine()
-                .getOut()
-                .println(String.format(
+        return String.format(
                         Locale.ROOT,
                         "%d commits, %d aborts; a commit takes %.1f us of the leader and %.1f us of the log's loop,"
                                 + " %.1f messages and %.0f bytes of log",
@@ -45,6 +45,6 @@ public final class ShardBenchCommand implements Callable<Integer> {
                         lap.leaderNs() / commits / 1000,
                         lap.logNs() / commits / 1000,
                         lap.messages() / commits,
-                        lap.loggedBytes() / commits));
+                        lap.loggedBytes() / commits);
     }
 }
