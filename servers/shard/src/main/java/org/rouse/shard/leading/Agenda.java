@@ -15,21 +15,28 @@ import org.rouse.platform.Loop;
  *
  * <p>Only so many start before the loop has been through all that waits for it. So an overloaded leader has a backlog of
  * transactions that hold nothing and wait by rank, and not one of votes, commits and heartbeats.
+ *
+ * <p>A firing is cheapest in the event that set it off, while its sensor's vote is at hand. So the backlog does not take that
+ * chance from new ones: it gets what they left of the last turn, and a small share in any case. A pressing one never joins it.
  */
 public final class Agenda {
     private static final int MOST_STARTS_A_TURN = 64;
+    private static final int LEAST_OF_THE_BACKLOG_A_TURN = 8;
 
     private final Loop loop;
     private final BooleanSupplier mayStart;
     private final ArrayDeque<Runnable> matches = new ArrayDeque<>();
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final PriorityQueue<Start> starts = new PriorityQueue<>(Comparator.comparing(Start::rank));
+    private final PriorityQueue<Start> backlog = new PriorityQueue<>(Comparator.comparing(Start::rank));
     private final ArrayDeque<Runnable> endings = new ArrayDeque<>();
     private int started;
+    private int backlogShare = MOST_STARTS_A_TURN;
+    private boolean turnOpen;
     private boolean running;
     private boolean stopped;
 
-    private record Start(Rank rank, Runnable task) {}
+    private record Start(Rank rank, boolean pressing, Runnable task) {}
 
     Agenda(Loop loop, BooleanSupplier mayStart) {
         this.loop = loop;
@@ -69,7 +76,7 @@ public final class Agenda {
     }
 
     public void start(Rank rank, Runnable task) {
-        starts.add(new Start(rank, task));
+        starts.add(new Start(rank, rank.isPressing(loop.wallUs()), task));
     }
 
     /** For sending what the event has gathered. */
@@ -92,12 +99,35 @@ public final class Agenda {
         if (!tasks.isEmpty()) {
             return tasks.remove();
         }
-        if (starts.isEmpty() || started == MOST_STARTS_A_TURN || !mayStart.getAsBoolean()) {
-            return endings.poll();
+        Start start = (starts.isEmpty() && backlog.isEmpty()) || !mayStart.getAsBoolean() ? null : nextStart();
+        if (start != null) {
+            return start.task();
         }
-        if (started++ == 0) {
-            loop.execute(() -> run(() -> started = 0));
+        while (!starts.isEmpty() && !starts.element().pressing()) {
+            backlog.add(starts.remove());
         }
-        return starts.remove().task();
+        return endings.poll();
+    }
+
+    private @Nullable Start nextStart() {
+        if (!turnOpen) {
+            turnOpen = true;
+            loop.execute(() -> run(this::endTurn));
+        }
+        if (!starts.isEmpty() && started < MOST_STARTS_A_TURN) {
+            started++;
+            return starts.remove();
+        }
+        if (!backlog.isEmpty() && backlogShare > 0) {
+            backlogShare--;
+            return backlog.remove();
+        }
+        return null;
+    }
+
+    private void endTurn() {
+        backlogShare = Math.max(LEAST_OF_THE_BACKLOG_A_TURN, MOST_STARTS_A_TURN - started);
+        started = 0;
+        turnOpen = false;
     }
 }

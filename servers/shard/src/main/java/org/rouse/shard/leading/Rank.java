@@ -6,6 +6,7 @@ import org.rouse.messages.proto.Urgency;
 
 /** The one order in which all shards settle conflicts. Lesser goes first. Clock skew only makes it less fair. */
 public record Rank(long atUs, TxnId txn) implements Comparable<Rank> {
+    private static final long SAFETY_HEAD_START_US = 30_000_000;
     private static final Comparator<Rank> ORDER = Comparator.comparingLong(Rank::atUs)
             .thenComparingLong(rank -> rank.txn.getCounter())
             .thenComparingLong(rank -> rank.txn.getTerm())
@@ -15,12 +16,17 @@ public record Rank(long atUs, TxnId txn) implements Comparable<Rank> {
     public static Rank of(long sinceWallUs, Urgency urgency, TxnId txn) {
         long headStartUs =
                 switch (urgency) {
-                    case SAFETY -> 30_000_000;
+                    case SAFETY -> SAFETY_HEAD_START_US;
                     case MANUAL -> 10_000_000;
                     case COMFORT -> 0;
                     default -> 2_000_000;
                 };
         return new Rank(sinceWallUs - headStartUs, txn);
+    }
+
+    /** Whether it is a safety transaction's, or has waited long enough to rank as one. */
+    boolean isPressing(long wallUs) {
+        return wallUs - atUs >= SAFETY_HEAD_START_US;
     }
 
     public boolean isBefore(Rank other) {

@@ -1,17 +1,15 @@
 package org.rouse.cli.scenarios;
 
-import org.rouse.cli.terminal.Output;
-import picocli.CommandLine.Mixin;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import org.rouse.cli.terminal.Output;
 import org.rouse.scenario.ScenarioFolder;
 import org.rouse.simulation.capacity.ShardBench;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(name = "shard-bench", description = "Time one building's shard on a scenario, with no radio, network or disk.")
 @SuppressWarnings("NullAway.Init")
@@ -30,21 +28,22 @@ public final class ShardBenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        new ShardBench(ScenarioFolder.load(folder), System::nanoTime).play(slowdown, lap -> output.result(lap, () -> text(lap)));
+        new ShardBench(ScenarioFolder.load(folder), System::nanoTime)
+                .play(slowdown, lap -> output.result(lap, () -> text(lap)));
         return 0;
     }
 
     private static String text(ShardBench.Lap lap) {
         double commits = Math.max(1, lap.commits());
         return String.format(
-                        Locale.ROOT,
-                        "%d commits, %d aborts; a commit takes %.1f us of the leader and %.1f us of the log's loop,"
-                                + " %.1f messages and %.0f bytes of log",
-                        lap.commits(),
-                        lap.aborts(),
-                        lap.leaderNs() / commits / 1000,
-                        lap.logNs() / commits / 1000,
-                        lap.messages() / commits,
-                        lap.loggedBytes() / commits);
+                Locale.ROOT,
+                "%d commits, %d aborts; a commit takes %.1f us of the leader and %.1f us of the log's loop,"
+                        + " %.1f messages and %.0f bytes of log",
+                lap.commits(),
+                lap.aborts(),
+                lap.leaderNs() / commits / 1000,
+                lap.logNs() / commits / 1000,
+                lap.messages() / commits,
+                lap.loggedBytes() / commits);
     }
 }
