@@ -63,9 +63,7 @@ public final class Deliveries {
 
     /** Whatever is neither running here nor in the log has aborted, but only a leader whose barrier commits can know that. */
     void answer(String building, Conclusion inquiry) {
-        boolean commit = of(inquiry.getTxn()).stream()
-                .anyMatch(delivery ->
-                        delivery.getBuilding().equals(building) && delivery.getToken() == inquiry.getToken());
+        boolean commit = hasCommitted(building, inquiry);
         tenure.log()
                 .afterBarrier(() -> peers.send(
                         building,
@@ -73,7 +71,12 @@ public final class Deliveries {
                                 .setConclusion(inquiry.toBuilder().setCommit(commit))));
     }
 
-    void tick() {
+    /** False again once that shard has applied all of it. */
+boolean hasCommitted(String building, Conclusion branch) {
+ return of(branch.getTxn()).stream().anyMatch(delivery -> delivery.getBuilding().equals(building) && delivery.getToken() == branch.getToken());
+}
+
+void tick() {
         if (tenure.steadyUs() - repeatedUs < REPEAT_AFTER_US) {
             return;
         }

@@ -110,7 +110,9 @@ public final class Home {
         deliveries.tick();
     }
 
-    void forget(Transaction transaction) {
+    boolean isRunning(Conclusion branch) { return round(branch.getTxn(), branch.getRound()) != null; }
+
+void forget(Transaction transaction) {
         undecided.remove(transaction.id);
         participant.ended(transaction.id);
     }

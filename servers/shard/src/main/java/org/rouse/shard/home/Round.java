@@ -1,5 +1,6 @@
 package org.rouse.shard.home;
 
+import org.rouse.messages.Protos;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -108,7 +109,7 @@ final class Round {
             bind(nextRehearsal++, Advance.Goal.REHEARSE);
         } else if (takes == null) {
             gatherVotes();
-        } else if (!transaction.isFirstInLine() || awaitsFeed()) {
+        } else if (!transaction.isFirstInLine() || awaitsFeed() || awaitsEarlierBranches()) {
             return;
         } else if (askAgainForOldVotes()) {
             return;
@@ -189,8 +190,7 @@ final class Round {
                         .build();
     }
 
-    void release() {
-        over = true;
+    void release() { end();
         for (Share share : shares.values()) {
             Conclusion abort = Conclusion.newBuilder()
                     .setTxn(transaction.id)
@@ -206,8 +206,7 @@ final class Round {
         }
     }
 
-    void committed() {
-        over = true;
+    void committed() { end();
         Share own = shares.get(tenure.building());
         if (own != null) {
             home.participant.conclude(Conclusion.newBuilder()
@@ -222,8 +221,14 @@ final class Round {
         }
     }
 
-    private void done(Share share, Progress progress) {
+    private void end() {
+ over = true;
+ if (!script.otherBuildings().isEmpty()) { tenure.wakeups().signal(Protos.text(transaction.id)); }
+}
+
+private void done(Share share, Progress progress) {
         share.awaited = false;
+share.after.addAll(progress.getAfterList());
         if (isHome(share.building) && share.request.getGoal() == Advance.Goal.VOTE) {
             home.turns.leave(transaction);
         }
@@ -314,7 +319,25 @@ final class Round {
         return false;
     }
 
-    /** Each shard knows which of its sensors' votes have aged, and asks only those. */
+    /** Another shard may have prepared on top of other rounds of this home. This one comes after them, or not at all. */
+private boolean awaitsEarlierBranches() {
+boolean awaits = false;
+ for (Share share : shares.values()) {
+  share.after.removeIf(earlier -> home.deliveries.hasCommitted(share.building, earlier));
+  for (Conclusion earlier : share.after) {
+   if (home.isRunning(earlier)) {
+    tenure.wakeups().add(Protos.text(earlier.getTxn()), resume);
+awaits = true;
+   } else {
+    stop(Progress.newBuilder().setStatus(Progress.Status.LOST).setReason(Reason.DEADLINE).setDetail("a transaction before it let go").build(), -1);
+    return true;
+   }
+  }
+ }
+ return awaits;
+}
+
+/** Each shard knows which of its sensors' votes have aged, and asks only those. */
     private boolean askAgainForOldVotes() {
         boolean asked = false;
         for (Share share : shares.values()) {

@@ -1,5 +1,7 @@
 package org.rouse.shard.home;
 
+import java.util.ArrayList;
+import org.rouse.shard.proto.Conclusion;
 import java.util.List;
 import org.rouse.messages.proto.Op;
 import org.rouse.shard.proto.Advance;
@@ -16,7 +18,10 @@ final class Share {
     /** What its early steps will take. */
     List<Op> takes = List.of();
 
-    boolean awaited;
+    /** The branches that its own was prepared on top of, and that are not known to have committed. */
+final List<Conclusion> after = new ArrayList<>(0);
+
+boolean awaited;
     boolean holds;
     /** Whether it has sensors whose values go to actuators. */
     boolean pins;

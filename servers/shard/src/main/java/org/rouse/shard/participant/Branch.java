@@ -2,6 +2,7 @@ package org.rouse.shard.participant;
 
 import static java.util.Objects.requireNonNull;
 
+import org.rouse.shard.proto.Conclusion;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -115,14 +116,27 @@ final class Branch {
         for (Hold hold : holds.values()) {
             done.setHasDevices(done.getHasDevices() || hold.device != null).setSenses(done.getSenses() || hold.senses);
         }
-        return done;
-    }
+        for (Branch earlier : prepared ? predecessors : Set.<Branch>of()) {
+ done.addAfter(Conclusion.newBuilder().setTxn(earlier.txn).setRound(earlier.round).setToken(earlier.token));
+}
+return done; }
 
     boolean wantsVotes() {
         return request.getGoalValue() >= Advance.Goal.VOTE_VALUE;
     }
 
-    boolean hasVotes() {
+    /**
+ * Whether nothing before it can still make it wait. Its home can be left to order it after that home's own prepared
+ * branches, so a crowd of them on one counter costs one trip, and not one each.
+ */
+boolean isClear() {
+ for (Branch earlier : predecessors) {
+  if (!earlier.promised || earlier.end != null || !earlier.txn.getHome().equals(txn.getHome())) { return false; }
+ }
+ return true;
+}
+
+boolean hasVotes() {
         for (Hold hold : holds.values()) {
             if (hold.device != null && !hold.hasVoted()) {
                 return false;
@@ -197,6 +211,7 @@ final class Branch {
                 .setUrgency(urgency)
                 .setStaged(request.getStaged())
                 .addAllOps(ops())
-                .build();
+.addAllAfter(predecessors.stream().map(earlier -> earlier.token).toList())
+.build();
     }
 }

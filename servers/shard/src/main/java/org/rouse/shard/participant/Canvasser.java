@@ -74,7 +74,7 @@ final class Canvasser {
             sensors += hold.senses ? 1 : 0;
         }
         if (missing == 0
-                && branch.predecessors.isEmpty()
+                && branch.isClear()
                 && branch.voteAgeUs(tenure.steadyUs()) <= branch.request.getOldestVoteUs()) {
             return true;
         }

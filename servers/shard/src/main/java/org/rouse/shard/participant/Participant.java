@@ -34,7 +34,7 @@ import org.rouse.shard.state.Ops;
  * This shard's branches of transactions, its own and other shards' alike.
  *
  * <pre>
- * queued -> bound -> sealed, devices asked -> voted, predecessors committed -> [prepared] -> committed
+ * queued -> bound -> sealed, devices asked -> voted, clear of predecessors -> [prepared] -> committed
  *    \________\_______________\_______________________\__________________________________-> aborted
  * </pre>
  *
@@ -100,7 +100,10 @@ public final class Participant {
     public void inherit() {
         for (Prepared prepared : tenure.state().prepared()) {
             Branch branch = holds.inherit(prepared);
-            branch.heardUs = tenure.steadyUs() - Sweeps.INQUIRE_AFTER_US;
+            for (Branch earlier : prepared.getAfterCount() == 0 ? List.<Branch>of() : branches.values()) {
+ if (prepared.getAfterList().contains(earlier.token)) { branch.predecessors.add(earlier); earlier.successors.add(branch); }
+}
+branch.heardUs = tenure.steadyUs() - Sweeps.INQUIRE_AFTER_US;
             branches.put(branch.txn, branch);
             stop(branch, branch.lost("", "the leader of " + tenure.building() + " changed"));
         }
@@ -266,8 +269,8 @@ public final class Participant {
             branch.unloggedPromises++;
             tenure.log().afterCommit(() -> branch.unloggedPromises--);
         }
-        branch.reachedGoal = true;
-        reportDone(branch);
+        branch.reachedGoal = true; reportDone(branch);
+if (branch.prepared) { List.copyOf(branch.successors).forEach(successor -> tenure.agenda().soon(() -> checkGoal(successor))); }
     }
 
     private void reportDone(Branch branch) {
@@ -304,7 +307,9 @@ public final class Participant {
         }
     }
 
-    private void commit(Branch branch) {
+    /** The home committed its predecessors first, though the word of that may have been lost. */
+private void commit(Branch branch) {
+while (!branch.predecessors.isEmpty()) { commit(branch.predecessors.iterator().next()); }
         chains.committed(branch);
         resolve(branch, true);
         promises.leave(branch.txn);
@@ -324,8 +329,8 @@ public final class Participant {
             resolve(branch, false);
             branch.predecessors.forEach(predecessor -> predecessor.successors.remove(branch));
             for (Branch successor : branch.successors) {
-                if (!successor.restsOn.contains(branch)) {
-                    successor.predecessors.remove(branch);
+                successor.predecessors.remove(branch);
+if (!successor.restsOn.contains(branch)) {
                     tenure.agenda().soon(() -> checkGoal(successor));
                 } else if (successor.end == null) {
                     successor.end = successor.lost(successor.working().getBag(), "a transaction before it let go");
