@@ -1,5 +1,7 @@
 package org.rouse.shard;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 import static org.rouse.shard.TestCampus.decision;
@@ -75,7 +77,24 @@ class LateMessagesTest {
         assertThat(heard).map(Progress::getStatus).containsExactly(Progress.Status.LOST);
     }
 
-    private static TxnId id(int txn) {
+    @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void aCommitAlsoCommitsWhatItWasPreparedOnTopOfIfThatWordWasLost(boolean newLeader) {
+ for (int txn = 1; txn <= 3; txn++) {
+  say(request(txn, 1, Advance.Goal.PREPARE).setLines("get a/count (\"n\", ?n); put a/count (\"n\", ?n + 1)"));
+ }
+ long token = heard.get(2).getToken();
+ if (newLeader) { campus.log("a").electAnother(); campus.pass(10); }
+
+ send(PeerMessage.newBuilder().setConclusion(Conclusion.newBuilder().setTxn(id(3)).setToken(token).setCommit(true)));
+ for (int txn = 1; txn <= 2; txn++) {
+  send(PeerMessage.newBuilder().setConclusion(Conclusion.newBuilder().setTxn(id(txn)).setToken(heard.get(txn - 1).getToken()).setCommit(true)));
+ }
+
+ assertThat(campus.tuples("a/count")).containsExactly("(\"n\", 3)");
+}
+
+private static TxnId id(int txn) {
         return TxnId.newBuilder().setHome("c").setTerm(1).setCounter(txn).build();
     }
 

@@ -1,5 +1,8 @@
 package org.rouse.shard;
 
+import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Reason;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 import static org.rouse.shard.TestCampus.decision;
@@ -42,5 +45,36 @@ class SlowLogTest {
 
         assertThat(decision(reply).getOutcome()).isEqualTo(COMMITTED);
         assertThat(campus.gateway("a").told).containsOnlyOnce("prepare a/fan");
+    }
+
+    @Test
+    void aCrowdOnAnotherShardsCounterIsDecidedWithoutWaitingForTheHomesLog() {
+        String count = "put a/store (1); get b/count (\"n\", ?n); put b/count (\"n\", ?n + 1)";
+        campus.submit(count);
+        campus.pass(100);
+        campus.log("a").stalled = true;
+        List<List<ShardReply>> replies = Stream.generate(() -> campus.submit(count)).limit(20).toList();
+        campus.pass(150);
+
+        campus.log("a").stalled = false;
+        campus.pass(3);
+
+        assertThat(replies).allMatch(reply -> decision(reply).getOutcome() == COMMITTED);
+        assertThat(campus.tuples("b/count")).containsExactly("(\"n\", 21)");
+    }
+
+    @Test
+    void oneThatWasPreparedOnTopOfAnotherCommitsOnlyIfThatDoes() {
+        campus.gateway("a").mute.add("a/fan");
+        campus.submit("put a/fan (\"v\", 1); put b/slot (\"v\", 5)");
+        campus.pass(50);
+        List<ShardReply> taker = campus.submit("put a/lamp (\"v\", 1); get b/slot (\"v\", 5)");
+        campus.pass(100);
+        assertThat(taker).isEmpty();
+
+        campus.gateway("a").send("a/fan", GatewayItem.newBuilder().setSilent(true));
+        campus.pass(6_000);
+
+        assertThat(decision(taker).getReason()).isEqualTo(Reason.NOK);
     }
 }

@@ -140,7 +140,11 @@ final class Round {
         }
     }
 
-    /** Reassures a branch that has asked whether the round still runs. */
+    void sendWhatWaitedForTheLog() {
+ shares.values().stream().filter(share -> share.sentUs == Long.MAX_VALUE).forEach(this::send);
+}
+
+/** Reassures a branch that has asked whether the round still runs. */
     void repeat(String building) {
         Share share = shares.get(building);
         if (share != null && share.sentUs != Long.MAX_VALUE) {
@@ -386,6 +390,10 @@ awaits = true;
     private void bind(int step, Advance.Goal goal) {
         Share share = shares.computeIfAbsent(script.steps().get(step).building(), Share::new);
         share.holds |= goal != Advance.Goal.REHEARSE;
+if (step == script.early() - 1 && !isHome(share.building) && script.width() > 0 && transaction.work.isRule()) {
+ // The log works while the request travels. A client's request stays out of it, so a new leader can start it afresh.
+ transaction.announce();
+}
         request(share, step, goal);
     }
 
@@ -414,17 +422,17 @@ awaits = true;
                     .addAllSent(script.sent());
             request.setLines(isHome(share.building) ? "" : RuleText.print(lines));
         }
-        boolean firstVote = step < 0 && share.step >= 0 && nextStep <= script.early();
+        
         share.request = request.build();
         share.requestedUs = tenure.steadyUs();
         share.step = step;
         share.awaited = true;
         if (isHome(share.building)) {
             home.participant.advance(share.request, lines);
-        } else if (firstVote && share.progress.getHasDevices()) {
+        } else if (step < 0 && share.progress.getHasDevices() && !transaction.isInTheLog()) {
             // Another shard's devices lock only for a transaction that the home's log knows of.
             share.sentUs = Long.MAX_VALUE;
-            tenure.log().afterCommit(() -> send(share));
+            
         } else {
             send(share);
         }

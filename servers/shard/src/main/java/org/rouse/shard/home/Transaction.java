@@ -80,7 +80,9 @@ public final class Transaction {
      */
     private boolean bindsAllEarly;
 
-    private boolean reachedDevices;
+    private boolean announced;
+private boolean inTheLog;
+private boolean reachedDevices;
     private boolean wasMeeting;
     private boolean met;
     private boolean ended;
@@ -207,19 +209,26 @@ public final class Transaction {
         }
         if (hasDevices && !reachedDevices) {
             reachedDevices = true;
-            tenure.log()
-                    .record(Fact.newBuilder()
-                            .setBegun(Begun.newBuilder()
-                                    .setAttempt(attempt())
-                                    .setLinesHash(work.cause().getLinesHash())));
-        }
+announce(); }
         if (next != null) {
             next.start();
         }
         work.owner().bindingChanged();
     }
 
-    /** The round cannot go on. {@code choices} are the steps before the one at fault whose other solutions might help. */
+    /** Logs that it has begun, so that it gets a result whatever becomes of this leader. */
+void announce() {
+ if (!announced) {
+  announced = true;
+  worthRecording = true;
+  tenure.log().record(Fact.newBuilder().setBegun(Begun.newBuilder().setAttempt(attempt()).setLinesHash(work.cause().getLinesHash())));
+  tenure.log().afterCommit(() -> { inTheLog = true; if (round != null) { round.sendWhatWaitedForTheLog(); } });
+ }
+}
+
+boolean isInTheLog() { return inTheLog; }
+
+/** The round cannot go on. {@code choices} are the steps before the one at fault whose other solutions might help. */
     void stopped(Script script, Progress why, int step, List<Integer> choices) {
         boolean inWhen = step >= 0 && script.steps().get(step).when();
         worthRecording |= !inWhen || why.getStatus() == Progress.Status.UNREADY;
