@@ -1,7 +1,5 @@
 package org.rouse.shard;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 import static org.rouse.shard.TestCampus.decision;
@@ -9,6 +7,8 @@ import static org.rouse.shard.TestCampus.decision;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.proto.Advance;
@@ -78,23 +78,32 @@ class LateMessagesTest {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void aCommitAlsoCommitsWhatItWasPreparedOnTopOfIfThatWordWasLost(boolean newLeader) {
- for (int txn = 1; txn <= 3; txn++) {
-  say(request(txn, 1, Advance.Goal.PREPARE).setLines("get a/count (\"n\", ?n); put a/count (\"n\", ?n + 1)"));
- }
- long token = heard.get(2).getToken();
- if (newLeader) { campus.log("a").electAnother(); campus.pass(10); }
+    @ValueSource(booleans = {false, true})
+    void aCommitAlsoCommitsWhatItWasPreparedOnTopOfIfThatWordWasLost(boolean newLeader) {
+        for (int txn = 1; txn <= 3; txn++) {
+            say(request(txn, 1, Advance.Goal.PREPARE).setLines("get a/count (\"n\", ?n); put a/count (\"n\", ?n + 1)"));
+        }
+        long token = heard.get(2).getToken();
+        if (newLeader) {
+            campus.log("a").electAnother();
+            campus.pass(10);
+        }
 
- send(PeerMessage.newBuilder().setConclusion(Conclusion.newBuilder().setTxn(id(3)).setToken(token).setCommit(true)));
- for (int txn = 1; txn <= 2; txn++) {
-  send(PeerMessage.newBuilder().setConclusion(Conclusion.newBuilder().setTxn(id(txn)).setToken(heard.get(txn - 1).getToken()).setCommit(true)));
- }
+        send(PeerMessage.newBuilder()
+                .setConclusion(
+                        Conclusion.newBuilder().setTxn(id(3)).setToken(token).setCommit(true)));
+        for (int txn = 1; txn <= 2; txn++) {
+            send(PeerMessage.newBuilder()
+                    .setConclusion(Conclusion.newBuilder()
+                            .setTxn(id(txn))
+                            .setToken(heard.get(txn - 1).getToken())
+                            .setCommit(true)));
+        }
 
- assertThat(campus.tuples("a/count")).containsExactly("(\"n\", 3)");
-}
+        assertThat(campus.tuples("a/count")).containsExactly("(\"n\", 3)");
+    }
 
-private static TxnId id(int txn) {
+    private static TxnId id(int txn) {
         return TxnId.newBuilder().setHome("c").setTerm(1).setCounter(txn).build();
     }
 

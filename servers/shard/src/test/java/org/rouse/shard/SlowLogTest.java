@@ -1,14 +1,14 @@
 package org.rouse.shard;
 
-import org.rouse.messages.proto.GatewayItem;
-import org.rouse.messages.proto.Reason;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 import static org.rouse.shard.TestCampus.decision;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.ShardReply;
 
 /** What goes on, and what waits, while a log takes long to commit. */
@@ -53,7 +53,8 @@ class SlowLogTest {
         campus.submit(count);
         campus.pass(100);
         campus.log("a").stalled = true;
-        List<List<ShardReply>> replies = Stream.generate(() -> campus.submit(count)).limit(20).toList();
+        List<List<ShardReply>> replies =
+                Stream.generate(() -> campus.submit(count)).limit(20).toList();
         campus.pass(150);
 
         campus.log("a").stalled = false;
@@ -76,5 +77,23 @@ class SlowLogTest {
         campus.pass(6_000);
 
         assertThat(decision(taker).getReason()).isEqualTo(Reason.NOK);
+    }
+
+    @Test
+    void oneThatWasPreparedOnTopOfAnotherKeepsItsVotesHoweverLongAgoThatCommitted() {
+        TestGateway gateway = campus.gateway("a");
+        gateway.mute.addAll(List.of("a/fan", "a/lamp"));
+        campus.submit("put a/fan (\"v\", 1); put b/fan (\"v\", 1)");
+        campus.pass(50);
+        List<ShardReply> second = campus.submit("put a/lamp (\"v\", 1); put b/fan (\"v\", 2)");
+        campus.pass(50);
+        gateway.mute.remove("a/fan");
+        campus.pass(1_500);
+
+        gateway.mute.clear();
+        campus.pass(30);
+
+        assertThat(decision(second).getOutcome()).isEqualTo(COMMITTED);
+        assertThat(gateway.told).containsOnlyOnce("prepare a/lamp");
     }
 }

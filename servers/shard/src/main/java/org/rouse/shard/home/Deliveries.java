@@ -72,11 +72,13 @@ public final class Deliveries {
     }
 
     /** False again once that shard has applied all of it. */
-boolean hasCommitted(String building, Conclusion branch) {
- return of(branch.getTxn()).stream().anyMatch(delivery -> delivery.getBuilding().equals(building) && delivery.getToken() == branch.getToken());
-}
+    boolean hasCommitted(String building, Conclusion branch) {
+        return of(branch.getTxn()).stream()
+                .anyMatch(delivery ->
+                        delivery.getBuilding().equals(building) && delivery.getToken() == branch.getToken());
+    }
 
-void tick() {
+    void tick() {
         if (tenure.steadyUs() - repeatedUs < REPEAT_AFTER_US) {
             return;
         }

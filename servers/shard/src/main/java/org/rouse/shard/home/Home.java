@@ -110,9 +110,11 @@ public final class Home {
         deliveries.tick();
     }
 
-    boolean isRunning(Conclusion branch) { return round(branch.getTxn(), branch.getRound()) != null; }
+    boolean isRunning(Conclusion branch) {
+        return round(branch.getTxn(), branch.getRound()) != null;
+    }
 
-void forget(Transaction transaction) {
+    void forget(Transaction transaction) {
         undecided.remove(transaction.id);
         participant.ended(transaction.id);
     }

@@ -1,6 +1,5 @@
 package org.rouse.shard.home;
 
-import org.rouse.messages.Protos;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
 import org.rouse.messages.VotingTime;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Reason;
@@ -42,8 +42,6 @@ final class Round {
     private static final long FOR_LATE_STEPS_US = 200_000;
     private static final long LEAST_VOTE_AGE_US = 300_000;
     private static final long MOST_FOR_A_SLOW_LOG_US = 1_000_000;
-    private static final long REPEAT_AFTER_US = 100_000;
-    private static final long SILENT_AFTER_US = 450_000;
 
     final int number;
     private final Home home;
@@ -126,7 +124,7 @@ final class Round {
         if (over || share == null) {
             return;
         }
-        share.heardUs = tenure.steadyUs();
+        share.heard();
         boolean current = share.awaited && progress.getRequest() == share.request.getRequest();
         if (progress.getStatusValue() > Progress.Status.DONE_VALUE) {
             stop(progress, current ? share.step : -1);
@@ -141,37 +139,23 @@ final class Round {
     }
 
     void sendWhatWaitedForTheLog() {
- shares.values().stream().filter(share -> share.sentUs == Long.MAX_VALUE).forEach(this::send);
-}
+        shares.values().forEach(Share::send);
+    }
 
-/** Reassures a branch that has asked whether the round still runs. */
+    /** Reassures a branch that has asked whether the round still runs. */
     void repeat(String building) {
         Share share = shares.get(building);
-        if (share != null && share.sentUs != Long.MAX_VALUE) {
-            home.peers.send(building, PeerMessage.newBuilder().setAdvance(share.request));
+        if (share != null) {
+            share.repeat();
         }
     }
 
     void tick() {
-        long nowUs = tenure.steadyUs();
         for (Share share : shares.values()) {
-            if (!share.awaited || isHome(share.building) || nowUs - REPEAT_AFTER_US < share.sentUs) {
-                continue;
-            }
-            long repeatAfterUs = REPEAT_AFTER_US + home.peers.answerUs(share.building);
-            if (nowUs - share.sentUs >= repeatAfterUs) {
-                if (nowUs - share.heardUs >= SILENT_AFTER_US + 3 * (repeatAfterUs - REPEAT_AFTER_US)) {
-                    home.peers.suspect(share.building);
-                    stop(silence(share.building), -1);
-                    return;
-                }
-                PeerMessage.Builder again = PeerMessage.newBuilder().setAdvance(share.request);
-                if (share.heardUs <= share.sentUs && nowUs - share.heardUs > 2 * repeatAfterUs) {
-                    home.peers.sendAgain(share.building, again);
-                } else {
-                    home.peers.send(share.building, again);
-                }
-                share.sentUs = nowUs;
+            if (!share.repeatIfUnanswered()) {
+                home.peers.suspect(share.building);
+                stop(silence(share.building), -1);
+                return;
             }
         }
     }
@@ -180,9 +164,7 @@ final class Round {
     Progress waitingFor() {
         Progress blamed = home.participant.waitingFor(transaction.id);
         for (Share share : shares.values()) {
-            if (share.awaited
-                    && !isHome(share.building)
-                    && (blamed == null || blamed.getReason() != Reason.UNREACHABLE)) {
+            if (share.awaited && !share.isHome() && (blamed == null || blamed.getReason() != Reason.UNREACHABLE)) {
                 blamed = share.progress.getReason() == Reason.NO_REASON ? silence(share.building) : share.progress;
             }
         }
@@ -194,13 +176,14 @@ final class Round {
                         .build();
     }
 
-    void release() { end();
+    void release() {
+        end();
         for (Share share : shares.values()) {
             Conclusion abort = Conclusion.newBuilder()
                     .setTxn(transaction.id)
                     .setRound(number)
                     .build();
-            if (isHome(share.building)) {
+            if (share.isHome()) {
                 home.participant.conclude(abort);
             } else {
                 tenure.log()
@@ -210,7 +193,8 @@ final class Round {
         }
     }
 
-    void committed() { end();
+    void committed() {
+        end();
         Share own = shares.get(tenure.building());
         if (own != null) {
             home.participant.conclude(Conclusion.newBuilder()
@@ -226,18 +210,18 @@ final class Round {
     }
 
     private void end() {
- over = true;
- if (!script.otherBuildings().isEmpty()) { tenure.wakeups().signal(Protos.text(transaction.id)); }
-}
+        over = true;
+        if (!script.otherBuildings().isEmpty()) {
+            tenure.wakeups().signal(Protos.text(transaction.id));
+        }
+    }
 
-private void done(Share share, Progress progress) {
-        share.awaited = false;
-share.after.addAll(progress.getAfterList());
-        if (isHome(share.building) && share.request.getGoal() == Advance.Goal.VOTE) {
+    private void done(Share share, Progress progress) {
+        share.done(resume);
+        if (share.isHome() && share.request.getGoal() == Advance.Goal.VOTE) {
             home.turns.leave(transaction);
         }
-        share.tripUs = Math.max(0, tenure.steadyUs() - share.requestedUs - progress.getTookUs());
-        share.pins = progress.getPinnedCount() > 0;
+
         if (share.pins && share.step < 0 && takes == null) {
             Map<String, Value> vouched = new LinkedHashMap<>(Bindings.read(bindings));
             vouched.putAll(Bindings.read(progress.getPinnedList()));
@@ -324,28 +308,29 @@ share.after.addAll(progress.getAfterList());
     }
 
     /** Another shard may have prepared on top of other rounds of this home. This one comes after them, or not at all. */
-private boolean awaitsEarlierBranches() {
-boolean awaits = false;
- for (Share share : shares.values()) {
-  share.after.removeIf(earlier -> home.deliveries.hasCommitted(share.building, earlier));
-  for (Conclusion earlier : share.after) {
-   if (home.isRunning(earlier)) {
-    tenure.wakeups().add(Protos.text(earlier.getTxn()), resume);
-awaits = true;
-   } else {
-    stop(Progress.newBuilder().setStatus(Progress.Status.LOST).setReason(Reason.DEADLINE).setDetail("a transaction before it let go").build(), -1);
-    return true;
-   }
-  }
- }
- return awaits;
-}
+    private boolean awaitsEarlierBranches() {
+        for (Share share : shares.values()) {
+            if (share.awaitsEarlierRounds()) {
+                if (share.restsOnARoundThatLetGo()) {
+                    stop(
+                            Progress.newBuilder()
+                                    .setStatus(Progress.Status.LOST)
+                                    .setReason(Reason.DEADLINE)
+                                    .setDetail("a transaction before it let go")
+                                    .build(),
+                            -1);
+                }
+                return true;
+            }
+        }
+        return false;
+    }
 
-/** Each shard knows which of its sensors' votes have aged, and asks only those. */
+    /** Each shard knows which of its sensors' votes have aged, and asks only those. */
     private boolean askAgainForOldVotes() {
         boolean asked = false;
         for (Share share : shares.values()) {
-            if (share.progress.getSenses() && share.voteAgeUs(tenure.steadyUs()) > oldestVoteUs()) {
+            if (share.progress.getSenses() && share.voteAgeUs() > oldestVoteUs()) {
                 request(share, -1, share.request.getGoal());
                 asked = true;
             }
@@ -366,7 +351,7 @@ awaits = true;
         List<Op> ops = new ArrayList<>();
         List<Delivery> deliveries = new ArrayList<>();
         for (Share share : shares.values()) {
-            if (isHome(share.building)) {
+            if (share.isHome()) {
                 List<Op> own = home.participant.readyOps(transaction.id);
                 if (own == null) {
                     // The branch has just stopped, or one of its readers has had to ask afresh.
@@ -388,12 +373,14 @@ awaits = true;
     }
 
     private void bind(int step, Advance.Goal goal) {
-        Share share = shares.computeIfAbsent(script.steps().get(step).building(), Share::new);
+        Share share =
+                shares.computeIfAbsent(script.steps().get(step).building(), building -> new Share(home, building));
         share.holds |= goal != Advance.Goal.REHEARSE;
-if (step == script.early() - 1 && !isHome(share.building) && script.width() > 0 && transaction.work.isRule()) {
- // The log works while the request travels. A client's request stays out of it, so a new leader can start it afresh.
- transaction.announce();
-}
+        if (step == script.early() - 1 && !share.isHome() && script.width() > 0 && transaction.work.isRule()) {
+            // The log works while the request travels. A client's request stays out of it, so a new leader can start it
+            // afresh.
+            transaction.announce();
+        }
         request(share, step, goal);
     }
 
@@ -413,37 +400,20 @@ if (step == script.early() - 1 && !isHome(share.building) && script.width() > 0 
                 .setOnReadings(transaction.work.owner().isOnReadings())
                 .setForClient(!transaction.work.isRule())
                 .setLeftUs(transaction.leftUs())
-                .setOldestVoteUs(Math.max(LEAST_VOTE_AGE_US, oldestVoteUs() - share.tripUs));
+                .setOldestVoteUs(Math.max(LEAST_VOTE_AGE_US, oldestVoteUs() - share.tripUs()));
         List<Line> lines = step < 0 ? List.of() : script.steps().get(step).lines();
         if (step >= 0) {
             request.addAllBindings(goal == Advance.Goal.REHEARSE ? rehearsed : bindings)
                     .setSkip(transaction.skip(step))
                     .addAllExact(script.exact())
                     .addAllSent(script.sent());
-            request.setLines(isHome(share.building) ? "" : RuleText.print(lines));
+            request.setLines(share.isHome() ? "" : RuleText.print(lines));
         }
-        
-        share.request = request.build();
-        share.requestedUs = tenure.steadyUs();
-        share.step = step;
-        share.awaited = true;
-        if (isHome(share.building)) {
-            home.participant.advance(share.request, lines);
-        } else if (step < 0 && share.progress.getHasDevices() && !transaction.isInTheLog()) {
-            // Another shard's devices lock only for a transaction that the home's log knows of.
-            share.sentUs = Long.MAX_VALUE;
-            
-        } else {
-            send(share);
-        }
-    }
 
-    private void send(Share share) {
-        if (!over) {
-            share.sentUs = tenure.steadyUs();
-            share.heardUs = share.sentUs;
-            share.requestedUs = share.sentUs;
-            home.peers.send(share.building, PeerMessage.newBuilder().setAdvance(share.request));
+        share.ask(request.build(), step, lines);
+        // Another shard's devices lock only for a transaction that the home's log knows of.
+        if (step >= 0 || !share.progress.getHasDevices() || transaction.isInTheLog()) {
+            share.send();
         }
     }
 

@@ -1,49 +1,152 @@
 package org.rouse.shard.home;
 
 import java.util.ArrayList;
-import org.rouse.shard.proto.Conclusion;
 import java.util.List;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Op;
+import org.rouse.rules.Line;
 import org.rouse.shard.proto.Advance;
+import org.rouse.shard.proto.Conclusion;
+import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.Progress;
 
-/** The home's view of one shard's branch in a round. It has at most one request outstanding. */
+/** The home's view of one shard's branch in a round. It has at most one request outstanding, which it repeats until it is answered. */
 final class Share {
+    private static final long REPEAT_AFTER_US = 100_000;
+    private static final long SILENT_AFTER_US = 450_000;
+    private static final int TRIPS_UNTIL_SILENT = 3;
+    private static final long NOT_SENT = Long.MAX_VALUE;
+
     final String building;
     Advance request = Advance.getDefaultInstance();
+
     /** The index of the step that the request binds, or -1. */
     int step = -1;
 
     Progress progress = Progress.getDefaultInstance();
+
     /** What its early steps will take. */
     List<Op> takes = List.of();
 
-    /** The branches that its own was prepared on top of, and that are not known to have committed. */
-final List<Conclusion> after = new ArrayList<>(0);
-
-boolean awaited;
+    boolean awaited;
     boolean holds;
+
     /** Whether it has sensors whose values go to actuators. */
     boolean pins;
 
-    long sentUs;
-    long heardUs;
+    private final Home home;
+
+    /** The branches that its own was prepared on top of, and that are not known to have committed. */
+    private final List<Conclusion> after = new ArrayList<>(0);
+
+    private long sentUs;
+    private long heardUs;
 
     /** When the request first left, and how long the last one and its answer spent on their way. */
-    long requestedUs;
+    private long requestedUs;
 
-    long tripUs;
+    private long tripUs;
 
-    Share(String building) {
+    Share(Home home, String building) {
+        this.home = home;
         this.building = building;
+    }
+
+    boolean isHome() {
+        return building.equals(home.tenure.building());
     }
 
     long token() {
         return progress.getToken();
     }
 
+    long tripUs() {
+        return tripUs;
+    }
+
     /** At most. The request arrived after it left, so this needs no two clocks to agree. */
-    long voteAgeUs(long nowUs) {
-        return nowUs - requestedUs - progress.getTookUs() + progress.getVoteAgeUs();
+    long voteAgeUs() {
+        return home.tenure.steadyUs() - requestedUs - progress.getTookUs() + progress.getVoteAgeUs();
+    }
+
+    /** A request for another shard leaves only at {@link #send}. */
+    void ask(Advance next, int forStep, List<Line> lines) {
+        request = next;
+        step = forStep;
+        awaited = true;
+        requestedUs = home.tenure.steadyUs();
+        if (isHome()) {
+            home.participant.advance(request, lines);
+        } else {
+            sentUs = NOT_SENT;
+        }
+    }
+
+    void send() {
+        if (sentUs == NOT_SENT) {
+            requestedUs = home.tenure.steadyUs();
+            sentUs = requestedUs;
+            heardUs = requestedUs;
+            repeat();
+        }
+    }
+
+    void repeat() {
+        if (sentUs != NOT_SENT) {
+            home.peers.send(building, PeerMessage.newBuilder().setAdvance(request));
+        }
+    }
+
+    /** False if the shard has been silent for too long. */
+    boolean repeatIfUnanswered() {
+        long nowUs = home.tenure.steadyUs();
+        if (!awaited || isHome() || nowUs - REPEAT_AFTER_US < sentUs) {
+            return true;
+        }
+        long answerUs = home.peers.answerUs(building);
+        if (nowUs - sentUs < REPEAT_AFTER_US + answerUs) {
+            return true;
+        }
+        if (nowUs - heardUs >= SILENT_AFTER_US + TRIPS_UNTIL_SILENT * answerUs) {
+            return false;
+        }
+        if (heardUs <= sentUs && nowUs - heardUs > 2 * (REPEAT_AFTER_US + answerUs)) {
+            home.peers.sendAgain(building, PeerMessage.newBuilder().setAdvance(request));
+        } else {
+            repeat();
+        }
+        sentUs = nowUs;
+        return true;
+    }
+
+    void heard() {
+        heardUs = home.tenure.steadyUs();
+    }
+
+    /** {@code resume} runs whenever a round that this one must come after has ended. */
+    void done(Runnable resume) {
+        awaited = false;
+        pins = progress.getPinnedCount() > 0;
+        tripUs = Math.max(0, home.tenure.steadyUs() - requestedUs - progress.getTookUs());
+        for (Conclusion earlier : progress.getAfterList()) {
+            after.add(earlier);
+            // A commit is forgotten once it is applied, so it has to be noted when it happens.
+            Runnable note = () -> after.removeIf(each -> home.deliveries.hasCommitted(building, each));
+            note.run();
+            if (home.isRunning(earlier)) {
+                home.tenure.wakeups().add(Protos.text(earlier.getTxn()), () -> {
+                    note.run();
+                    resume.run();
+                });
+            }
+        }
+    }
+
+    boolean awaitsEarlierRounds() {
+        return !after.isEmpty();
+    }
+
+    boolean restsOnARoundThatLetGo() {
+        return after.stream().anyMatch(earlier -> !home.isRunning(earlier));
     }
 }

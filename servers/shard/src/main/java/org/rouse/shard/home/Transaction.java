@@ -7,8 +7,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
@@ -18,14 +16,10 @@ import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.platform.Loop;
-import org.rouse.rules.Line;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Rank;
 import org.rouse.shard.leading.Tenure;
-import org.rouse.shard.proto.Begun;
-import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Delivery;
-import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Progress;
 import org.rouse.tuples.Value;
 
@@ -46,15 +40,11 @@ public final class Transaction {
     private static final long POLL_LARGE_BAG_US = 100_000;
     private static final int MOST_BACKTRACKS = 1_024;
 
-    /** The reasons for which a client's request is refused if it has woken nobody, and what an abort calls each. */
-    private static final Map<Reason, Reason> REFUSALS =
-            Map.of(Reason.INVALID, Reason.NOK, Reason.BUDGET, Reason.BUDGET, Reason.OVERLOAD, Reason.DEADLINE);
-
     final TxnId id;
     final Work work;
     private final Home home;
     private final Tenure tenure;
-    private final long begunWallUs;
+    private final AttemptFacts facts;
     // It is a field because Wakeups removes a task by its identity.
     @SuppressWarnings("UnnecessaryLambda")
     private final Runnable wake = () -> wake(true);
@@ -80,9 +70,7 @@ public final class Transaction {
      */
     private boolean bindsAllEarly;
 
-    private boolean announced;
-private boolean inTheLog;
-private boolean reachedDevices;
+    private boolean reachedDevices;
     private boolean wasMeeting;
     private boolean met;
     private boolean ended;
@@ -107,7 +95,7 @@ private boolean reachedDevices;
         this.work = work;
         course = work.program();
         this.previous = previous;
-        begunWallUs = tenure.loop().wallUs();
+        facts = new AttemptFacts(tenure, id, work);
         rank = Rank.of(work.sinceWallUs(), work.urgency(), id);
         deadline = tenure.agenda().after(work.deadline().toNanos() / 1000, this::expire);
         deadlineUs = tenure.steadyUs() + work.deadline().toNanos() / 1000;
@@ -129,7 +117,7 @@ private boolean reachedDevices;
     public @Nullable String holdup() {
         return round != null || obstacle.getPatienceMs() > 0
                 ? null
-                : (obstacle.getBag().isEmpty() ? firstBag() : obstacle.getBag()) + ": " + obstacle.getDetail();
+                : facts.blamed(obstacle) + ": " + obstacle.getDetail();
     }
 
     /** Its match is over. It leaves no record if it never got as far as its actions. */
@@ -142,11 +130,7 @@ private boolean reachedDevices;
         } else if (round == null && obstacle.getReason() == Reason.UNREACHABLE) {
             abort(obstacle);
         } else {
-            abort(Progress.newBuilder()
-                    .setReason(Reason.NOK)
-                    .setBag(firstBag())
-                    .setDetail(why)
-                    .build());
+            abort(Progress.newBuilder().setReason(Reason.NOK).setDetail(why).build());
         }
     }
 
@@ -209,26 +193,28 @@ private boolean reachedDevices;
         }
         if (hasDevices && !reachedDevices) {
             reachedDevices = true;
-announce(); }
+            announce();
+        }
         if (next != null) {
             next.start();
         }
         work.owner().bindingChanged();
     }
 
-    /** Logs that it has begun, so that it gets a result whatever becomes of this leader. */
-void announce() {
- if (!announced) {
-  announced = true;
-  worthRecording = true;
-  tenure.log().record(Fact.newBuilder().setBegun(Begun.newBuilder().setAttempt(attempt()).setLinesHash(work.cause().getLinesHash())));
-  tenure.log().afterCommit(() -> { inTheLog = true; if (round != null) { round.sendWhatWaitedForTheLog(); } });
- }
-}
+    void announce() {
+        worthRecording = true;
+        facts.begun(() -> {
+            if (round != null) {
+                round.sendWhatWaitedForTheLog();
+            }
+        });
+    }
 
-boolean isInTheLog() { return inTheLog; }
+    boolean isInTheLog() {
+        return facts.isInTheLog();
+    }
 
-/** The round cannot go on. {@code choices} are the steps before the one at fault whose other solutions might help. */
+    /** The round cannot go on. {@code choices} are the steps before the one at fault whose other solutions might help. */
     void stopped(Script script, Progress why, int step, List<Integer> choices) {
         boolean inWhen = step >= 0 && script.steps().get(step).when();
         worthRecording |= !inWhen || why.getStatus() == Progress.Status.UNREADY;
@@ -276,9 +262,7 @@ boolean isInTheLog() { return inTheLog; }
             cancel("some of it is no longer wanted");
             return;
         }
-        decide(
-                work.owner().withValues(work.cause().toBuilder(), vouched).addAllDeliveries(deliveries),
-                attempt().setOutcome(Outcome.COMMITTED).addAllOps(ops));
+        finish(facts.committed(ops, deliveries, vouched));
     }
 
     private void beginRound() {
@@ -316,6 +300,7 @@ boolean isInTheLog() { return inTheLog; }
             Progress crowded = home.turns.take(this, script);
             if (crowded != null) {
                 obstacle = crowded;
+                sent = script.sent();
                 nextCourse = course;
                 return;
             }
@@ -404,34 +389,13 @@ boolean isInTheLog() { return inTheLog; }
     }
 
     void abort(Progress why) {
-        boolean refused = !work.isRule() && !reachedDevices && REFUSALS.containsKey(why.getReason());
-        Reason reason = refused ? why.getReason() : REFUSALS.getOrDefault(why.getReason(), why.getReason());
-        decide(
-                work.cause().toBuilder().clearMark(),
-                attempt()
-                        .setOutcome(refused ? Outcome.REFUSED : Outcome.ABORTED)
-                        .setReason(reason)
-                        .setBag(why.getBag().isEmpty() ? firstBag() : why.getBag())
-                        .setDetail(why.getDetail()));
-    }
-
-    private void decide(Decided.Builder decided, Decision.Builder outcome) {
-        Decision decision = outcome.setProposedUs(tenure.loop().wallUs()).build();
-        long commits = tenure.state().committed();
-        tenure.log()
-                .record(Fact.newBuilder()
-                        .setDecided(decided.setDecision(decision)
-                                .setUrgency(work.urgency())
-                                .setSteadyUs(tenure.steadyUs())));
-        if (decision.getOutcome() == Outcome.COMMITTED && tenure.state().committed() == commits) {
-            throw new IllegalStateException(
-                    "the log turned down " + Protos.text(id) + ", which held all that it needed");
-        }
-        tenure.trace().decided(decision, work.sinceWallUs(), reachedDevices);
-        finish(decision);
+        finish(facts.failed(why, reachedDevices));
     }
 
     private void finish(@Nullable Decision decision) {
+        if (decision != null) {
+            tenure.trace().decided(decision, work.sinceWallUs(), reachedDevices);
+        }
         ended = true;
         deadline.cancel();
         stopWaiting();
@@ -460,17 +424,5 @@ boolean isInTheLog() { return inTheLog; }
         } else if (poll == null) {
             start();
         }
-    }
-
-    private Decision.Builder attempt() {
-        return work.cause().getDecision().toBuilder().setTxn(id).setBegunUs(begunWallUs);
-    }
-
-    private String firstBag() {
-        return Stream.concat(work.program().when.stream(), work.program().actions.stream())
-                .map(Line::bag)
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElse("");
     }
 }

@@ -32,10 +32,10 @@ final class Admission {
     private static final long PATIENCE_WITH_RADIO_US = 300_000;
     private static final long PATIENCE_US = 5_000;
 
-/** A branch of another shard logs its promise, its home logs the decision, and the word goes there and back. */
-private static final int COMMITS_TO_END = 3;
+    /** A branch of another shard logs its promise, its home logs the decision, and the word goes there and back. */
+    private static final int COMMITS_TO_END = 3;
 
-private static final long MOST_PATIENCE_FOR_THE_LOG_US = 1_500_000;
+    private static final long MOST_PATIENCE_FOR_THE_LOG_US = 1_500_000;
 
     private final Tenure tenure;
     private final Holds holds;
@@ -242,13 +242,13 @@ private static final long MOST_PATIENCE_FOR_THE_LOG_US = 1_500_000;
     }
 
     /** A round that has woken devices is dear to repeat, and usually about to end. A slow log makes that end later. */
-private long patienceUs(Branch older, Branch younger) {
+    private long patienceUs(Branch older, Branch younger) {
         if (older.urgency == Urgency.SAFETY && younger.urgency != Urgency.SAFETY) {
             return 0;
         }
         boolean pastBinding =
                 younger.wantsVotes() || younger.holds.values().stream().anyMatch(Hold::wasAsked);
         long forTheLogUs = Math.min(COMMITS_TO_END * tenure.lateness().worstUs(), MOST_PATIENCE_FOR_THE_LOG_US);
-return forTheLogUs + (younger.request.getWidth() > 0 && pastBinding ? PATIENCE_WITH_RADIO_US : PATIENCE_US);
+        return forTheLogUs + (younger.request.getWidth() > 0 && pastBinding ? PATIENCE_WITH_RADIO_US : PATIENCE_US);
     }
 }

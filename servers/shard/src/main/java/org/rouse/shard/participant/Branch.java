@@ -2,7 +2,6 @@ package org.rouse.shard.participant;
 
 import static java.util.Objects.requireNonNull;
 
-import org.rouse.shard.proto.Conclusion;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,6 +20,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Rank;
 import org.rouse.shard.proto.Advance;
+import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.Ops;
@@ -117,26 +117,34 @@ final class Branch {
             done.setHasDevices(done.getHasDevices() || hold.device != null).setSenses(done.getSenses() || hold.senses);
         }
         for (Branch earlier : prepared ? predecessors : Set.<Branch>of()) {
- done.addAfter(Conclusion.newBuilder().setTxn(earlier.txn).setRound(earlier.round).setToken(earlier.token));
-}
-return done; }
+            done.addAfter(Conclusion.newBuilder()
+                    .setTxn(earlier.txn)
+                    .setRound(earlier.round)
+                    .setToken(earlier.token));
+        }
+        return done;
+    }
 
     boolean wantsVotes() {
         return request.getGoalValue() >= Advance.Goal.VOTE_VALUE;
     }
 
     /**
- * Whether nothing before it can still make it wait. Its home can be left to order it after that home's own prepared
- * branches, so a crowd of them on one counter costs one trip, and not one each.
- */
-boolean isClear() {
- for (Branch earlier : predecessors) {
-  if (!earlier.promised || earlier.end != null || !earlier.txn.getHome().equals(txn.getHome())) { return false; }
- }
- return true;
-}
+     * Whether nothing before it can still make it wait. Its home can be left to order it after that home's own prepared
+     * branches, so a crowd of them on one counter costs one trip, and not one each.
+     */
+    boolean isClear() {
+        for (Branch earlier : predecessors) {
+            if (!earlier.promised
+                    || earlier.end != null
+                    || !earlier.txn.getHome().equals(txn.getHome())) {
+                return false;
+            }
+        }
+        return true;
+    }
 
-boolean hasVotes() {
+    boolean hasVotes() {
         for (Hold hold : holds.values()) {
             if (hold.device != null && !hold.hasVoted()) {
                 return false;
@@ -211,7 +219,7 @@ boolean hasVotes() {
                 .setUrgency(urgency)
                 .setStaged(request.getStaged())
                 .addAllOps(ops())
-.addAllAfter(predecessors.stream().map(earlier -> earlier.token).toList())
-.build();
+                .addAllAfter(predecessors.stream().map(earlier -> earlier.token).toList())
+                .build();
     }
 }

@@ -101,9 +101,12 @@ public final class Participant {
         for (Prepared prepared : tenure.state().prepared()) {
             Branch branch = holds.inherit(prepared);
             for (Branch earlier : prepared.getAfterCount() == 0 ? List.<Branch>of() : branches.values()) {
- if (prepared.getAfterList().contains(earlier.token)) { branch.predecessors.add(earlier); earlier.successors.add(branch); }
-}
-branch.heardUs = tenure.steadyUs() - Sweeps.INQUIRE_AFTER_US;
+                if (prepared.getAfterList().contains(earlier.token)) {
+                    branch.predecessors.add(earlier);
+                    earlier.successors.add(branch);
+                }
+            }
+            branch.heardUs = tenure.steadyUs() - Sweeps.INQUIRE_AFTER_US;
             branches.put(branch.txn, branch);
             stop(branch, branch.lost("", "the leader of " + tenure.building() + " changed"));
         }
@@ -269,8 +272,11 @@ branch.heardUs = tenure.steadyUs() - Sweeps.INQUIRE_AFTER_US;
             branch.unloggedPromises++;
             tenure.log().afterCommit(() -> branch.unloggedPromises--);
         }
-        branch.reachedGoal = true; reportDone(branch);
-if (branch.prepared) { List.copyOf(branch.successors).forEach(successor -> tenure.agenda().soon(() -> checkGoal(successor))); }
+        branch.reachedGoal = true;
+        reportDone(branch);
+        if (branch.prepared) {
+            List.copyOf(branch.successors).forEach(successor -> tenure.agenda().soon(() -> checkGoal(successor)));
+        }
     }
 
     private void reportDone(Branch branch) {
@@ -308,8 +314,10 @@ if (branch.prepared) { List.copyOf(branch.successors).forEach(successor -> tenur
     }
 
     /** The home committed its predecessors first, though the word of that may have been lost. */
-private void commit(Branch branch) {
-while (!branch.predecessors.isEmpty()) { commit(branch.predecessors.iterator().next()); }
+    private void commit(Branch branch) {
+        while (!branch.predecessors.isEmpty()) {
+            commit(branch.predecessors.iterator().next());
+        }
         chains.committed(branch);
         resolve(branch, true);
         promises.leave(branch.txn);
@@ -330,7 +338,7 @@ while (!branch.predecessors.isEmpty()) { commit(branch.predecessors.iterator().n
             branch.predecessors.forEach(predecessor -> predecessor.successors.remove(branch));
             for (Branch successor : branch.successors) {
                 successor.predecessors.remove(branch);
-if (!successor.restsOn.contains(branch)) {
+                if (!successor.restsOn.contains(branch)) {
                     tenure.agenda().soon(() -> checkGoal(successor));
                 } else if (successor.end == null) {
                     successor.end = successor.lost(successor.working().getBag(), "a transaction before it let go");

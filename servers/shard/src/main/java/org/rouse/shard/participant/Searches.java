@@ -29,7 +29,7 @@ final class Searches {
     private static final int SHORT_TUPLES = 1_000;
 
     /** A pause lasts as long as its search did. This counts where the clock says less, as a virtual one does. */
-private static final long LEAST_NS_A_TUPLE = 250;
+    private static final long LEAST_NS_A_TUPLE = 250;
 
     private static final int LONGER_PAUSE_AFTER_A_REPEAT = 4;
 
@@ -154,12 +154,12 @@ private static final long LEAST_NS_A_TUPLE = 250;
                     seeker.bag, "it waited behind other long searches of large bags; make the patterns narrower");
         }
         long startedUs = tenure.steadyUs();
-Rationed bags = new Rationed(holds.seenBy(branch), tenure.indexer(), Integer.MAX_VALUE);
+        Rationed bags = new Rationed(holds.seenBy(branch), tenure.indexer(), Integer.MAX_VALUE);
         Finding finding = search(seeker.question, bags);
         seeker.unmet = finding instanceof Searched done && done.result() instanceof Matcher.Unmet unmet ? unmet : null;
         seeker.ruledOut = arrived;
         long tookUs = Math.max(tenure.steadyUs() - startedUs, bags.tuples * LEAST_NS_A_TUPLE / 1_000);
-pause(tookUs * (before != null && seeker.unmet != null ? LONGER_PAUSE_AFTER_A_REPEAT : 1));
+        pause(tookUs * (before != null && seeker.unmet != null ? LONGER_PAUSE_AFTER_A_REPEAT : 1));
         leaveLine(branch.txn, seeker);
         return finding;
     }
