@@ -20,7 +20,7 @@ import org.rouse.wire.Uplink.Answer;
 class BatteryTest {
 
     private static final long DAY_US = 86_400_000;
-    private static final Hints SAFETY = new Hints(true, 1, 300);
+    private static final Hints SAFETY = new Hints(true, 1, 0);
 
     private final Rig rig = Rig.joined();
 
@@ -39,11 +39,11 @@ class BatteryTest {
     @Test
     void aDeviceTellsItsLevelOnlyOnceItIsADayAheadOfItsAllowance() {
         spendSeconds(80);
-        rig.tell(new Downlink.Ping(ME, 1));
+        rig.tell(new Downlink.Ping(ME));
         assertThat(rig.all(Uplink.Spending.class)).isEmpty();
 
         spendSeconds(50);
-        rig.tell(new Downlink.Ping(ME, 1));
+        rig.tell(new Downlink.Ping(ME));
         assertThat(rig.last(Uplink.Spending.class).level()).as("130 s of 86.4").isBetween(1490, 1510);
         assertThat(rig.last(Uplink.Spending.class).percent())
                 .as("130 s in an hour")
@@ -52,7 +52,7 @@ class BatteryTest {
         rig.board.runMs(3_600_000);
         spendSeconds(1);
         rig.logAll();
-        rig.tell(new Downlink.Ping(ME, 1));
+        rig.tell(new Downlink.Ping(ME));
         assertThat(rig.last(Uplink.Spending.class).level()).isBetween(1320, 1360);
     }
 
@@ -63,7 +63,7 @@ class BatteryTest {
             rig.board.cutPower();
         }
         spendSeconds(1);
-        rig.tell(new Downlink.Ping(ME, 1));
+        rig.tell(new Downlink.Ping(ME));
         assertThat(rig.last(Uplink.Spending.class).level()).isBetween(1200, 1520);
     }
 
@@ -83,7 +83,7 @@ class BatteryTest {
         for (int call = 0; call < 36_000; call++) {
             rig.board.call();
             rig.board.runMs(80);
-            rig.tell(new Downlink.Ping(ME, 1));
+            rig.tell(new Downlink.Ping(ME));
         }
         assertThat(rig.board.awakeUs - rig.board.log.unavoidableUs).isBetween(2 * DAY_US, 3 * DAY_US);
         assertThat(rig.board.log.unavoidableUs).isLessThan(DAY_US / 24);
@@ -113,7 +113,7 @@ class BatteryTest {
         rig.board.runMs(3_000);
         for (int call = 0; call < 20; call++) {
             assertThat(isWokenByACall()).as("call %d", call).isTrue();
-            rig.tell(new Downlink.Linger(ME, 0));
+            rig.tell(new Downlink.Rest(ME));
         }
     }
 
@@ -150,7 +150,7 @@ class BatteryTest {
 
     private void spendSeconds(int seconds) {
         for (int second = 0; second < seconds; second++) {
-            rig.tell(new Downlink.Linger(ME, 1000));
+            rig.tell(new Downlink.Attend(ME, 1000, 100, 100, true));
             rig.board.runMs(980);
         }
     }

@@ -24,7 +24,6 @@ import org.rouse.wire.Drops;
 import org.rouse.wire.Fragments;
 import org.rouse.wire.Frame;
 import org.rouse.wire.Op;
-import org.rouse.wire.Uplink;
 import org.rouse.wire.Uplink.Answer;
 import org.rouse.wire.Uplink.Vote;
 
@@ -40,7 +39,7 @@ class CommitTest {
         rig.tell(commit(1));
         assertThat(rig.board.log.lines).containsExactly("lock 1", "act 1 100", "unlock 1");
         assertThat(rig.board.moves).containsExactly(Value.of(100));
-        assertThat(rig.all(Uplink.Applied.class)).hasSize(2);
+        assertThat(rig.heard).filteredOn(item -> Rig.acknowledges(item, 1)).hasSize(2);
         assertThat(rig.board.writeSizes).hasSize(2).allMatch(bytes -> bytes <= 32);
         assertThat(rig.board.listening).isFalse();
     }

@@ -31,7 +31,7 @@ class JoinTest {
     void aBlankDeviceOnlyAsksToJoin() {
         Rig rig = new Rig();
         rig.sense(PPM, 900);
-        rig.tell(prepare(1, 1, put(DAMPER, 100)), commit(1), new Downlink.Ping(ME, 1));
+        rig.tell(prepare(1, 1, put(DAMPER, 100)), commit(1), new Downlink.Ping(ME));
         rig.board.runMs(10_000);
         assertThat(rig.heard).isNotEmpty().allMatch(Uplink.Join.class::isInstance);
         assertThat(rig.board.log.lines).isEmpty();
@@ -113,7 +113,7 @@ class JoinTest {
         rig.epoch = 2;
         rig.tell(commit(1));
         rig.deliver(fromOldGateway);
-        assertThat(rig.last(Uplink.Applied.class).number()).isEqualTo(1);
+        assertThat(rig.heard).anyMatch(item -> Rig.acknowledges(item, 1));
         assertThat(rig.board.log.lines).containsExactly("lock 1", "act 1 100", "unlock 1");
     }
 
@@ -131,7 +131,7 @@ class JoinTest {
         Rig rig = Rig.joined();
         Frame old = rig.seal(new Downlink.Groups(ME, List.of(1)));
         rig.tell(new Downlink.Groups(ME, List.of(5, 6)));
-        assertThat(rig.heard).containsExactly(new Uplink.Grouped());
+        assertThat(rig.all(Uplink.Grouped.class)).hasSize(1);
         rig.board.cutPower();
         rig.deliver(old);
         assertThat(rig.board.groups).containsExactly(5, 6);

@@ -10,7 +10,7 @@ import static org.rouse.device.Rig.put;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.rouse.device.memory.LinkMemory;
+import org.rouse.wire.Brief;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Hints;
 import org.rouse.wire.Uplink;
@@ -26,50 +26,79 @@ class ListeningTest {
     }
 
     @Test
-    void aLockedDeviceAsksAndListensEachSecondThenMoreSlowlyAndNeverUnlocks() {
+    void aLockedDeviceThatNobodyAnswersGoesOnAskingWithoutListeningAndNeverUnlocks() {
         rig.tell(prepare(1, 1, put(DAMPER, 100)));
-        rig.board.runMs(1000);
+        rig.board.runMs(10_000);
         long awakeBeforeUs = rig.board.awakeUs;
         rig.forgetHistory();
-        rig.board.runMs(50_000);
-        assertThat(rig.frames).isBetween(47, 53);
-        assertThat((rig.board.awakeUs - awakeBeforeUs) / 50).isBetween(55_000L, 70_000L);
-        rig.board.runMs(90 * 60_000);
-        rig.forgetHistory();
-        rig.board.runMs(60_000);
-        assertThat(rig.frames).isBetween(10, 24);
+        rig.board.runMs(3_600_000);
+        assertThat(rig.frames).isBetween(2_300, 2_500);
+        assertThat(rig.all(Uplink.Manner.class)).hasSize(rig.frames).allMatch(Uplink.Manner::asleep);
+        assertThat(rig.board.awakeUs - awakeBeforeUs)
+                .as("a quarter of a day's allowance")
+                .isLessThan(21_600_000);
         assertThat(rig.bag()).contains("position=20");
+
+        rig.board.call();
+        assertThat(listensAt(10, 100)).containsExactly(true, true);
         rig.tell(commit(1));
         assertThat(rig.board.log.starting("act")).containsExactly("act 1 100");
     }
 
     @Test
     void hintsSetTheCopiesAndTheListening() {
-        rig.tell(hinted(new Hints(false, 3, 100)));
+        rig.tell(hinted(new Hints(false, 3, 96)));
         assertThat(rig.frames).isEqualTo(3);
-        assertThat(listensAt(0, 80, 100)).containsExactly(true, true, false);
+        assertThat(listensAt(0, 70, 100)).containsExactly(true, true, false);
+        rig.board.runMs(5_000);
+        assertThat(rig.frames).isEqualTo(3);
     }
 
     @Test
-    void aVoteIsRepeatedAsOftenAsToldOnceTheHintedListeningHasBroughtNothing() {
-        rig.tell(new Downlink.Path(ME, 1, 20, 1, 3), hinted(new Hints(false, 1, 100)));
+    void aVoteIsRepeatedAsOftenAsBriefedWhileTheDeviceListens() {
+        rig.tell(Rig.brief(false, false), hinted(Hints.PLAIN));
         rig.board.runMs(80);
         assertThat(rig.frames).isEqualTo(1);
-        rig.board.runMs(600);
+        rig.board.runMs(300);
         assertThat(rig.frames).isEqualTo(4);
+        assertThat(rig.all(Uplink.Manner.class)).isEmpty();
+        assertThat(listensAt(0, 60)).containsExactly(true, false);
+    }
+
+    @Test
+    void aDeviceAnswersInTheTurnThatItIsGiven() {
+        rig.tell(new Downlink.Turn(ME, 10), hinted(Hints.PLAIN));
+        assertThat(rig.frames).isZero();
+        rig.board.runMs(20);
+        assertThat(rig.frames).isEqualTo(1);
+    }
+
+    @Test
+    void aReporterSleepsUntilItsOutcomeCouldComeAndTakesACallForItsReceipt() {
+        rig.tell(Rig.brief(true, false));
+        rig.sense(Rig.PPM, 1200);
+        rig.board.call();
+        assertThat(listensAt(5, 30, 45)).containsExactly(false, false, true);
+        assertThat(rig.frames).isEqualTo(1);
     }
 
     @Test
     void aLazyAcknowledgementRidesOnTheNextVoteOrGoesAloneLater() {
         rig.tell(prepare(1, 1, put(DAMPER, 1)));
-        rig.tell(new Downlink.Commit(ME, 1, true));
+        rig.tell(new Downlink.Commit(ME, 1, Downlink.Ack.LAZY, null));
         rig.tell(prepare(2, 1, put(DAMPER, 2)));
-        rig.tell(new Downlink.Commit(ME, 2, true));
+        rig.tell(new Downlink.Commit(ME, 2, Downlink.Ack.LAZY, null));
         assertThat(rig.frames).isEqualTo(2);
-        assertThat(rig.all(Uplink.Applied.class)).containsExactly(new Uplink.Applied(1));
+        assertThat(rig.last(Uplink.Over.class).through()).isEqualTo(1);
         rig.board.runMs(1500);
         assertThat(rig.frames).isEqualTo(3);
-        assertThat(rig.last(Uplink.Applied.class).number()).isEqualTo(2);
+        assertThat(rig.last(Uplink.Over.class).through()).isEqualTo(2);
+    }
+
+    @Test
+    void aPartAboveOneThatIsStillOpenIsAcknowledgedByItsOwnNumber() {
+        rig.tell(prepare(2, 1, put(DAMPER, 2)), commit(2));
+        assertThat(rig.heard).contains(new Uplink.Applied(2)).noneMatch(item -> Rig.acknowledges(item, 1));
     }
 
     @Test
@@ -84,8 +113,10 @@ class ListeningTest {
     @Test
     void aPingIsAnsweredWithTheNextWindowAndNoWrite() {
         rig.board.windowUs = rig.board.nowUs + 4_321_000;
-        rig.tell(new Downlink.Ping(ME, 5));
-        assertThat(rig.heard).containsOnly(new Uplink.Pong(5, 4321, 0, false)).hasSize(LinkMemory.UNKNOWN_PATH.hops());
+        rig.tell(new Downlink.Ping(ME));
+        assertThat(rig.all(Uplink.Pong.class))
+                .containsOnly(new Uplink.Pong(4321, 0, false))
+                .hasSize(Brief.NONE.hops());
         assertThat(rig.board.writeSizes).isEmpty();
     }
 

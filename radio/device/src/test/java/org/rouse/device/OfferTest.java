@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.rouse.device.Rig.BADGE;
 import static org.rouse.device.Rig.DAMPER;
-import static org.rouse.device.Rig.ME;
 import static org.rouse.device.Rig.PPM;
 import static org.rouse.device.Rig.commit;
 import static org.rouse.device.Rig.prepare;
@@ -13,7 +12,6 @@ import static org.rouse.device.Rig.release;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.rouse.wire.Downlink;
 import org.rouse.wire.OfferClock;
 import org.rouse.wire.Uplink.Answer;
 import org.rouse.wire.Uplink.Vote;
@@ -23,7 +21,7 @@ class OfferTest {
 
     @BeforeEach
     void invite() {
-        rig.tell(new Downlink.Path(ME, 1, 10, 1, 3, OfferClock.at(0) + 1, false));
+        rig.tell(Rig.brief(true, false));
         rig.forgetHistory();
     }
 
@@ -57,7 +55,7 @@ class OfferTest {
     @Test
     void anOfferStandsWhenTheInvitationEnds() {
         rig.sense(PPM, 1200);
-        rig.tell(new Downlink.Path(ME, 1, 10, 1, 3));
+        rig.tell(Rig.brief(false, false));
         rig.forgetHistory();
         rig.board.runMs(1_000);
 

@@ -191,7 +191,8 @@ class PowerCutTest {
                     new Op.Put(NOTE, note),
                     new Op.Get(NOTE, note));
             tellUntil(rig, part, item -> item instanceof Vote vote && vote.answer() == Answer.OK);
-            tellUntil(rig, commit(number), new Uplink.Applied(number)::equals);
+            long committed = number;
+            tellUntil(rig, commit(number), item -> Rig.acknowledges(item, committed));
         }
     }
 

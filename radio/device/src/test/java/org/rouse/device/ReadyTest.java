@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Cover;
 import org.rouse.wire.Downlink;
-import org.rouse.wire.OfferClock;
 import org.rouse.wire.Op;
 import org.rouse.wire.Uplink;
 import org.rouse.wire.Uplink.Answer;
@@ -32,7 +31,7 @@ class ReadyTest {
     void sense() {
         rig.sense(PPM, 1200);
         rig.logAll();
-        rig.tell(new Downlink.Path(ME, 1, 10, 1, 3, OfferClock.at(0) + 1, true));
+        rig.tell(Rig.brief(true, true));
     }
 
     @Test
@@ -145,7 +144,8 @@ class ReadyTest {
     @Test
     void aCallOnTheHeelsOfAnOutcomeIsNotAnswered() {
         rig.tell(prepare(1, 1, put(DAMPER, 20)));
-        rig.tell(release(1));
+        rig.board.firmware().received(rig.seal(release(1)));
+        rig.board.runMs(10);
         rig.forgetHistory();
         rig.board.call();
         rig.board.runMs(20);
@@ -172,6 +172,6 @@ class ReadyTest {
     }
 
     private static Downlink commitOf(long position) {
-        return new Downlink.Commit(ME, 2, false, Value.of(position));
+        return new Downlink.Commit(ME, 2, Downlink.Ack.NOW, Value.of(position));
     }
 }

@@ -12,14 +12,18 @@ import org.rouse.tuples.Condition;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Relation;
 import org.rouse.tuples.Value;
+import org.rouse.wire.Brief;
 import org.rouse.wire.CellSecret;
+import org.rouse.wire.Cover;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.DownlinkPacker;
 import org.rouse.wire.Fragments;
 import org.rouse.wire.Frame;
 import org.rouse.wire.GatewayLink;
 import org.rouse.wire.Hints;
+import org.rouse.wire.OfferClock;
 import org.rouse.wire.Op;
+import org.rouse.wire.ShortUplink;
 import org.rouse.wire.Uplink;
 
 /** One device with a point of each role, and a gateway that a test speaks for. It fails if a nonce is used twice. */
@@ -57,16 +61,22 @@ final class Rig {
     int incarnation;
     int frames;
 
+    private long newestSample;
+    private long newestNumber;
     private final Set<Long> counters = new HashSet<>();
 
     Rig() {
         board.outputs.put(DAMPER, Value.of(20));
         board.air = frame -> {
-            GatewayLink.Received received = link.open(frame).orElseThrow();
+            GatewayLink.Received received = link.open(frame, new RightGuess()).orElseThrow();
             assertThat(received.incarnation() == 0 || counters.add(frame.counter()))
                     .as("a fresh nonce")
                     .isTrue();
             heard.addAll(received.items());
+            for (Uplink item : received.items()) {
+                newestSample = item instanceof Uplink.Sample sample ? sample.number() : newestSample;
+                newestNumber = item instanceof Uplink.Vote vote ? vote.number() : newestNumber;
+            }
             frames++;
         };
     }
@@ -96,7 +106,15 @@ final class Rig {
     }
 
     static Downlink commit(long number) {
-        return new Downlink.Commit(ME, number, false);
+        return new Downlink.Commit(ME, number, Downlink.Ack.NOW, null);
+    }
+
+    /** For one hop, with three asks 100 ms apart. */
+    static Downlink brief(boolean offers, boolean answersCalls) {
+        return new Downlink.Briefing(
+                ME,
+                OfferClock.at(0),
+                new Brief(1, offers, answersCalls, false, 1, 1, 3, 0, 0, 3, 26, 14, 4, 60, 100, 100, 10, 1_500));
     }
 
     static Downlink release(long number) {
@@ -164,6 +182,12 @@ final class Rig {
         return heard.stream().filter(kind::isInstance).map(kind::cast).toList();
     }
 
+    /** Whether a frame has said that this part is applied. */
+    static boolean acknowledges(Uplink item, long number) {
+        return item.equals(new Uplink.Applied(number))
+                || (item instanceof Uplink.Over over && over.through() >= number);
+    }
+
     <T> T last(Class<T> kind) {
         List<T> all = all(kind);
         return all.get(all.size() - 1);
@@ -175,5 +199,27 @@ final class Rig {
                 .map(entry -> entry.tuple().get(0).toString().replace("\"", "") + "="
                         + entry.tuple().get(1))
                 .toList();
+    }
+
+    private final class RightGuess implements ShortUplink.Guess {
+        @Override
+        public long nextNumber() {
+            return newestNumber + 1;
+        }
+
+        @Override
+        public long newestSample() {
+            return newestSample;
+        }
+
+        @Override
+        public int clock() {
+            return OfferClock.at(board.nowUs);
+        }
+
+        @Override
+        public Cover cover(int point) {
+            return new Cover.Range(point, BigDecimal.ZERO, BigDecimal.valueOf(100));
+        }
     }
 }

@@ -17,9 +17,11 @@ import org.rouse.device.memory.Backlog;
 import org.rouse.device.memory.Room;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Value;
+import org.rouse.wire.Brief;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Hints;
 import org.rouse.wire.Op;
+import org.rouse.wire.Uplink;
 import org.rouse.wire.Uplink.Answer;
 import org.rouse.wire.Uplink.Sample;
 import org.rouse.wire.Uplink.Vote;
@@ -39,7 +41,8 @@ class SamplesTest {
 
     @Test
     void aFarSensorSleepsUntilAnAnswerCanComeButNotAfterARepeat() {
-        rig.tell(new Downlink.Path(ME, 3, 49, 1, 3));
+        rig.tell(new Downlink.Briefing(
+                ME, 0, new Brief(3, false, false, false, 1, 1, 3, 0, 5, 10, 30, 14, 4, 60, 200, 200, 10, 1_500)));
         rig.board.sample(PPM, Value.of(600));
         rig.board.runMs(8);
         assertThat(rig.frames).isOne();
@@ -61,7 +64,9 @@ class SamplesTest {
         assertThat(rig.heard)
                 .containsExactly(
                         new Sample(3, Sample.Kind.READING, PPM, Value.of(500), false, 0),
-                        new Vote(1, Answer.WITHDRAWN, 0, 2));
+                        new Vote(1, Answer.WITHDRAWN, 0, 2),
+                        new Uplink.Over(0),
+                        new Uplink.Manner(false, true));
         rig.sense(PPM, 1400);
         assertThat(rig.ask(prepare(2, 1, highPpm()))).isEqualTo(Answer.RETRY);
         rig.board.cutPower();
@@ -181,7 +186,7 @@ class SamplesTest {
     @Test
     void aReportIsRepeatedUntilItIsLogged() {
         rig.sense(PPM, 600);
-        rig.board.runMs(20);
+        rig.board.runMs(Brief.NONE.receiptMs());
         assertThat(rig.frames).isEqualTo(2);
         rig.logAll();
         rig.board.runMs(60_000);

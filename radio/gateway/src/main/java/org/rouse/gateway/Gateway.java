@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.rouse.gateway.cell.Cell;
 import org.rouse.gateway.scheduler.Scheduler;
+import org.rouse.gateway.scheduler.Tuning;
 import org.rouse.gateway.shards.Directory;
 import org.rouse.gateway.shards.Session;
 import org.rouse.gateway.textbook.Textbook;
@@ -30,6 +31,7 @@ public final class Gateway {
     private final Transport transport;
     private final RandomGenerator random;
     private final Protocol protocol;
+    private final Tuning tuning;
     private final Directory directory;
     private final Map<String, Attached> cells = new TreeMap<>();
     private long droppedMessages;
@@ -43,6 +45,18 @@ public final class Gateway {
      */
     public Gateway(
             Loop loop, Transport transport, RandomGenerator random, List<String> coordinators, Protocol protocol) {
+        this(loop, transport, random, coordinators, protocol, Tuning.DEFAULT);
+    }
+
+    /** For trying another tuning. */
+    public Gateway(
+            Loop loop,
+            Transport transport,
+            RandomGenerator random,
+            List<String> coordinators,
+            Protocol protocol,
+            Tuning tuning) {
+        this.tuning = tuning;
         this.loop = loop;
         this.transport = transport;
         this.random = random;
@@ -56,7 +70,7 @@ public final class Gateway {
             throw new IllegalArgumentException("gateway " + transport.self() + " already has a radio for " + cell);
         }
         Cell attached = new Cell(cell, loop, random, radio, secret, air -> switch (protocol) {
-            case WAKE_AWARE -> new Scheduler(loop, air);
+            case WAKE_AWARE -> new Scheduler(loop, air, tuning);
             case TEXTBOOK -> new Textbook(loop, air);
         });
         cells.put(cell, new Attached(attached, new TreeMap<>()));

@@ -11,7 +11,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Link;
 import org.rouse.tuples.Value;
-import org.rouse.wire.Bytes;
 import org.rouse.wire.DeviceLink;
 import org.rouse.wire.HardwareId;
 import org.rouse.wire.Uplink;
@@ -35,9 +34,7 @@ class LyingDeviceTest {
             if (count % 100 == 0) {
                 cell.command(0, 1, count);
             }
-            for (Bytes payload : DeviceLink.pack(List.of(oddItem()))) {
-                cell.hear(link.seal(1, count, payload));
-            }
+            cell.hear(link.seal(1, count, List.of(oddItem()), false));
             cell.clock.advance(random.nextInt(20_000));
         }
         cell.runUntil(cell.command(1, 2, 1)::isApplied, 10 * SECOND);
@@ -47,8 +44,8 @@ class LyingDeviceTest {
 
     private Uplink oddItem() {
         return switch (random.nextInt(4)) {
-            case 0 -> new Uplink.Applied(odd());
-            case 1 -> new Uplink.Pong((int) odd(), small(), small(), random.nextBoolean());
+            case 0 -> random.nextBoolean() ? new Uplink.Applied(odd()) : new Uplink.Over(odd());
+            case 1 -> new Uplink.Pong(small(), small(), random.nextBoolean());
             case 2 -> new Uplink.Vote(odd(), pick(Uplink.Answer.values()), small(), odd());
             default -> {
                 Uplink.Sample.Kind kind = pick(Uplink.Sample.Kind.values());

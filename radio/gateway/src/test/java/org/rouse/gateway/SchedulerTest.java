@@ -56,28 +56,24 @@ class SchedulerTest {
     }
 
     @Test
-    void aDeviceThatMissedTheEndOfItsInvitationIsToldAgainWhenItOffers() {
+    void aDeviceThatHasLostItsBriefSaysSoAndOffersAgainOnceItIsTold() {
         Link perfect = new Link(1, 0);
-        List<TestCell.Installed> devices = new ArrayList<>(List.of(device("s", Role.EVENT, perfect, true)));
-        IntStream.range(0, 30).forEach(index -> devices.add(device("a" + index, Role.ACTUATOR, perfect, true)));
-        devices.set(0, new TestCell.Installed(devices.get(0).device(), perfect, List.of(1)));
-        TestCell cell = new TestCell(Protocol.WAKE_AWARE, 1, Settings.Radio.DEFAULT, devices);
-
+        var sensor =
+                new TestCell.Installed(device("s", Role.EVENT, perfect, true).device(), perfect, List.of(1));
+        TestCell cell = new TestCell(Protocol.WAKE_AWARE, 1, Settings.Radio.DEFAULT, List.of(sensor));
         cell.deaf.add(HardwareId.of("s"));
+        cell.fault("s", Action.KILL, true);
+        cell.fault("s", Action.KILL, false);
+        cell.clock.advance(5 * SECOND);
         raise(cell, 0);
-        cell.clock.advance(SECOND / 100);
-        cell.command(0, 30, 1);
-        cell.clock.advance(2 * SECOND);
-        cell.deaf.clear();
-        int locks = cell.lines(DeviceLine.Event.LOCK).size();
-        for (int event = 1; event < 10; event++) {
-            cell.clock.advance(5 * SECOND);
-            raise(cell, event);
-        }
+        cell.clock.advance(5 * SECOND);
+        assertThat(cell.lines(DeviceLine.Event.LOCK)).isEmpty();
 
-        assertThat(cell.lines(DeviceLine.Event.LOCK).size() - locks)
-                .as("offers")
-                .isLessThan(2);
+        cell.deaf.clear();
+        cell.clock.advance(5 * SECOND);
+        raise(cell, 1);
+        cell.clock.advance(SECOND);
+        assertThat(cell.lines(DeviceLine.Event.LOCK)).hasSize(1);
     }
 
     @Test
@@ -112,7 +108,7 @@ class SchedulerTest {
     }
 
     @Test
-    void aSleeperThatConfirmsItsReleaseIsNotCalledAgain() {
+    void aSleeperOnAGoodPathIsCalledAboutOnceForItsRelease() {
         TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 30, new Link(1, 0));
         Transaction wide = cell.command(0, 30, 1);
         wide.held = true;

@@ -29,40 +29,44 @@ public final class DeviceLink {
         this.downlink = new FrameCipher(keys.cell());
     }
 
-    /** For frames that any radio can carry. */
-    public static List<Bytes> pack(List<Uplink> items) {
-        return pack(items, Frame.LEAST_PAYLOAD_LIMIT_BYTES);
-    }
-
-    /** Packs the items, in order, into as few payloads as will hold them. */
-    public static List<Bytes> pack(List<Uplink> items, int payloadLimitBytes) {
-        List<Bytes> payloads = new ArrayList<>();
+    /** Shares the items, in order, among as few frames as will hold them. */
+    public static List<List<Uplink>> pack(List<Uplink> items, int payloadLimitBytes) {
+        List<List<Uplink>> frames = new ArrayList<>(1);
         ByteWriter out = new ByteWriter();
         UplinkCodec codec = new UplinkCodec();
-        for (Uplink item : items) {
-            int sizeBefore = out.size();
-            codec.write(out, item);
+        int first = 0;
+        for (int index = 0; index < items.size(); index++) {
+            codec.write(out, items.get(index));
             if (out.size() > payloadLimitBytes) {
-                out.truncate(sizeBefore);
-                payloads.add(new Bytes(out.toArray()));
+                frames.add(items.subList(first, index));
+                first = index;
                 out = new ByteWriter();
                 codec = new UplinkCodec();
-                codec.write(out, item);
+                codec.write(out, items.get(index));
             }
         }
-        if (out.size() > 0) {
-            payloads.add(new Bytes(out.toArray()));
+        if (first < items.size()) {
+            frames.add(items.subList(first, items.size()));
         }
-        return payloads;
+        return frames;
     }
 
-    /** The caller never uses a count twice in an incarnation. */
-    public Frame seal(int incarnation, long count, Bytes payload) {
+    /**
+     * The caller never uses a count twice in an incarnation.
+     *
+     * @param abbreviates whether to use a {@link ShortUplink short form}, if the items have one
+     */
+    public Frame seal(int incarnation, long count, List<Uplink> items, boolean abbreviates) {
         if (incarnation < 1 || incarnation > MAX_INCARNATION || count < 0 || count > MAX_COUNT) {
             throw new IllegalArgumentException("frame " + count + " of incarnation " + incarnation + " has no counter");
         }
         long counter = (long) incarnation << COUNT_BITS | count;
-        return uplink.seal(Nonces.uplink(counter), hardwareId, counter, new byte[0], payload.toArray());
+        byte[] nonce = Nonces.uplink(Nonces.VERSION, counter);
+        byte[] whole = UplinkCodec.payload(items);
+        Optional<byte[]> brief = abbreviates ? ShortUplink.abbreviate(items) : Optional.empty();
+        return brief.isPresent()
+                ? uplink.seal(nonce, hardwareId, counter, FrameCipher.NOTHING, brief.get(), whole)
+                : uplink.seal(nonce, hardwareId, counter, FrameCipher.NOTHING, whole, FrameCipher.NOTHING);
     }
 
     /** The caller never uses a count twice with one nonce. */
@@ -73,15 +77,25 @@ public final class DeviceLink {
         if (nameplate != null) {
             ValueCodec.write(plain, nameplate);
         }
-        return uplink.seal(Nonces.join(join.nonce(), count), hardwareId, count, clear, plain.toArray());
+        return uplink.seal(
+                Nonces.join(Nonces.VERSION, join.nonce(), count),
+                hardwareId,
+                count,
+                clear,
+                plain.toArray(),
+                FrameCipher.NOTHING);
     }
 
     /** Nothing if the frame is forged, repeated, from an earlier epoch or malformed. */
     public Optional<Received> open(Frame frame) {
         long sentUnder = frame.source();
-        Optional<byte[]> plain = downlink.open(Nonces.downlink(sentUnder, frame.counter()), frame, 0);
+        Optional<byte[]> plain = open(Nonces.VERSION, frame);
         if (plain.isEmpty() || sentUnder <= 0 || sentUnder > Integer.MAX_VALUE) {
-            return drops.dropped(Cause.FORGED);
+            return drops.dropped(
+                    Nonces.NEIGHBOURS.stream()
+                                    .anyMatch(other -> open(other, frame).isPresent())
+                            ? Cause.OTHER_VERSION
+                            : Cause.FORGED);
         }
         if (sentUnder > epoch) {
             epoch = sentUnder;
@@ -99,5 +113,9 @@ public final class DeviceLink {
 
     public Drops drops() {
         return drops;
+    }
+
+    private Optional<byte[]> open(int version, Frame frame) {
+        return downlink.open(Nonces.downlink(version, frame.source(), frame.counter()), frame, 0, FrameCipher.NOTHING);
     }
 }

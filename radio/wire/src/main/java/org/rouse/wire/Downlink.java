@@ -12,6 +12,11 @@ public sealed interface Downlink {
     /** The device's address in its cell. */
     int device();
 
+    /** The part number that it spells out, or zero. */
+    default long namedNumber() {
+        return 0;
+    }
+
     /** In place of an address, in an {@link Attend} alone: every device that the frame is sent to. */
     int EVERYONE = 0;
 
@@ -30,18 +35,38 @@ public sealed interface Downlink {
             floor = Math.min(floor, number);
             ops = List.copyOf(ops);
         }
+
+        @Override
+        public long namedNumber() {
+            return number;
+        }
+    }
+
+    /** When a commit is acknowledged, unless a frame that goes anyway carries that sooner. */
+    enum Ack {
+        NOW,
+        /** Once the other devices of its transaction have had time to hear theirs. */
+        SOON,
+        /** Within the time that the {@link Brief} gives. */
+        LAZY;
+
+        static final List<Ack> BY_CODE = List.of(NOW, SOON, LAZY);
+
+        int code() {
+            return BY_CODE.indexOf(this);
+        }
     }
 
     /**
      * Apply a locked part. A number that is finished is acknowledged again.
      *
-     * @param lazy the acknowledgement rides on the device's next frame, or goes alone as {@link Pacing} says
      * @param value what the part puts, for a device that may only have said that it is {@link Uplink.Answer#READY}
      */
     record Commit(
-            int device, long number, boolean lazy, @Nullable Value value) implements Downlink {
-        public Commit(int device, long number, boolean lazy) {
-            this(device, number, lazy, null);
+            int device, long number, Ack ack, @Nullable Value value) implements Downlink {
+        @Override
+        public long namedNumber() {
+            return number;
         }
     }
 
@@ -54,16 +79,52 @@ public sealed interface Downlink {
         public Release(int device, long number) {
             this(device, number, false);
         }
+
+        @Override
+        public long namedNumber() {
+            return number;
+        }
+    }
+
+    /**
+     * A lazy commit or a release of a lock that the device holds, named as {@link ShortNumbers} allows.
+     *
+     * @param logged as in {@link Logged}, or zero
+     */
+    record ShortOutcome(
+            int device,
+            int lowBits,
+            boolean commits,
+            @Nullable Value value,
+            long logged) implements Downlink {
+        public static ShortOutcome of(int device, long number, boolean commits, @Nullable Value value, long logged) {
+            return new ShortOutcome(device, (int) (number % ShortNumbers.MODULUS), commits, value, logged);
+        }
     }
 
     /** Every part with a lower number is aborted, released, or committed and applied. */
-    record Floor(int device, long floor) implements Downlink {}
+    record Floor(int device, long floor) implements Downlink {
+        @Override
+        public long namedNumber() {
+            return floor;
+        }
+    }
 
     /** The log has every sample of this incarnation up to this number. The device stops listening for it. */
     record Logged(int device, int incarnation, long sample) implements Downlink {}
 
-    /** Keep listening for this long, at most 2 s. Zero sends the device to sleep. */
-    record Linger(int device, int ms) implements Downlink {}
+    /** The gateway has the device's votes, and their outcomes are far off: sleep until called. */
+    record Rest(int device) implements Downlink {}
+
+    /** Answers to this frame wait this many steps, so that the devices that it asks speak in turn. */
+    record Turn(int device, int steps) implements Downlink {
+        public static final int STEP_US = 3_000;
+        public static final int MOST_STEPS = 15;
+
+        public Turn {
+            steps = Math.max(0, Math.min(steps, MOST_STEPS));
+        }
+    }
 
     /**
      * For {@code forMs}, at most a minute, listen for {@code listenMs} at every multiple of {@code periodMs} after each
@@ -73,33 +134,10 @@ public sealed interface Downlink {
     record Attend(int device, int forMs, int periodMs, int listenMs, boolean safety) implements Downlink {}
 
     /** Answer with a {@link Uplink.Pong}, and with any unlogged samples, votes and waiting acknowledgements. */
-    record Ping(int device, int token) implements Downlink {}
+    record Ping(int device) implements Downlink {}
 
-    /**
-     * What the gateway has measured of the device's path, from which the device sets its retry timers.
-     *
-     * @param lossPercent over the whole path, one way
-     * @param reportCopies how many times a new report, or the confirmation of a release, is sent at once, from 1 to 4.
-     *     The first repeats of a report have one fewer.
-     * @param voteRetries how often a vote is repeated in quick succession when the hinted listening has brought no
-     *     outcome, at most 3
-     * @param clock one more than the gateway's {@link OfferClock}, which invites offers; or zero
-     * @param answersCalls with a clock, invites the device to answer wake calls with {@link Uplink.Answer#READY}
-     */
-    record Path(
-            int device, int hops, int lossPercent, int reportCopies, int voteRetries, int clock, boolean answersCalls)
-            implements Downlink {
-        public Path(int device, int hops, int lossPercent, int reportCopies, int voteRetries) {
-            this(device, hops, lossPercent, reportCopies, voteRetries, 0, false);
-        }
-
-        public Path {
-            hops = Math.max(1, Math.min(hops, 16));
-            lossPercent = Math.max(0, Math.min(lossPercent, 100));
-            reportCopies = Math.max(1, Math.min(reportCopies, Hints.MAX_COPIES));
-            voteRetries = Math.max(0, Math.min(voteRetries, 3));
-        }
-    }
+    /** A new brief, with the gateway's {@link OfferClock}. */
+    record Briefing(int device, int clock, Brief brief) implements Downlink {}
 
     /** The device's wake groups, at most four. It answers {@link Uplink.Grouped}. */
     record Groups(int device, List<Integer> groups) implements Downlink {

@@ -1,31 +1,31 @@
 package org.rouse.wire;
 
 import static org.rouse.wire.DownlinkKind.ATTEND;
-import static org.rouse.wire.DownlinkKind.ATTEND_SAFETY;
+import static org.rouse.wire.DownlinkKind.ATTEND_FOR_SAFETY;
+import static org.rouse.wire.DownlinkKind.BRIEFING;
 import static org.rouse.wire.DownlinkKind.CHALLENGE;
-import static org.rouse.wire.DownlinkKind.CHALLENGE_WAIT;
 import static org.rouse.wire.DownlinkKind.COMMIT;
-import static org.rouse.wire.DownlinkKind.COMMIT_LAZY;
 import static org.rouse.wire.DownlinkKind.COMMIT_VALUE;
 import static org.rouse.wire.DownlinkKind.FLOOR;
 import static org.rouse.wire.DownlinkKind.FRAGMENT;
 import static org.rouse.wire.DownlinkKind.GROUPS;
-import static org.rouse.wire.DownlinkKind.HINT_COPIES_SHIFT;
-import static org.rouse.wire.DownlinkKind.HINT_SAFETY;
-import static org.rouse.wire.DownlinkKind.LINGER;
 import static org.rouse.wire.DownlinkKind.LOGGED;
 import static org.rouse.wire.DownlinkKind.NEW_DEVICE;
-import static org.rouse.wire.DownlinkKind.PATH;
-import static org.rouse.wire.DownlinkKind.PATH_ANSWERS_CALLS;
-import static org.rouse.wire.DownlinkKind.PATH_CLOCK;
 import static org.rouse.wire.DownlinkKind.PING;
 import static org.rouse.wire.DownlinkKind.PREPARE;
 import static org.rouse.wire.DownlinkKind.PREPARE_ASK;
 import static org.rouse.wire.DownlinkKind.PREPARE_FLOOR;
 import static org.rouse.wire.DownlinkKind.PREPARE_HINTS;
+import static org.rouse.wire.DownlinkKind.PREPARE_SAME_OPS;
 import static org.rouse.wire.DownlinkKind.REJOIN;
 import static org.rouse.wire.DownlinkKind.RELEASE;
 import static org.rouse.wire.DownlinkKind.RELEASE_CONFIRMED;
+import static org.rouse.wire.DownlinkKind.REST;
+import static org.rouse.wire.DownlinkKind.SHORT;
+import static org.rouse.wire.DownlinkKind.SHORT_COMMITS;
+import static org.rouse.wire.DownlinkKind.SHORT_LOGGED;
+import static org.rouse.wire.DownlinkKind.SHORT_VALUE;
+import static org.rouse.wire.DownlinkKind.TURN;
 import static org.rouse.wire.DownlinkKind.WELCOME;
 
 import java.util.ArrayList;
@@ -41,6 +41,7 @@ public final class DownlinkPacker {
     private int device = -1;
     private long number = -1;
     private Hints hints = Hints.PLAIN;
+    private List<Op> ops = List.of();
 
     /** For a frame that any radio can carry. */
     public DownlinkPacker() {
@@ -57,6 +58,7 @@ public final class DownlinkPacker {
         int deviceBefore = device;
         long numberBefore = number;
         Hints hintsBefore = hints;
+        List<Op> opsBefore = ops;
         write(item);
         if (out.size() <= capacityBytes) {
             items.add(item);
@@ -66,6 +68,7 @@ public final class DownlinkPacker {
         device = deviceBefore;
         number = numberBefore;
         hints = hintsBefore;
+        ops = opsBefore;
         return false;
     }
 
@@ -90,28 +93,27 @@ public final class DownlinkPacker {
             writePrepare(prepare);
         } else if (item instanceof Downlink.Commit commit) {
             writeCommit(commit);
+        } else if (item instanceof Downlink.ShortOutcome outcome) {
+            writeShort(outcome);
         } else if (item instanceof Downlink.Release release) {
-            numbered(RELEASE | (release.confirmed() ? RELEASE_CONFIRMED : 0), item, release.number());
+            numbered(release.confirmed() ? RELEASE_CONFIRMED : RELEASE, item, release.number());
         } else if (item instanceof Downlink.Floor floor) {
             numbered(FLOOR, item, floor.floor());
         } else if (item instanceof Downlink.Logged logged) {
             head(LOGGED, item).varint(logged.incarnation()).varint(logged.sample());
-        } else if (item instanceof Downlink.Linger linger) {
-            head(LINGER, item).varint(linger.ms());
+        } else if (item instanceof Downlink.Rest) {
+            head(REST, item);
+        } else if (item instanceof Downlink.Turn turn) {
+            head(TURN | turn.steps(), item);
         } else if (item instanceof Downlink.Attend attend) {
-            head(ATTEND | (attend.safety() ? ATTEND_SAFETY : 0), item)
+            head(attend.safety() ? ATTEND_FOR_SAFETY : ATTEND, item)
                     .varint(attend.forMs())
                     .varint(attend.periodMs())
                     .varint(attend.listenMs());
-        } else if (item instanceof Downlink.Ping ping) {
-            head(PING, item).varint(Integer.toUnsignedLong(ping.token()));
-        } else if (item instanceof Downlink.Path path) {
-            head(PATH | (path.clock() != 0 ? PATH_CLOCK : 0) | (path.answersCalls() ? PATH_ANSWERS_CALLS : 0), item)
-                    .u8((path.hops() - 1) << 4 | (path.reportCopies() - 1) << 2 | path.voteRetries());
-            out.u8(path.lossPercent());
-            if (path.clock() != 0) {
-                out.varint(path.clock());
-            }
+        } else if (item instanceof Downlink.Ping) {
+            head(PING, item);
+        } else if (item instanceof Downlink.Briefing briefing) {
+            briefing.brief().write(head(BRIEFING, item).varint(briefing.clock()));
         } else if (item instanceof Downlink.Groups groups) {
             head(GROUPS, item);
             writeGroups(groups.groups());
@@ -135,7 +137,11 @@ public final class DownlinkPacker {
         boolean hasFloor = prepare.floor() != prepare.number();
         boolean hasAsk = prepare.ask() != 0;
         boolean hasHints = !prepare.hints().equals(hints);
-        int flags = (hasFloor ? PREPARE_FLOOR : 0) | (hasAsk ? PREPARE_ASK : 0) | (hasHints ? PREPARE_HINTS : 0);
+        boolean sameOps = prepare.ops().equals(ops);
+        int flags = (hasFloor ? PREPARE_FLOOR : 0)
+                | (hasAsk ? PREPARE_ASK : 0)
+                | (hasHints ? PREPARE_HINTS : 0)
+                | (sameOps ? PREPARE_SAME_OPS : 0);
         numbered(PREPARE | flags, prepare, prepare.number());
         if (hasFloor) {
             out.varint(prepare.number() - prepare.floor());
@@ -145,31 +151,45 @@ public final class DownlinkPacker {
         }
         if (hasHints) {
             hints = prepare.hints();
-            out.u8((hints.safety() ? HINT_SAFETY : 0)
-                    | (hints.copies() - 1) << HINT_COPIES_SHIFT
-                    | Hints.step(hints.listenMs()));
+            out.u8(hints.toByte());
         }
-        OpCodec.write(out, prepare.ops());
+        if (!sameOps) {
+            ops = prepare.ops();
+            OpCodec.write(out, ops);
+        }
     }
 
     private void writeCommit(Downlink.Commit commit) {
         Value value = commit.value();
-        numbered(
-                COMMIT | (commit.lazy() ? COMMIT_LAZY : 0) | (value != null ? COMMIT_VALUE : 0),
-                commit,
-                commit.number());
+        numbered(COMMIT | commit.ack().code() | (value != null ? COMMIT_VALUE : 0), commit, commit.number());
         if (value != null) {
             ValueCodec.write(out, value);
         }
     }
 
-    private void writeChallenge(Downlink.Challenge challenge) {
-        head(CHALLENGE | (challenge.waitMs() != 0 ? CHALLENGE_WAIT : 0), challenge)
-                .fixed(challenge.nonce(), 8)
-                .fixed(challenge.token(), 4);
-        if (challenge.waitMs() != 0) {
-            out.varint(challenge.waitMs());
+    private void writeShort(Downlink.ShortOutcome outcome) {
+        Value value = outcome.value();
+        device = outcome.device();
+        number = -1;
+        out.u8(SHORT
+                        | (outcome.commits() ? SHORT_COMMITS : 0)
+                        | (value != null ? SHORT_VALUE : 0)
+                        | (outcome.logged() != 0 ? SHORT_LOGGED : 0)
+                        | outcome.lowBits())
+                .varint(device);
+        if (value != null) {
+            ValueCodec.write(out, value);
         }
+        if (outcome.logged() != 0) {
+            out.varint(outcome.logged());
+        }
+    }
+
+    private void writeChallenge(Downlink.Challenge challenge) {
+        head(CHALLENGE, challenge)
+                .fixed(challenge.nonce(), 8)
+                .fixed(challenge.token(), 4)
+                .varint(challenge.waitMs());
     }
 
     private void writeWelcome(Downlink.Welcome welcome) {

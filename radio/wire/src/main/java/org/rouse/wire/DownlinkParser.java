@@ -1,32 +1,34 @@
 package org.rouse.wire;
 
 import static org.rouse.wire.DownlinkKind.ATTEND;
-import static org.rouse.wire.DownlinkKind.ATTEND_SAFETY;
+import static org.rouse.wire.DownlinkKind.ATTEND_FOR_SAFETY;
+import static org.rouse.wire.DownlinkKind.BRIEFING;
 import static org.rouse.wire.DownlinkKind.CHALLENGE;
-import static org.rouse.wire.DownlinkKind.CHALLENGE_WAIT;
+import static org.rouse.wire.DownlinkKind.CODE_MASK;
 import static org.rouse.wire.DownlinkKind.COMMIT;
-import static org.rouse.wire.DownlinkKind.COMMIT_LAZY;
+import static org.rouse.wire.DownlinkKind.COMMIT_ACK_MASK;
 import static org.rouse.wire.DownlinkKind.COMMIT_VALUE;
+import static org.rouse.wire.DownlinkKind.FAMILY_MASK;
 import static org.rouse.wire.DownlinkKind.FLOOR;
 import static org.rouse.wire.DownlinkKind.FRAGMENT;
 import static org.rouse.wire.DownlinkKind.GROUPS;
-import static org.rouse.wire.DownlinkKind.HINT_COPIES_SHIFT;
-import static org.rouse.wire.DownlinkKind.HINT_SAFETY;
-import static org.rouse.wire.DownlinkKind.KIND_MASK;
-import static org.rouse.wire.DownlinkKind.LINGER;
 import static org.rouse.wire.DownlinkKind.LOGGED;
 import static org.rouse.wire.DownlinkKind.NEW_DEVICE;
-import static org.rouse.wire.DownlinkKind.PATH;
-import static org.rouse.wire.DownlinkKind.PATH_ANSWERS_CALLS;
-import static org.rouse.wire.DownlinkKind.PATH_CLOCK;
 import static org.rouse.wire.DownlinkKind.PING;
 import static org.rouse.wire.DownlinkKind.PREPARE;
 import static org.rouse.wire.DownlinkKind.PREPARE_ASK;
 import static org.rouse.wire.DownlinkKind.PREPARE_FLOOR;
 import static org.rouse.wire.DownlinkKind.PREPARE_HINTS;
+import static org.rouse.wire.DownlinkKind.PREPARE_SAME_OPS;
 import static org.rouse.wire.DownlinkKind.REJOIN;
 import static org.rouse.wire.DownlinkKind.RELEASE;
 import static org.rouse.wire.DownlinkKind.RELEASE_CONFIRMED;
+import static org.rouse.wire.DownlinkKind.REST;
+import static org.rouse.wire.DownlinkKind.SHORT;
+import static org.rouse.wire.DownlinkKind.SHORT_COMMITS;
+import static org.rouse.wire.DownlinkKind.SHORT_LOGGED;
+import static org.rouse.wire.DownlinkKind.SHORT_VALUE;
+import static org.rouse.wire.DownlinkKind.TURN;
 import static org.rouse.wire.DownlinkKind.WELCOME;
 
 import java.util.ArrayList;
@@ -39,6 +41,7 @@ final class DownlinkParser {
     private int device = -1;
     private long number = -1;
     private Hints hints = Hints.PLAIN;
+    private List<Op> ops = List.of();
 
     private DownlinkParser(byte[] payload) {
         in = new ByteReader(payload);
@@ -55,43 +58,44 @@ final class DownlinkParser {
 
     private Downlink item() {
         int head = in.u8();
-        if ((head & NEW_DEVICE) != 0) {
+        if ((head & (SHORT | NEW_DEVICE)) != 0) {
             device = in.natural();
             number = -1;
         }
         in.require(device >= 0, "the first item names no device");
-        return switch (head & KIND_MASK) {
+        if ((head & SHORT) != 0) {
+            return new Downlink.ShortOutcome(
+                    device,
+                    head % ShortNumbers.MODULUS,
+                    (head & SHORT_COMMITS) != 0,
+                    (head & SHORT_VALUE) == 0 ? null : ValueCodec.read(in),
+                    (head & SHORT_LOGGED) == 0 ? 0 : in.number());
+        }
+        return switch (head & FAMILY_MASK) {
             case PREPARE -> prepare(head);
+            case TURN -> new Downlink.Turn(device, head & Downlink.Turn.MOST_STEPS);
             case COMMIT ->
                 new Downlink.Commit(
                         device,
                         number(),
-                        (head & COMMIT_LAZY) != 0,
+                        in.choice(Downlink.Ack.BY_CODE, head & COMMIT_ACK_MASK),
                         (head & COMMIT_VALUE) == 0 ? null : ValueCodec.read(in));
-            case RELEASE -> new Downlink.Release(device, number(), (head & RELEASE_CONFIRMED) != 0);
+            default -> other(head & CODE_MASK);
+        };
+    }
+
+    private Downlink other(int code) {
+        return switch (code) {
+            case RELEASE, RELEASE_CONFIRMED -> new Downlink.Release(device, number(), code == RELEASE_CONFIRMED);
             case FLOOR -> new Downlink.Floor(device, number());
             case LOGGED -> new Downlink.Logged(device, in.natural(), in.number());
-            case LINGER -> new Downlink.Linger(device, in.natural());
-            case ATTEND ->
-                new Downlink.Attend(device, in.natural(), in.natural(), in.natural(), (head & ATTEND_SAFETY) != 0);
-            case PING -> new Downlink.Ping(device, (int) in.varint());
-            case PATH -> {
-                int bits = in.u8();
-                int loss = in.u8();
-                int clock = (head & PATH_CLOCK) == 0 ? 0 : in.natural();
-                yield new Downlink.Path(
-                        device,
-                        (bits >> 4) + 1,
-                        loss,
-                        ((bits >> 2) & 3) + 1,
-                        bits & 3,
-                        clock,
-                        (head & PATH_ANSWERS_CALLS) != 0);
-            }
+            case REST -> new Downlink.Rest(device);
+            case ATTEND, ATTEND_FOR_SAFETY ->
+                new Downlink.Attend(device, in.natural(), in.natural(), in.natural(), code == ATTEND_FOR_SAFETY);
+            case PING -> new Downlink.Ping(device);
+            case BRIEFING -> new Downlink.Briefing(device, in.natural(), Brief.read(in));
             case GROUPS -> new Downlink.Groups(device, groups());
-            case CHALLENGE ->
-                new Downlink.Challenge(
-                        device, in.fixed(8), (int) in.fixed(4), (head & CHALLENGE_WAIT) == 0 ? 0 : in.natural());
+            case CHALLENGE -> new Downlink.Challenge(device, in.fixed(8), (int) in.fixed(4), in.natural());
             case WELCOME -> welcome();
             case REJOIN -> new Downlink.Rejoin(device, in.natural());
             case FRAGMENT -> fragment();
@@ -105,11 +109,13 @@ final class DownlinkParser {
         in.require(floor >= 0, "a floor is negative");
         int ask = (head & PREPARE_ASK) == 0 ? 0 : in.natural();
         if ((head & PREPARE_HINTS) != 0) {
-            int bits = in.u8();
-            hints = new Hints(
-                    (bits & HINT_SAFETY) != 0, ((bits >> HINT_COPIES_SHIFT) & 3) + 1, Hints.STEPS_MS.get(bits & 15));
+            hints = Hints.ofByte(in.u8());
         }
-        return new Downlink.Prepare(device, part, floor, ask, OpCodec.read(in), hints);
+        if ((head & PREPARE_SAME_OPS) == 0) {
+            ops = OpCodec.read(in);
+        }
+        in.require(!ops.isEmpty(), "the first prepare has no ops");
+        return new Downlink.Prepare(device, part, floor, ask, ops, hints);
     }
 
     private Downlink welcome() {

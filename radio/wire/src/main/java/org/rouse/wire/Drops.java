@@ -10,6 +10,10 @@ public final class Drops {
     public enum Cause {
         /** Its tag is wrong. */
         FORGED,
+        /** It is authentic, but of another version of the protocol. */
+        OTHER_VERSION,
+        /** It looks like a short frame, and fails its tag for what the gateway takes it to stand for. */
+        MISREAD,
         /** It was seen before, is too far behind, or is from an earlier epoch. */
         REPLAYED,
         /** Its tag is right, but it makes no sense. */

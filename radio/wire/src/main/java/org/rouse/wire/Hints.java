@@ -1,35 +1,32 @@
 package org.rouse.wire;
 
-import java.util.List;
-
 /**
- * How a device is to use its radio for one prepare. No safety rests on any of it. The time is rounded up to one of
- * sixteen steps, the longest of which is 2 s.
+ * How a device is to use its radio for one prepare. No safety rests on any of it.
  *
- * @param safety the part may overdraw the battery account
- * @param copies how many times the vote is sent, from 1 to 4
- * @param listenMs how long to listen for the outcome; after that it must be woken, or asks by itself
+ * @param safety the part is of a {@code safety} transaction
+ * @param copies how many times the vote is sent
+ * @param restsAfterMs if not zero, the outcome is far off: listen this long, and then sleep until called. It is rounded
+ *     down to a multiple of 8, and is at most 120.
  */
-public record Hints(boolean safety, int copies, int listenMs) {
-    public static final int MAX_COPIES = 4;
-    static final List<Integer> STEPS_MS =
-            List.of(0, 10, 20, 30, 45, 60, 80, 100, 130, 170, 220, 300, 450, 700, 1000, 2000);
+public record Hints(boolean safety, int copies, int restsAfterMs) {
+    private static final int STEP_MS = 8;
+    private static final int MOST_STEPS = 15;
 
-    /** One vote, and 300 ms of listening. It takes no bytes. */
-    public static final Hints PLAIN = new Hints(false, 1, 300);
+    /** One vote, and listening as the {@link Brief} says. It takes no bytes. */
+    public static final Hints PLAIN = new Hints(false, 1, 0);
 
     public Hints {
-        if (copies < 1 || copies > MAX_COPIES) {
-            throw new IllegalArgumentException("a vote has from 1 to " + MAX_COPIES + " copies, not " + copies);
+        if (copies < 1 || copies > Brief.MOST_COPIES) {
+            throw new IllegalArgumentException("a vote has from 1 to " + Brief.MOST_COPIES + " copies, not " + copies);
         }
-        listenMs = STEPS_MS.get(step(listenMs));
+        restsAfterMs = Math.max(0, Math.min(restsAfterMs / STEP_MS, MOST_STEPS)) * STEP_MS;
     }
 
-    static int step(int ms) {
-        int step = 0;
-        while (step < STEPS_MS.size() - 1 && STEPS_MS.get(step) < ms) {
-            step++;
-        }
-        return step;
+    int toByte() {
+        return (restsAfterMs / STEP_MS) << 4 | (copies - 1) << 1 | (safety ? 1 : 0);
+    }
+
+    static Hints ofByte(int bits) {
+        return new Hints((bits & 1) != 0, (bits >> 1 & 3) + 1, (bits >> 4) * STEP_MS);
     }
 }

@@ -1,28 +1,39 @@
 package org.rouse.wire;
 
+import java.util.List;
+
 /**
- * The nonce of each kind of frame. Its first byte, which is not sent, is the format's version and the kind, so a frame
+ * The nonce of each kind of frame. Its first byte, which is not sent, is the protocol's version and the kind, so a frame
  * of another version fails its tag.
  */
 final class Nonces {
-    private static final int DOWNLINK = 0x10;
-    private static final int UPLINK = 0x11;
-    private static final int JOIN = 0x12;
+    static final int VERSION = GatewayLink.VERSION;
+
+    /** The versions whose frames are told from forgeries. */
+    static final List<Integer> NEIGHBOURS = List.of(VERSION - 1, VERSION + 1);
+
+    private static final int DOWNLINK = 0;
+    private static final int UPLINK = 1;
+    private static final int JOIN = 2;
 
     private Nonces() {}
 
     /** The log issues an epoch to one boot of one gateway, which counts its frames. */
-    static byte[] downlink(long epoch, long counter) {
-        return new ByteWriter().u8(DOWNLINK).fixed(epoch, 6).fixed(counter, 6).toArray();
+    static byte[] downlink(int version, long epoch, long counter) {
+        return begin(version, DOWNLINK).fixed(epoch, 6).fixed(counter, 6).toArray();
     }
 
     /** The counter holds the incarnation, and a count that flash keeps ahead of. */
-    static byte[] uplink(long counter) {
-        return new ByteWriter().u8(UPLINK).fixed(0, 6).fixed(counter, 6).toArray();
+    static byte[] uplink(int version, long counter) {
+        return begin(version, UPLINK).fixed(0, 6).fixed(counter, 6).toArray();
     }
 
     /** A blank device has nothing to count from, so it draws 64 bits at each boot. */
-    static byte[] join(long drawn, long count) {
-        return new ByteWriter().u8(JOIN).fixed(drawn, 8).fixed(count, 4).toArray();
+    static byte[] join(int version, long drawn, long count) {
+        return begin(version, JOIN).fixed(drawn, 8).fixed(count, 4).toArray();
+    }
+
+    private static ByteWriter begin(int version, int kind) {
+        return new ByteWriter().u8(version << 4 | kind);
     }
 }

@@ -39,6 +39,11 @@ public final class OfferClock {
         return stamp != 0 && oldestMs(stamp - 1, gatewayUs) <= FRESH_MS;
     }
 
+    /** The latest reading, up to now, that has these low bits. */
+    static int latestEndingIn(int lowBits, int values, int now) {
+        return Math.floorMod(now - Math.floorMod(now - lowBits, values), TICKS);
+    }
+
     /** At most how long ago a device's copy showed this. */
     public static long oldestMs(int shown, long gatewayUs) {
         return (Math.floorMod(at(gatewayUs) - shown, TICKS) + 1) * TICK_US / 1_000 + 1;

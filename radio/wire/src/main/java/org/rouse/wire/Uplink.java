@@ -73,14 +73,29 @@ public sealed interface Uplink {
          */
         READY;
 
+        public boolean holdsLock() {
+            return this == OK || this == WITHDRAWN || isUnasked();
+        }
+
         /** Whether the device chose the number itself. */
         public boolean isUnasked() {
             return this == OFFERED || this == READY;
         }
     }
 
-    /** The committed part with this number has been applied, or its release confirmed. */
+    /** The committed part with this number has been applied. */
     record Applied(long number) implements Uplink {}
+
+    /** Every number up to this one is over at the device, so those that were committed have been applied. */
+    record Over(long through) implements Uplink {}
+
+    /**
+     * Says that the device will not listen as its gateway has told it to.
+     *
+     * @param asleep it does not listen after this frame, and must be called
+     * @param unbriefed it goes by {@link Brief#NONE}
+     */
+    record Manner(boolean asleep, boolean unbriefed) implements Uplink {}
 
     /**
      * A blank device asks to join, and listens for the answer. It asks again until it has its welcome.
@@ -95,12 +110,11 @@ public sealed interface Uplink {
     /**
      * Answers a ping or an attend.
      *
-     * @param token the ping's, or zero for an attend
      * @param windowInMs as in {@link Join}
      * @param attentiveMs for how much longer it stays attentive
      * @param spent its battery account is empty
      */
-    record Pong(int token, int windowInMs, int attentiveMs, boolean spent) implements Uplink {}
+    record Pong(int windowInMs, int attentiveMs, boolean spent) implements Uplink {}
 
     /**
      * Rides on a frame that goes anyway, while the device spends beyond its allowance. Nothing acknowledges it.

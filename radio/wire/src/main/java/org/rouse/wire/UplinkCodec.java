@@ -13,8 +13,12 @@ final class UplinkCodec {
     private static final int VOTE = 0x20;
     private static final int APPLIED = 0x40;
     private static final int PONG = 0x60;
-    private static final int GROUPED = 0x80;
-    private static final int SPENDING = 0xA0;
+    private static final int OVER = 0x41;
+    private static final int GROUPED = 0x42;
+    private static final int SPENDING = 0x43;
+    private static final int MANNER = 0x44;
+    private static final int MANNER_ASLEEP = 0x01;
+    private static final int MANNER_UNBRIEFED = 0x02;
 
     private static final int SAMPLE_BEFORE_CUT = 0x08;
     private static final int SAMPLE_POINT = 0x10;
@@ -54,6 +58,13 @@ final class UplinkCodec {
         return items;
     }
 
+    static byte[] payload(List<Uplink> items) {
+        UplinkCodec codec = new UplinkCodec();
+        ByteWriter out = new ByteWriter();
+        items.forEach(item -> codec.write(out, item));
+        return out.toArray();
+    }
+
     void write(ByteWriter out, Uplink item) {
         if (item instanceof Sample taken) {
             writeSample(out, taken);
@@ -61,8 +72,12 @@ final class UplinkCodec {
             writeVote(out, vote);
         } else if (item instanceof Uplink.Applied applied) {
             number = writeFrom(out.u8(APPLIED), number, applied.number());
+        } else if (item instanceof Uplink.Over over) {
+            number = writeFrom(out.u8(OVER), number, over.through());
+        } else if (item instanceof Uplink.Manner manner) {
+            out.u8(MANNER | (manner.asleep() ? MANNER_ASLEEP : 0) | (manner.unbriefed() ? MANNER_UNBRIEFED : 0));
         } else if (item instanceof Uplink.Pong pong) {
-            out.u8(PONG | (pong.spent() ? PONG_SPENT : 0)).varint(Integer.toUnsignedLong(pong.token()));
+            out.u8(PONG | (pong.spent() ? PONG_SPENT : 0));
             out.varint(pong.windowInMs()).varint(pong.attentiveMs());
         } else if (item instanceof Uplink.Grouped) {
             out.u8(GROUPED);
@@ -107,15 +122,24 @@ final class UplinkCodec {
         return switch (head & KIND_MASK) {
             case SAMPLE -> readSample(in, head);
             case VOTE -> readVote(in, head);
-            case APPLIED -> {
-                number = readFrom(in, number);
-                yield new Uplink.Applied(number);
-            }
-            case PONG -> new Uplink.Pong((int) in.varint(), in.natural(), in.natural(), (head & PONG_SPENT) != 0);
-            case SPENDING -> new Uplink.Spending(in.natural(), in.natural());
-            case GROUPED -> new Uplink.Grouped();
-            default -> throw in.malformed("an item's kind is unknown");
+            case PONG -> new Uplink.Pong(in.natural(), in.natural(), (head & PONG_SPENT) != 0);
+            default -> readOther(in, head);
         };
+    }
+
+    private Uplink readOther(ByteReader in, int head) {
+        if (head == APPLIED || head == OVER) {
+            number = readFrom(in, number);
+            return head == OVER ? new Uplink.Over(number) : new Uplink.Applied(number);
+        }
+        if (head == GROUPED) {
+            return new Uplink.Grouped();
+        }
+        if (head == SPENDING) {
+            return new Uplink.Spending(in.natural(), in.natural());
+        }
+        in.require((head & ~(MANNER_ASLEEP | MANNER_UNBRIEFED)) == MANNER, "an item's kind is unknown");
+        return new Uplink.Manner((head & MANNER_ASLEEP) != 0, (head & MANNER_UNBRIEFED) != 0);
     }
 
     private Uplink readSample(ByteReader in, int head) {

@@ -28,7 +28,9 @@ class CodecTest {
     void uplinkItemsComeBackInOrderFromAsManyPayloadsAsTheyNeed(@ForAll long seed) {
         Items items = new Items(seed);
         List<Uplink> sent = items.some(1, 40, items::uplink);
-        List<Bytes> payloads = DeviceLink.pack(sent);
+        List<Bytes> payloads = DeviceLink.pack(sent, Frame.LEAST_PAYLOAD_LIMIT_BYTES).stream()
+                .map(share -> new Bytes(UplinkCodec.payload(share)))
+                .toList();
         assertThat(payloads).allMatch(payload -> payload.size() <= Frame.LEAST_PAYLOAD_LIMIT_BYTES);
         assertThat(payloads.stream().flatMap(payload -> UplinkCodec.parse(payload.toArray()).stream()))
                 .containsExactlyElementsOf(sent);
@@ -69,8 +71,7 @@ class CodecTest {
             DownlinkPacker packer = new DownlinkPacker();
             items.some(1, 6, items::downlink).forEach(packer::add);
             malformed += isMalformed(DownlinkParser::parse, damaged(packer.payload(), random));
-            byte[] uplink =
-                    DeviceLink.pack(items.some(1, 6, items::uplink)).get(0).toArray();
+            byte[] uplink = UplinkCodec.payload(items.some(1, 6, items::uplink));
             malformed += isMalformed(UplinkCodec::parse, damaged(uplink, random));
         }
         assertThat(malformed).as("of 200,000").isBetween(20_000, 180_000);

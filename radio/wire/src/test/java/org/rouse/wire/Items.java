@@ -25,18 +25,18 @@ final class Items {
     Downlink downlink() {
         int device = random.nextBoolean() ? 5 : natural();
         return switch (random.nextInt(18)) {
-            case 0 -> new Downlink.Commit(device, number(), random.nextBoolean());
+            case 0 -> new Downlink.Commit(device, number(), ack(), null);
             case 1 -> new Downlink.Release(device, number(), random.nextBoolean());
             case 2 -> new Downlink.Floor(device, number());
             case 3 -> new Downlink.Logged(device, natural(), number());
-            case 4 -> new Downlink.Commit(device, number(), random.nextBoolean(), value());
-            case 5 -> new Downlink.Path(device, 3, 40, 2, 3, natural(), random.nextBoolean());
-            case 6 -> new Downlink.Linger(device, natural());
+            case 4 -> new Downlink.Commit(device, number(), ack(), value());
+            case 5 -> new Downlink.Briefing(device, natural(), brief());
+            case 6 -> random.nextBoolean() ? new Downlink.Rest(device) : new Downlink.Turn(device, random.nextInt(20));
             case 7 -> new Downlink.Attend(device, natural(), natural(), natural(), natural() % 2 == 0);
-            case 8 -> new Downlink.Ping(device, random.nextInt());
+            case 8 -> new Downlink.Ping(device);
             case 9 ->
-                new Downlink.Path(
-                        device, random.nextInt(20), random.nextInt(110), random.nextInt(6), random.nextInt(5));
+                Downlink.ShortOutcome.of(
+                        device, number(), random.nextBoolean(), random.nextBoolean() ? null : value(), number());
             case 10 -> new Downlink.Groups(device, some(0, 4, random::nextInt));
             case 11 ->
                 new Downlink.Challenge(
@@ -84,9 +84,12 @@ final class Items {
                         null,
                         false,
                         number());
-            case 2 -> new Uplink.Applied(number());
-            case 3 -> new Uplink.Pong(random.nextInt(), natural(), natural(), random.nextBoolean());
-            case 4 -> new Uplink.Grouped();
+            case 2 -> random.nextBoolean() ? new Uplink.Applied(number()) : new Uplink.Over(number());
+            case 3 -> new Uplink.Pong(natural(), natural(), random.nextBoolean());
+            case 4 ->
+                random.nextBoolean()
+                        ? new Uplink.Grouped()
+                        : new Uplink.Manner(random.nextBoolean(), random.nextBoolean());
             case 5 -> new Uplink.Vote(number(), Uplink.Answer.READY, natural(), number(), cover());
             default ->
                 new Uplink.Vote(
@@ -95,6 +98,32 @@ final class Items {
                         natural(),
                         random.nextBoolean() ? 3 : number());
         };
+    }
+
+    private Downlink.Ack ack() {
+        return Downlink.Ack.BY_CODE.get(random.nextInt(3));
+    }
+
+    private Brief brief() {
+        return new Brief(
+                natural(),
+                random.nextBoolean(),
+                random.nextBoolean(),
+                random.nextBoolean(),
+                natural(),
+                natural(),
+                natural(),
+                natural(),
+                natural(),
+                natural(),
+                natural(),
+                natural(),
+                natural(),
+                natural(),
+                natural(),
+                natural(),
+                natural(),
+                natural());
     }
 
     private Cover cover() {

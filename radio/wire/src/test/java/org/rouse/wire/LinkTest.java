@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.rouse.tuples.Value;
@@ -12,8 +13,7 @@ import org.rouse.wire.Drops.Cause;
 
 class LinkTest {
     private static final CellSecret SECRET = new CellSecret(new byte[16]);
-    private static final Bytes APPLIED =
-            DeviceLink.pack(List.of(new Uplink.Applied(4))).get(0);
+    private static final List<Uplink> APPLIED = List.of(new Uplink.Applied(4));
 
     private final GatewayLink gateway = new GatewayLink(SECRET);
     private final DeviceLink device = new DeviceLink(11, SECRET.keysOf(11));
@@ -26,38 +26,39 @@ class LinkTest {
         }
         assertThat(device.open(down)).isPresent();
         for (Frame up :
-                List.of(device.seal(1, 0, APPLIED), device.sealJoin(0, new Uplink.Join(5, 6, 7, Value.of(8))))) {
+                List.of(device.seal(1, 0, APPLIED, true), device.sealJoin(0, new Uplink.Join(5, 6, 7, Value.of(8))))) {
             for (Frame changed : withEachBitFlipped(up)) {
-                assertThat(gateway.open(changed)).isEmpty();
+                assertThat(open(changed)).isEmpty();
             }
-            assertThat(gateway.open(up)).isPresent();
+            assertThat(open(up)).isPresent();
         }
     }
 
     @Test
     void oneDeviceCannotSpeakAsAnother() {
-        assertThat(gateway.open(new DeviceLink(12, SECRET.keysOf(11)).seal(1, 0, APPLIED)))
+        assertThat(open(new DeviceLink(12, SECRET.keysOf(11)).seal(1, 0, APPLIED, true)))
                 .isEmpty();
-        assertThat(gateway.drops().count(Cause.FORGED)).isEqualTo(1);
+        assertThat(gateway.drops().count(Cause.FORGED) + gateway.drops().count(Cause.MISREAD))
+                .isEqualTo(1);
     }
 
     @Test
     void aFrameIsTakenOnceAndLateOnlyWithinTheWindow() {
         List<Frame> frames = LongStream.range(0, 100)
-                .mapToObj(count -> device.seal(1, count, APPLIED))
+                .mapToObj(count -> device.seal(1, count, APPLIED, true))
                 .toList();
         assertThat(List.of(99, 99, 36, 36, 35).stream()
-                        .map(index -> gateway.open(frames.get(index)).isPresent()))
+                        .map(index -> open(frames.get(index)).isPresent()))
                 .containsExactly(true, false, true, false, false);
         assertThat(gateway.drops().count(Cause.REPLAYED)).isEqualTo(3);
     }
 
     @Test
     void aNewIncarnationCountsFromZeroAndEndsTheOldOne() {
-        assertThat(gateway.open(device.seal(1, 5000, APPLIED))).isPresent();
-        assertThat(gateway.open(device.seal(2, 0, APPLIED)).orElseThrow().incarnation())
+        assertThat(open(device.seal(1, 5000, APPLIED, true))).isPresent();
+        assertThat(open(device.seal(2, 0, APPLIED, true)).orElseThrow().incarnation())
                 .isEqualTo(2);
-        assertThat(gateway.open(device.seal(1, 5001, APPLIED))).isEmpty();
+        assertThat(open(device.seal(1, 5001, APPLIED, true))).isEmpty();
     }
 
     @Test
@@ -70,14 +71,26 @@ class LinkTest {
 
     @Test
     void anAuthenticFrameThatMakesNoSenseIsACountedDrop() {
-        assertThat(gateway.open(device.seal(1, 0, new Bytes(new byte[] {-1})))).isEmpty();
-        assertThat(gateway.open(new Frame(11, 0, 0, new byte[3]))).isEmpty();
+        assertThat(open(new FrameCipher(SECRET.uplinkKey(11))
+                        .seal(
+                                Nonces.uplink(Nonces.VERSION, 1 << 28),
+                                11,
+                                1 << 28,
+                                new byte[0],
+                                new byte[] {0x5f},
+                                new byte[0])))
+                .isEmpty();
+        assertThat(open(new Frame(11, 0, 0, new byte[3]))).isEmpty();
         assertThat(gateway.drops().count(Cause.MALFORMED)).isEqualTo(2);
+    }
+
+    private Optional<GatewayLink.Received> open(Frame frame) {
+        return gateway.open(frame, Guessing.NOTHING);
     }
 
     private Frame commit(int epoch) {
         DownlinkPacker packer = new DownlinkPacker();
-        packer.add(new Downlink.Commit(3, 4, false));
+        packer.add(new Downlink.Commit(3, 4, Downlink.Ack.NOW, null));
         return gateway.seal(epoch, packer);
     }
 

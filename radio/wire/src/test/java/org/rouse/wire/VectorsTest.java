@@ -22,6 +22,9 @@ class VectorsTest {
     private static final long NONCE = 0x0102030405060708L;
     private static final Value DAMPER_OPEN = Value.of(100);
 
+    private static final List<Uplink> READY = List.of(
+            new Uplink.Vote(300, Uplink.Answer.READY, 1001, 1, Guessing.NOTHING.cover(0)), new Uplink.Over(299));
+
     private final List<String> vectors = new ArrayList<>();
 
     @Test
@@ -47,9 +50,11 @@ class VectorsTest {
                 "D2",
                 new Downlink.Release(1, 300),
                 new Downlink.Logged(1, 1, 90),
-                new Downlink.Commit(3, 300, true),
-                new Downlink.Commit(4, 300, true, DAMPER_OPEN));
-        Hints hints = new Hints(true, 2, 60);
+                new Downlink.Commit(3, 300, Downlink.Ack.LAZY, null),
+                new Downlink.Commit(4, 300, Downlink.Ack.NOW, DAMPER_OPEN),
+                Downlink.ShortOutcome.of(5, 300, true, Value.of(80), 0),
+                Downlink.ShortOutcome.of(6, 41, false, null, 90));
+        Hints hints = new Hints(true, 2, 64);
         down(
                 "D3",
                 new Downlink.Prepare(
@@ -58,10 +63,12 @@ class VectorsTest {
         down(
                 "D4",
                 new Downlink.Floor(9, 52),
-                new Downlink.Linger(9, 40),
+                new Downlink.Turn(9, 2),
+                new Downlink.Rest(9),
                 new Downlink.Attend(9, 5000, 200, 15, false),
-                new Downlink.Ping(9, 1),
-                new Downlink.Path(9, 3, 49, 2, 1),
+                new Downlink.Ping(9),
+                new Downlink.Briefing(
+                        9, 1000, new Brief(3, true, true, false, 2, 1, 3, 0, 5, 12, 11, 14, 4, 66, 300, 300, 10, 3600)),
                 new Downlink.Groups(9, List.of(4, 5)),
                 new Downlink.Rejoin(9, 1));
         down("D5", new Downlink.Challenge(3, NONCE, 0x0a0b0c0d));
@@ -82,16 +89,9 @@ class VectorsTest {
                 "U3",
                 new Sample(92, Sample.Kind.OVERFLOW, 2, null, true, 700),
                 new Sample(93, Sample.Kind.BOOT, 0, null, false, 1),
-                new Uplink.Pong(1, 4321, 0, false),
+                new Uplink.Pong(4321, 0, false),
                 new Uplink.Grouped());
-        up(
-                "U4",
-                new Uplink.Vote(
-                        300,
-                        Uplink.Answer.READY,
-                        1001,
-                        1,
-                        new Cover.Range(0, BigDecimal.ZERO, BigDecimal.valueOf(100))));
+        up("U4", READY.toArray(Uplink[]::new));
     }
 
     private void sealedFrames() {
@@ -100,14 +100,12 @@ class VectorsTest {
         vectors.add("K1  " + HEX.formatHex(keys.cell().getEncoded()));
         vectors.add("K2  " + HEX.formatHex(keys.device().getEncoded()));
         DownlinkPacker commit = new DownlinkPacker();
-        commit.add(new Downlink.Commit(3, 300, true));
+        commit.add(new Downlink.Commit(3, 300, Downlink.Ack.LAZY, null));
         DeviceLink device = new DeviceLink(HARDWARE_ID, keys);
         frame("F1", new GatewayLink(secret).seal(7, commit));
-        frame(
-                "F2",
-                device.seal(
-                        2, 5, DeviceLink.pack(List.of(new Uplink.Applied(300))).get(0)));
+        frame("F2", device.seal(2, 5, List.of(new Uplink.Over(300)), true));
         frame("F3", device.sealJoin(1, new Uplink.Join(NONCE, 0x0a0b0c0d, 4321, null)));
+        frame("F4", device.seal(2, 6, READY, true));
     }
 
     private static Downlink prepare(int device, long number, Op op) {
@@ -121,7 +119,7 @@ class VectorsTest {
     }
 
     private void up(String name, Uplink... items) {
-        vectors.add(name + "  " + DeviceLink.pack(List.of(items)).get(0));
+        vectors.add(name + "  " + HEX.formatHex(UplinkCodec.payload(List.of(items))));
     }
 
     private void frame(String name, Frame frame) {

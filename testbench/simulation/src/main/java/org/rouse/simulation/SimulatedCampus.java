@@ -23,6 +23,7 @@ import org.rouse.coordinator.NodeSettings;
 import org.rouse.coordinator.Token;
 import org.rouse.gateway.Gateway;
 import org.rouse.gateway.Protocol;
+import org.rouse.gateway.scheduler.Tuning;
 import org.rouse.gateway.shards.Session;
 import org.rouse.hardware.Bench;
 import org.rouse.hardware.DeviceSetup;
@@ -73,6 +74,7 @@ public final class SimulatedCampus implements Cluster {
     private final byte[] campusSecret = new byte[SECRET_BYTES];
     private final CompletableFuture<Long> zeroWallUs = new CompletableFuture<>();
     private BiFunction<String, Loop, Session.Wired> equipment = (gateway, loop) -> Session.Wired.NONE;
+    private Tuning tuning = Tuning.DEFAULT;
     private BiConsumer<String, String> onFatal = (node, why) -> {
         throw new IllegalStateException(node + " stopped itself: " + why);
     };
@@ -163,7 +165,7 @@ public final class SimulatedCampus implements Cluster {
         List<String> names = List.copyOf(coordinators.keySet());
         served.forEach((name, itsCells) -> gateways.put(
                 name, new GatewayMachine(name, clock, network, itsCells, this::secret, (loop, transport) -> {
-                    Gateway gateway = new Gateway(loop, transport, random.split(), names, protocol);
+                    Gateway gateway = new Gateway(loop, transport, random.split(), names, protocol, tuning);
                     gateway.host(equipment.apply(name, loop));
                     return gateway;
                 })));
@@ -172,6 +174,11 @@ public final class SimulatedCampus implements Cluster {
     /** Gives each gateway that starts from now on, by its name and loop, something to run its wired devices. */
     void wire(BiFunction<String, Loop, Session.Wired> hosts) {
         equipment = hosts;
+    }
+
+    /** For gateways that start from now on. */
+    void tune(Tuning newTuning) {
+        tuning = newTuning;
     }
 
     /** The loop on which tests may schedule more faults. */

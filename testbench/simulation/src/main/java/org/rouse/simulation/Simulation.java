@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.rouse.gateway.Protocol;
+import org.rouse.gateway.scheduler.Tuning;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.platform.VirtualClock;
@@ -107,6 +108,14 @@ public final class Simulation {
         }
         Simulation simulation = new Simulation(scenario, protocol, economy, progress, startWallUs - leadUs);
         return simulation.play(startWallUs, atZero);
+    }
+
+    /** With other constants for the radio scheduler, on a scenario that reads no clock. */
+    public static RunRecord run(Scenario scenario, Tuning tuning) {
+        Simulation simulation =
+                new Simulation(scenario, Protocol.WAKE_AWARE, new Economy(Sizes.DEFAULT, false), progress -> {}, 0);
+        simulation.campus.tune(tuning);
+        return simulation.play(0, campus -> {});
     }
 
     private RunRecord play(long startWallUs, Consumer<SimulatedCampus> atZero) {

@@ -14,7 +14,6 @@ import org.rouse.record.Answer;
 import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.Outcome;
-import org.rouse.wire.Pacing;
 
 class ThenTest {
     private static final String FAN = "b1/ward/fan-1";
@@ -62,7 +61,7 @@ class ThenTest {
                                 .get(ward.record.transactions().size() - 1)
                                 .decidedUs()
                         - ward.commits("start").get(0).decidedUs())
-                .isLessThan(3L * Pacing.LAZY_ACK_FROM_US);
+                .isLessThan(4_050_000);
     }
 
     @Test

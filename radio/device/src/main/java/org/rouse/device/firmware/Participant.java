@@ -103,7 +103,7 @@ public final class Participant implements Firmware {
 
     @Override
     public void sent(Frame frame, boolean left) {
-        turn(link::sent);
+        turn(() -> link.sent(frame, left));
     }
 
     @Override

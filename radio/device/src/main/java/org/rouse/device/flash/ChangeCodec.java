@@ -117,13 +117,6 @@ final class ChangeCodec {
                     .varint(grouped.counter())
                     .varint(grouped.groups().size());
             grouped.groups().forEach(out::signed);
-        } else if (change instanceof Change.Tuned tuned) {
-            Downlink.Path path = tuned.path();
-            out.u8(TUNED)
-                    .u8(path.hops())
-                    .u8(path.lossPercent())
-                    .u8(path.reportCopies())
-                    .u8(path.voteRetries());
         } else if (change instanceof Change.Spent spent) {
             out.u8(SPENT).varint(spent.ms());
         } else if (change instanceof Change.Kept kept) {
@@ -177,7 +170,10 @@ final class ChangeCodec {
                 new Change.Holding(in.signed(), (Op.Hold) OpCodec.read(in).get(0));
             case RESERVED -> new Change.Reserved(in.number());
             case GROUPED -> new Change.Grouped(in.natural(), in.number(), readGroups(in));
-            case TUNED -> new Change.Tuned(new Downlink.Path(0, in.u8(), in.u8(), in.u8(), in.u8()));
+            case TUNED -> {
+                in.fixed(Integer.BYTES);
+                yield new Change.Tuned();
+            }
             case SPENT -> new Change.Spent(in.number());
             case KEPT, HELD ->
                 new Change.Kept(in.natural(), new Stored(in.signed(), ValueCodec.read(in), in.number()), kind == HELD);

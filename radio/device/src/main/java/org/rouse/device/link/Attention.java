@@ -10,11 +10,17 @@ import org.rouse.wire.Downlink;
 
 /** The listening that a gateway asks of a device beside its votes. The battery account pays for all of it. */
 final class Attention {
+    private static final long LONGEST_ATTEND_US = 60_000 * MS;
+
+    /** With much of its account spent, a device stays attentive only as long as one transaction needs. */
+    private static final long THRIFTY_ATTEND_US = 12_000 * MS;
+
+    private static final long SHORTEST_ATTEND_PERIOD_US = 20 * MS;
+
     private final Board board;
     private final Account account;
 
     private long expectUntilUs;
-    private long lingerUntilUs;
     private long attendUntilUs;
     private long periodUs = 1;
     private long listenUs;
@@ -35,18 +41,14 @@ final class Attention {
         expectUntilUs = 0;
     }
 
-    void linger(int ms) {
-        lingerUntilUs = board.uptimeUs() + Math.min(ms * MS, Timing.LONGEST_LINGER_US);
-    }
-
     void attend(Downlink.Attend attend) {
         if (forSafety && !attend.safety() && board.uptimeUs() < attendUntilUs && !account.admits(false)) {
             return;
         }
         forSafety = attend.safety();
-        long longestUs = account.isHalfFull() ? Timing.LONGEST_ATTEND_US : Timing.THRIFTY_ATTEND_US;
+        long longestUs = account.isHalfFull() ? LONGEST_ATTEND_US : THRIFTY_ATTEND_US;
         attendUntilUs = board.uptimeUs() + Math.min(attend.forMs() * MS, longestUs);
-        periodUs = Math.max(attend.periodMs() * MS, Timing.SHORTEST_ATTEND_PERIOD_US);
+        periodUs = Math.max(attend.periodMs() * MS, SHORTEST_ATTEND_PERIOD_US);
         listenUs = attend.listenMs() * MS;
         tick();
     }
@@ -64,8 +66,7 @@ final class Attention {
     boolean listens() {
         long nowUs = board.uptimeUs();
         return account.mayListen()
-                && (nowUs < Math.max(expectUntilUs, lingerUntilUs)
-                        || (nowUs < attendUntilUs && nowUs < slotUs(nowUs) + listenUs));
+                && (nowUs < expectUntilUs || (nowUs < attendUntilUs && nowUs < slotUs(nowUs) + listenUs));
     }
 
     long nextUs() {
@@ -73,8 +74,8 @@ final class Attention {
         if (!account.mayListen()) {
             return NEVER;
         }
-        if (nowUs < Math.max(expectUntilUs, lingerUntilUs)) {
-            return Math.max(expectUntilUs, lingerUntilUs);
+        if (nowUs < expectUntilUs) {
+            return expectUntilUs;
         }
         if (nowUs >= attendUntilUs) {
             return NEVER;

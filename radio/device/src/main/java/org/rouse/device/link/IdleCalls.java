@@ -12,7 +12,7 @@ import org.rouse.device.battery.Account;
  * forgiven at the allowance, so the pause stops growing where the allowance pays for the calls that still come through.
  */
 final class IdleCalls {
-    private static final long A_CALL_US = Board.WAKING_US + Timing.AFTER_CALL_US;
+    private static final long A_CALL_US = Board.WAKING_US + RadioLink.AFTER_CALL_US;
 
     /** Loss alone can keep the frames of a few calls in a row from a device. */
     private static final long UNPACED_US = 4 * A_CALL_US;

@@ -27,8 +27,12 @@ import org.rouse.wire.Uplink;
  * The nonce is drawn afresh each time the device finds itself blank, so no earlier welcome can be played to it.
  */
 final class Joiner {
+    private static final long FIRST_JITTER_US = 2 * Uptime.SECOND;
+    private static final int TRIES_WHEN_SOUGHT = 5;
+    private static final long LONGEST_PAUSE_US = 15 * Uptime.SECOND;
+
     private final Board board;
-    private final Outbox outbox;
+    private final Transmitter transmitter;
     private final DeviceLink link;
     private final long nonce;
 
@@ -40,12 +44,12 @@ final class Joiner {
     private long askAtUs;
     private long listenUntilUs;
 
-    Joiner(Board board, Outbox outbox, DeviceLink link) {
+    Joiner(Board board, Transmitter transmitter, DeviceLink link) {
         this.board = board;
-        this.outbox = outbox;
+        this.transmitter = transmitter;
         this.link = link;
         nonce = board.random();
-        askAtUs = board.uptimeUs() + Math.floorMod(board.random(), Timing.FIRST_JOIN_JITTER_US);
+        askAtUs = board.uptimeUs() + Math.floorMod(board.random(), FIRST_JITTER_US);
     }
 
     /** The address that the challenge gave, or -1. */
@@ -60,14 +64,14 @@ final class Joiner {
             tries = 0;
             queuedUs = 0;
             listenUntilUs = 0;
-            askAtUs = board.uptimeUs() + Math.min(challenge.waitMs() * Uptime.MS, Timing.LONGEST_JOIN_WAIT_US);
+            askAtUs = board.uptimeUs() + Math.min(challenge.waitMs() * Uptime.MS, Uptime.MINUTE);
         }
     }
 
     /** A gateway takes the device for joined, so there is one to hear it, and a part may be waiting. */
     void sought(int soughtAddress) {
         if (askAtUs != NEVER && (address < 0 || soughtAddress == address)) {
-            tries = Math.min(tries, Timing.JOIN_TRIES_WHEN_SOUGHT);
+            tries = Math.min(tries, TRIES_WHEN_SOUGHT);
             queuedUs = 0;
             askAtUs = Math.min(askAtUs, listenUntilUs);
         }
@@ -98,16 +102,16 @@ final class Joiner {
 
     void tick(int windowInMs) {
         long askedUs = board.uptimeUs();
-        if (askAtUs > askedUs || outbox.isSending()) {
+        if (askAtUs > askedUs || transmitter.isSending()) {
             return;
         }
         askAtUs = NEVER;
         Value nameplate = token == 0 ? null : board.provisioning().nameplate().toValue();
         List<Frame> copies = new ArrayList<>();
-        while (copies.size() < Timing.joinCopies(tries)) {
+        while (copies.size() < (tries > 0 && queuedUs < 10 * Uptime.MS ? 2 : 1)) {
             copies.add(link.sealJoin(count++, new Uplink.Join(nonce, token, windowInMs, nameplate)));
         }
-        outbox.send(copies, () -> sent((board.uptimeUs() - askedUs) / copies.size()));
+        transmitter.send(copies, this::sent);
     }
 
     boolean listens() {
@@ -115,17 +119,22 @@ final class Joiner {
     }
 
     long nextUs() {
-        return outbox.isSending() ? NEVER : Math.min(askAtUs, listens() ? listenUntilUs : NEVER);
+        return transmitter.isSending() ? NEVER : Math.min(askAtUs, listens() ? listenUntilUs : NEVER);
     }
 
-    private void sent(long tookUs) {
+    /** On an empty channel a loss is chance, and the next try comes soon. Queue after queue means that all are joining. */
+    private void sent(long queued) {
         if (askAtUs != NEVER) {
             // A challenge came while the request waited for the channel.
             return;
         }
-        listenUntilUs = board.uptimeUs() + Timing.joinListenUs(tookUs);
-        queuedUs += Timing.queuedUs(tookUs);
-        long pauseUs = Timing.joinPauseUs(++tries, queuedUs);
+        tries++;
+        // It does not know how long its path is, so it listens for longer each time.
+        listenUntilUs = board.uptimeUs()
+                + Math.min((30 + 8L * tries) * Uptime.MS, 120 * Uptime.MS)
+                + Math.min(5 * queued, 250 * Uptime.MS);
+        queuedUs = queuedUs * 3 / 4 + queued;
+        long pauseUs = Math.min(LONGEST_PAUSE_US, (40 + (long) tries * tries) * Uptime.MS + 40 * queuedUs);
         askAtUs = listenUntilUs + pauseUs / 2 + Math.floorMod(board.random(), pauseUs);
     }
 }

@@ -1,96 +1,139 @@
 package org.rouse.device.link;
 
-import java.util.ArrayDeque;
+import static org.rouse.device.Uptime.MS;
+import static org.rouse.device.Uptime.NEVER;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
 import org.rouse.device.Board;
-import org.rouse.device.Uptime;
 import org.rouse.device.flash.Journal;
 import org.rouse.device.memory.Change;
+import org.rouse.device.memory.Lock;
 import org.rouse.device.memory.Memory;
 import org.rouse.device.memory.Room;
-import org.rouse.wire.Bytes;
 import org.rouse.wire.DeviceLink;
+import org.rouse.wire.Downlink;
 import org.rouse.wire.Frame;
 import org.rouse.wire.Uplink;
 
-/** Gathers what one turn has to say into as few frames as will hold it, and sends them once flash backs them. */
+/**
+ * What a joined device has to say. Each copy is made up when its turn comes, from what is still true, and whatever is
+ * added while one waits for the channel shares the next.
+ */
 final class Outbox {
     /** One flash write covers the nonces of this many frames. */
     private static final int COUNTS_RESERVED = 1024;
-    /** Past this many waiting frames, new ones are lost as if on the air. */
-    private static final int MOST_WAITING = 24;
 
-    /** An acknowledgement costs two bytes on a frame that goes anyway, and a wake call if it is lost. */
+    /** An acknowledgement above a gap in the numbers rides on this many frames. */
     private static final int ACK_RIDES = 4;
+
+    private static final long ACK_SOON_US = 120 * MS;
 
     private final Board board;
     private final Memory memory;
     private final Journal journal;
     private final DeviceLink link;
+    private final Transmitter transmitter;
+    private final Briefing briefing;
 
-    private final List<Uplink> items = new ArrayList<>();
+    private final List<Uplink> items = new ArrayList<>(0);
+    private final TreeSet<Long> votes = new TreeSet<>();
     private final TreeMap<Long, Integer> acks = new TreeMap<>();
-    private final ArrayDeque<Runnable> waiting = new ArrayDeque<>(2);
-    private List<Runnable> whenSent = new ArrayList<>();
+    private boolean tellsOver;
+    private boolean acknowledges;
     private int copies;
-    private long acksDueUs = Uptime.NEVER;
+    private long dueUs = NEVER;
+    private long turnUs;
+    private long acksDueUs = NEVER;
     private long count;
 
-    Outbox(Board board, Memory memory, Journal journal, DeviceLink link) {
+    Outbox(Board board, Memory memory, Journal journal, DeviceLink link, Transmitter transmitter, Briefing briefing) {
         this.board = board;
         this.memory = memory;
         this.journal = journal;
         this.link = link;
+        this.transmitter = transmitter;
+        this.briefing = briefing;
         count = memory.link().reservedCount();
     }
 
+    /** What is said from now until the turn ends waits this long, and not at all if that is zero. */
+    void waitForTurn(long us) {
+        turnUs = us;
+    }
+
     void say(Uplink item, int times) {
-        if (!items.contains(item)) {
+        items.removeIf(earlier -> item instanceof Uplink.Vote vote
+                ? earlier instanceof Uplink.Vote other && other.number() == vote.number()
+                : earlier.getClass() == item.getClass());
+        if (items.size() < Room.LOCKS) {
             items.add(item);
         }
         speak(times);
     }
 
-    /** Sends a frame this turn, if only for the samples and acknowledgements that ride on it. */
-    void speak(int times) {
-        copies = Math.max(copies, times);
+    void vote(long number, int times) {
+        items.removeIf(earlier -> earlier instanceof Uplink.Vote other && other.number() == number);
+        votes.add(number);
+        speak(times);
     }
 
-    void acknowledge(long number, boolean lazy) {
-        acks.put(number, ACK_RIDES);
-        if (!lazy || acks.size() >= Room.LOCKS) {
-            speak(1);
-        } else if (acksDueUs == Uptime.NEVER) {
-            acksDueUs =
-                    board.uptimeUs() + Timing.LAZY_ACK_US + Math.floorMod(board.random(), Timing.LAZY_ACK_JITTER_US);
+    /** Whether a copy of this vote has yet to leave. */
+    boolean isSaying(long number) {
+        return votes.contains(number) && isBusy();
+    }
+
+    /** Sends a frame, if only for the samples and acknowledgements that ride on it. */
+    void speak(int times) {
+        copies = Math.max(copies, times);
+        dueUs = Math.min(dueUs, board.uptimeUs() + turnUs);
+    }
+
+    /** The copies that have not gone are needless. */
+    void dropCopies() {
+        if (items.isEmpty() && !acknowledges) {
+            finish();
         }
+    }
+
+    void acknowledge(long number, Downlink.Ack ack) {
+        acks.put(number, ACK_RIDES);
+        tellsOver = true;
+        if (ack == Downlink.Ack.NOW || acks.size() >= Room.LOCKS) {
+            acknowledges = true;
+            speak(briefing.brief().voteCopies());
+            return;
+        }
+        long mostUs = ack == Downlink.Ack.SOON ? ACK_SOON_US : briefing.brief().ackMs() * MS;
+        // Those that ask for nothing are of a crowd, whose acknowledgements need longer to pass.
+        long spreadUs = Math.max(1, briefing.brief().asks() == 0 ? mostUs * 3 / 5 : mostUs / 4);
+        acksDueUs = Math.min(acksDueUs, board.uptimeUs() + mostUs - Math.floorMod(board.random(), spreadUs));
     }
 
     /** The log has the acknowledgements below a floor. */
     void forgetAcksBelow(long floor) {
         acks.headMap(floor).clear();
-        if (acks.isEmpty()) {
-            acksDueUs = Uptime.NEVER;
-        }
+        acksDueUs = acks.isEmpty() ? NEVER : acksDueUs;
     }
 
-    /** Runs the action when this turn's last frame has left. Timers start then, since the channel may be busy. */
-    void whenSent(Runnable action) {
-        whenSent.add(action);
+    /** Whether a frame is in the radio, or is waiting for its turn. */
+    boolean isBusy() {
+        return copies > 0 || transmitter.isSending();
+    }
+
+    boolean hasCopiesLeft() {
+        return copies > 0;
+    }
+
+    boolean isDue() {
+        return nextUs() <= board.uptimeUs();
     }
 
     long nextUs() {
-        return acksDueUs;
-    }
-
-    boolean isSpeaking() {
-        return copies > 0 || acksDueUs <= board.uptimeUs();
-    }
-
-    boolean isSending() {
-        return !waiting.isEmpty();
+        return transmitter.isSending() ? NEVER : Math.min(dueUs, acksDueUs);
     }
 
     boolean isOutOfCounts() {
@@ -101,53 +144,90 @@ final class Outbox {
     void reset() {
         count = 0;
         acks.clear();
-        clear();
+        acksDueUs = NEVER;
+        tellsOver = false;
+        finish();
     }
 
-    void flush(List<Uplink.Sample> samples) {
-        List<Uplink> all = new ArrayList<>(samples);
-        all.addAll(items);
-        acks.keySet().forEach(number -> all.add(new Uplink.Applied(number)));
-        acks.replaceAll((number, rides) -> rides - 1);
-        acks.values().removeIf(rides -> rides == 0);
-        List<Bytes> payloads = DeviceLink.pack(all, board.payloadLimitBytes());
-        List<Frame> frames = new ArrayList<>();
-        for (int copy = 0; copy < Math.max(1, copies); copy++) {
-            for (Bytes payload : payloads) {
-                if (waiting.size() + frames.size() < MOST_WAITING) {
-                    frames.add(link.seal(memory.incarnation(), count++, payload));
-                }
-            }
+    /** The highest number that is over, with all below it. */
+    long overThrough() {
+        long through = memory.floor() - 1;
+        while (memory.isOver(through + 1)) {
+            through++;
+        }
+        return through;
+    }
+
+    /** Sends one copy, if anything is left to say. {@code afterwards} is given how long it queued. */
+    void flush(List<Uplink.Sample> samples, Uplink.Manner manner, boolean abbreviates, LongConsumer afterwards) {
+        if (acksDueUs <= board.uptimeUs()) {
+            acknowledges = true;
+            copies = Math.max(copies, briefing.brief().voteCopies());
+        }
+        List<Uplink> all = gather(samples);
+        if (all.isEmpty() && !acknowledges) {
+            finish();
+            return;
+        }
+        addAcks(all);
+        if (manner.asleep() || manner.unbriefed()) {
+            all.add(manner);
+        }
+        List<Frame> frames = new ArrayList<>(1);
+        for (List<Uplink> share : DeviceLink.pack(all, board.payloadLimitBytes())) {
+            frames.add(link.seal(memory.incarnation(), count++, share, abbreviates));
         }
         if (count > memory.link().reservedCount()) {
             journal.write(new Change.Reserved(count + COUNTS_RESERVED));
         }
-        List<Runnable> actions = whenSent;
-        clear();
-        send(frames, () -> actions.forEach(Runnable::run));
-    }
-
-    void send(List<Frame> frames, Runnable afterLast) {
-        if (frames.isEmpty()) {
-            afterLast.run();
-            return;
+        copies--;
+        dueUs = NEVER;
+        if (copies <= 0) {
+            items.clear();
+            acknowledges = false;
         }
-        for (int index = 1; index < frames.size(); index++) {
-            waiting.add(() -> {});
+        transmitter.send(frames, queuedUs -> {
+            if (copies > 0) {
+                dueUs = Math.min(dueUs, board.uptimeUs() + briefing.brief().gapMs() * MS);
+            } else {
+                finish();
+            }
+            afterwards.accept(queuedUs);
+        });
+    }
+
+    /** An offer rides on every report of its sample, and a withdrawal on every frame. */
+    private List<Uplink> gather(List<Uplink.Sample> samples) {
+        List<Uplink> all = new ArrayList<>(samples);
+        for (Lock lock : memory.locks()) {
+            boolean reported = lock.basis() instanceof Lock.Offered
+                    && samples.stream().anyMatch(sample -> sample.number() == lock.sample());
+            if (reported || lock.withdrawn() || votes.contains(lock.number())) {
+                all.add(briefing.vote(lock));
+                tellsOver = true;
+            }
         }
-        waiting.add(afterLast);
-        journal.afterWrites(() -> frames.forEach(board::send));
+        all.addAll(items);
+        return all;
     }
 
-    /** The board is done with the oldest frame. */
-    void sent() {
-        waiting.remove().run();
+    private void addAcks(List<Uplink> all) {
+        long through = overThrough();
+        if (tellsOver && through >= 0) {
+            all.add(new Uplink.Over(through));
+        }
+        acks.headMap(through, true).clear();
+        acks.keySet().forEach(number -> all.add(new Uplink.Applied(number)));
+        acks.replaceAll((number, rides) -> rides - 1);
+        acks.values().removeIf(rides -> rides == 0);
+        acksDueUs = NEVER;
     }
 
-    private void clear() {
+    private void finish() {
         items.clear();
-        whenSent = new ArrayList<>();
+        votes.clear();
+        acknowledges = false;
         copies = 0;
-        acksDueUs = Uptime.NEVER;
+        dueUs = NEVER;
     }
 }

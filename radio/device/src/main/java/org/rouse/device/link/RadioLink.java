@@ -13,12 +13,14 @@ import org.rouse.device.memory.Backlog;
 import org.rouse.device.memory.Change;
 import org.rouse.device.memory.Memory;
 import org.rouse.device.sensing.Sampler;
+import org.rouse.wire.Brief;
 import org.rouse.wire.DeviceLink;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Drops;
 import org.rouse.wire.Fragments;
 import org.rouse.wire.Frame;
 import org.rouse.wire.MalformedException;
+import org.rouse.wire.ShortNumbers;
 import org.rouse.wire.Uplink;
 
 /**
@@ -29,24 +31,28 @@ import org.rouse.wire.Uplink;
  * </pre>
  */
 public final class RadioLink {
+    static final long AFTER_CALL_US = Brief.AFTER_CALL_MS * MS;
+    private static final long AFTER_FRAGMENT_US = 150 * MS;
+
     private final Board board;
     private final Memory memory;
     private final Journal journal;
     private final Account account;
     private final Sampler sampler;
     private final DeviceLink link;
+    private final Briefing briefing;
+    private final Transmitter transmitter;
     private final Outbox outbox;
-    private final Reporter reporter;
-    private final Waiter waiter;
+    private final Patience patience;
     private final Attention attention;
     private final IdleCalls idleCalls;
-    private final Stamps stamps;
     private final Readiness readiness;
     private final Spokesman spokesman;
     private final Fragments fragments = new Fragments();
-
+    private ShortNumbers.Receiver numbers = new ShortNumbers.Receiver();
     private @Nullable Joiner joiner;
     private int epoch;
+
     /** Whether the battery account pays for the time until the next turn. */
     private boolean onTransactions;
 
@@ -62,14 +68,14 @@ public final class RadioLink {
         this.sampler = sampler;
         link = new DeviceLink(
                 board.provisioning().hardwareId(), board.provisioning().keys());
-        outbox = new Outbox(board, memory, journal, link);
-        reporter = new Reporter(board, memory, outbox, account);
-        stamps = new Stamps(board);
-        waiter = new Waiter(board, memory, outbox, account, stamps);
+        briefing = new Briefing(board);
+        transmitter = new Transmitter(board, journal);
+        outbox = new Outbox(board, memory, journal, link, transmitter, briefing);
+        patience = new Patience(board, memory, outbox, account, briefing);
         attention = new Attention(board, account);
         idleCalls = new IdleCalls(board, account);
         readiness = new Readiness(board, memory);
-        spokesman = new Spokesman(memory, voter, outbox, waiter, attention, account, readiness);
+        spokesman = new Spokesman(memory, voter, outbox, patience, attention, account, readiness);
     }
 
     public Drops drops() {
@@ -78,7 +84,7 @@ public final class RadioLink {
 
     public void boot() {
         if (memory.isBlank()) {
-            joiner = new Joiner(board, outbox, link);
+            joiner = new Joiner(board, transmitter, link);
         } else {
             board.setWakeGroups(memory.link().groups().groups());
             sampler.start();
@@ -87,7 +93,7 @@ public final class RadioLink {
 
     /** This reading has just become the newest sample. */
     public void numbered(Reading reading) {
-        if (stamps.areInvited() && reporter.isPrompt()) {
+        if (briefing.brief().offers() && patience.isPrompt()) {
             spokesman.offer(reading);
         }
     }
@@ -98,17 +104,18 @@ public final class RadioLink {
 
     public void wakeCall() {
         idleCalls.called();
-        if (readiness.heedsCall()) {
-            attention.expect(Timing.AFTER_CALL_US);
-        }
-        reporter.called();
-        if (joiner == null && stamps.answersCalls()) {
-            spokesman.called(sampler.nowMs());
+        Brief brief = briefing.brief();
+        boolean served = joiner == null
+                && (patience.called()
+                        || readiness.wasLockedWithin(brief.callMs() * MS + Board.WAKING_US)
+                        || (brief.answersCalls() && spokesman.answerCall(brief, sampler.nowMs())));
+        if (!served) {
+            attention.expect(AFTER_CALL_US);
         }
     }
 
-    public void sent() {
-        outbox.sent();
+    public void sent(Frame frame, boolean left) {
+        transmitter.sent(frame, left);
     }
 
     /** Whether the awake time since the last turn went on what the gateway asked for. */
@@ -118,11 +125,12 @@ public final class RadioLink {
 
     /** Whether a timer that has just woken the board did so for something that the gateway asked for. */
     public boolean isDueForTransactions() {
-        return attention.listens() || waiter.listensAsHinted() || outbox.isSpeaking();
+        return attention.listens() || patience.listensForOutcome() || (outbox.isDue() && joiner == null);
     }
 
     public void turnBegins() {
         readiness.tick();
+        outbox.waitForTurn(0);
     }
 
     /** After the turn's own work. */
@@ -131,10 +139,9 @@ public final class RadioLink {
         if (!memory.isBlank() && outbox.isOutOfCounts()) {
             forget();
         }
-        // What the gateway asked for is on the account; what the ticks add is the device's own business.
-        answering = (answering && outbox.isSending()) || (outbox.isSpeaking() && account.mayAnswer());
+        // What the gateway asked for is on the account; what the device repeats by itself is its own business.
+        answering = (answering && outbox.isBusy()) || (outbox.isDue() && account.mayAnswer());
         attention.tick();
-        waiter.tick();
     }
 
     /** Sends what the turn has to say. */
@@ -143,22 +150,24 @@ public final class RadioLink {
             joiner.tick(windowInMs());
             return;
         }
-        reporter.tick();
-        if (outbox.isSpeaking()) {
-            List<Uplink.Sample> report = reporter.ride(sampler.nowMs());
-            spokesman.offerWith(report);
+        patience.tick();
+        if (outbox.isDue()) {
             account.news().ifPresent(spending -> outbox.say(spending, 1));
-            outbox.flush(report);
+            patience.speak(sampler.nowMs());
         }
     }
 
     /** Sets the receivers for the time until the next turn, and gives the uptime by which it needs one. */
     public long rest() {
-        boolean asked = attention.listens() || waiter.listensAsHinted();
+        long nextUs = Math.min(attention.nextUs(), idleCalls.nextUs());
+        long ownUs = joiner != null ? joiner.nextUs() : Math.min(patience.nextUs(), outbox.nextUs());
+        boolean asked = attention.listens() || patience.listensForOutcome();
         boolean listens = asked
-                || outbox.isSending()
-                || waiter.listensAfterAsking()
-                || (joiner != null ? joiner.listens() : reporter.listens());
+                || transmitter.isSending()
+                || (joiner != null ? joiner.listens() : patience.listens())
+                // It could not fall asleep and wake again in time.
+                || ownUs - board.uptimeUs() <= Board.WAKING_US;
+        nextUs = Math.min(nextUs, listens || ownUs == Long.MAX_VALUE ? ownUs : ownUs - Board.WAKING_US);
         onTransactions = asked || answering;
         if (listens != listening) {
             listening = listens;
@@ -168,28 +177,26 @@ public final class RadioLink {
                 board.sleep();
             }
         }
-        if (hearsCalls != (account.mayListen() && !idleCalls.areMasked())) {
+        if (hearsCalls != (account.mayListen() && !idleCalls.areMasked() && !patience.wantsNoCall())) {
             hearsCalls = !hearsCalls;
             board.hearWakeCalls(hearsCalls);
         }
-        long nextUs = Math.min(attention.nextUs(), Math.min(waiter.nextUs(), outbox.nextUs()));
-        nextUs = Math.min(nextUs, Math.min(idleCalls.nextUs(), joiner != null ? joiner.nextUs() : reporter.nextUs()));
-        if (asked) {
+        if (asked && account.mayListen()) {
             return Math.min(nextUs, board.uptimeUs() + Math.min(Account.SETTLE_EVERY_US, account.listenableUs()));
         }
-        return account.mayListen() ? nextUs : Math.min(nextUs, account.hearsAgainAtUs(Timing.AFTER_CALL_US));
+        return account.mayListen() ? nextUs : Math.min(nextUs, account.hearsAgainAtUs(AFTER_CALL_US));
     }
 
     private void take(DeviceLink.Received frame) {
         if (frame.epoch() != epoch) {
-            if (epoch != 0) {
-                reporter.startOver();
-            }
             epoch = frame.epoch();
-            stamps.forget();
+            briefing.forget();
         }
         idleCalls.answered();
         for (Downlink item : frame.items()) {
+            if (joiner == null && item.device() == memory.address() && item.namedNumber() > 0) {
+                numbers.heard(frame, item.namedNumber());
+            }
             take(item, frame);
         }
         spokesman.frameEnds();
@@ -216,38 +223,36 @@ public final class RadioLink {
     }
 
     private void takeJoined(Downlink item, DeviceLink.Received frame) {
+        attention.served();
         if (item instanceof Downlink.Prepare prepare) {
-            attention.served();
             spokesman.prepare(prepare);
         } else if (item instanceof Downlink.Commit commit) {
-            attention.served();
-            if (!spokesman.commit(commit)) {
-                drops().add(Drops.Cause.MALFORMED);
-            }
+            countUnless(spokesman.commit(commit.number(), commit.value(), commit.ack()));
+        } else if (item instanceof Downlink.ShortOutcome outcome) {
+            numbers.resolve(frame, outcome.lowBits(), memory.nextNumber())
+                    .ifPresent(number -> takeShort(outcome, number, frame));
         } else if (item instanceof Downlink.Release release) {
-            attention.served();
-            spokesman.release(release);
+            spokesman.release(release.number());
+            if (release.confirmed() && memory.isOver(release.number()) && account.mayAnswer()) {
+                outbox.acknowledge(release.number(), Downlink.Ack.NOW);
+            }
         } else if (item instanceof Downlink.Floor floor) {
             spokesman.raiseFloor(floor.floor());
-        } else if (item instanceof Downlink.Logged logged) {
-            takeLogged(logged);
-        } else if (item instanceof Downlink.Linger linger) {
-            attention.served();
-            attention.linger(linger.ms());
-            if (linger.ms() == 0) {
-                waiter.stopListening();
-            }
+        } else if (item instanceof Downlink.Logged logged && logged.incarnation() == memory.incarnation()) {
+            takeLogged(logged.sample());
+        } else if (item instanceof Downlink.Turn turn) {
+            outbox.waitForTurn((long) turn.steps() * Downlink.Turn.STEP_US);
+        } else if (item instanceof Downlink.Rest) {
+            patience.rest();
         } else if (item instanceof Downlink.Attend attend) {
             attention.attend(attend);
-            pong(0);
-        } else if (item instanceof Downlink.Ping ping) {
-            takePing(ping);
-        } else if (item instanceof Downlink.Path path) {
-            var own = new Downlink.Path(0, path.hops(), path.lossPercent(), path.reportCopies(), path.voteRetries());
-            stamps.set(path);
-            if (!own.equals(memory.link().path())) {
-                journal.note(new Change.Tuned(own));
-            }
+            pong(1);
+        } else if (item instanceof Downlink.Ping && account.mayAnswer()) {
+            // Pings to a device that has been silent are rare, so a lost answer can cost its rules a minute.
+            pong(Math.min(briefing.brief().hops(), Brief.MOST_COPIES - 1));
+            patience.pinged();
+        } else if (item instanceof Downlink.Briefing brief) {
+            briefing.set(brief);
         } else if (item instanceof Downlink.Groups groups) {
             takeGroups(groups.groups(), frame);
         } else if (item instanceof Downlink.Rejoin rejoin && rejoin.incarnation() == memory.incarnation()) {
@@ -255,8 +260,28 @@ public final class RadioLink {
         }
     }
 
+    /** The lock shows that the frame is of this incarnation, which a short "logged" does not say. */
+    private void takeShort(Downlink.ShortOutcome outcome, long number, DeviceLink.Received frame) {
+        if (memory.lock(number) == null) {
+            return;
+        }
+        numbers.heard(frame, number);
+        if (outcome.commits()) {
+            countUnless(spokesman.commit(number, outcome.value(), Downlink.Ack.LAZY));
+        } else {
+            spokesman.release(number);
+        }
+        takeLogged(outcome.logged());
+    }
+
+    private void countUnless(boolean madeSense) {
+        if (!madeSense) {
+            drops().add(Drops.Cause.MALFORMED);
+        }
+    }
+
     private void gather(Downlink.Fragment fragment, DeviceLink.Received frame) {
-        attention.expect(Timing.AFTER_FRAGMENT_US);
+        attention.expect(AFTER_FRAGMENT_US);
         try {
             fragments.gather(fragment).ifPresent(whole -> take(whole, frame));
         } catch (MalformedException e) {
@@ -264,32 +289,17 @@ public final class RadioLink {
         }
     }
 
-    private void takeLogged(Downlink.Logged logged) {
+    private void takeLogged(long sample) {
         Backlog backlog = memory.backlog();
-        if (logged.incarnation() == memory.incarnation()
-                && logged.sample() > backlog.logged()
-                && logged.sample() <= backlog.newest()) {
-            journal.note(new Change.Logged(logged.sample()));
-            reporter.logged();
+        if (sample > backlog.logged() && sample <= backlog.newest()) {
+            journal.note(new Change.Logged(sample));
+            patience.logged();
         }
     }
 
-    private void takePing(Downlink.Ping ping) {
+    private void pong(int copies) {
         if (account.mayAnswer()) {
-            pong(ping.token());
-            if (!reporter.hasOnlyAHeartbeat()) {
-                reporter.startOver();
-            }
-            memory.locks().forEach(lock -> waiter.askNow(lock.number()));
-            attention.served();
-        }
-    }
-
-    private void pong(int token) {
-        if (account.mayAnswer()) {
-            // Pings to a device that has been silent are rare, so a lost answer can cost its rules a minute.
-            int copies = token == 0 ? 1 : Math.min(memory.link().path().hops(), Timing.MOST_PONG_COPIES);
-            outbox.say(new Uplink.Pong(token, windowInMs(), attention.attentiveMs(), !account.admits(false)), copies);
+            outbox.say(new Uplink.Pong(windowInMs(), attention.attentiveMs(), !account.admits(false)), copies);
         }
     }
 
@@ -313,8 +323,10 @@ public final class RadioLink {
         journal.write(new Change.Joined(welcome.device(), welcome.incarnation(), welcome.floor(), welcome.tuples()));
         setGroups(welcome.groups(), frame);
         joiner = null;
+        numbers = new ShortNumbers.Receiver();
+        briefing.forget();
         outbox.reset();
-        reporter.reset();
+        patience.reset();
         attention.served();
         sampler.start();
     }
@@ -323,7 +335,8 @@ public final class RadioLink {
         journal.write(Change.Joined.BLANK);
         board.setWakeGroups(List.of());
         outbox.reset();
-        joiner = new Joiner(board, outbox, link);
+        patience.reset();
+        joiner = new Joiner(board, transmitter, link);
     }
 
     private int windowInMs() {

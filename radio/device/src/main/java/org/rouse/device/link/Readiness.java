@@ -13,7 +13,6 @@ import org.rouse.tuples.Condition;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Cover;
 import org.rouse.wire.Op;
-import org.rouse.wire.Pacing;
 
 /**
  * Guesses what a wake call is for, so that the device can vote without waiting for its prepare. It expects a part like
@@ -21,6 +20,9 @@ import org.rouse.wire.Pacing;
  */
 final class Readiness {
     private static final int NO_POINT = -1;
+
+    /** A sensor answers a wake call only if it has had nothing to report for this long. */
+    private static final long STEADY_SENSOR_MS = 1_000;
 
     private final Board board;
     private final Memory memory;
@@ -47,13 +49,14 @@ final class Readiness {
         }
     }
 
-    boolean heedsCall() {
-        return !memory.locks().isEmpty() || Pacing.heedsCallAfter(board.uptimeUs() - lockedUs);
+    /** A call that ends this soon after its last lock began before the outcome, and was for that lock. */
+    boolean wasLockedWithin(long us) {
+        return board.uptimeUs() - lockedUs < us;
     }
 
     /** The ops to lock now, if any. A put among them only stands in for the one that is to come. */
     Optional<List<Op>> guess(long nowMs) {
-        if (point == NO_POINT || !Pacing.answersCallAfter(board.uptimeUs() - lockedUs)) {
+        if (point == NO_POINT) {
             return Optional.empty();
         }
         Point guessed = memory.points().get(point);
@@ -64,8 +67,7 @@ final class Readiness {
                     case SENSOR ->
                         memory.bag().of(point).stream()
                                 .map(Stored::value)
-                                .filter(value ->
-                                        Cover.isSmall(value) && nowMs - memory.clockMs() >= Timing.STEADY_SENSOR_MS)
+                                .filter(value -> Cover.isSmall(value) && nowMs - memory.clockMs() >= STEADY_SENSOR_MS)
                                 .findFirst()
                                 .map(value -> new Op.Rd(point, Condition.equalTo(value)));
                     case EVENT, SLOT -> Optional.empty();

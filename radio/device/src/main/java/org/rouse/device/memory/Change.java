@@ -69,7 +69,8 @@ public sealed interface Change {
     /** The wake groups, and the frame that gave them. */
     record Grouped(int epoch, long counter, List<Integer> groups) implements OfLink {}
 
-    record Tuned(Downlink.Path path) implements OfLink {}
+    /** Only flash of version 1 has it: what the device was told of its path, which is now in RAM alone. */
+    record Tuned() implements OfLink {}
 
     /** How far the battery account is below full. */
     record Spent(long ms) implements Change {}

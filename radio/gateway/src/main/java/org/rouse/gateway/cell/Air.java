@@ -1,10 +1,8 @@
 package org.rouse.gateway.cell;
 
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.List;
 import org.rouse.platform.Loop;
-import org.rouse.wire.DownlinkPacker;
 import org.rouse.wire.Frame;
 import org.rouse.wire.GatewayLink;
 import org.rouse.wire.GatewayRadio;
@@ -12,22 +10,26 @@ import org.rouse.wire.WakeAddress;
 
 /** A cell's two channels, as a policy uses them. Each frame and call is reported exactly once. */
 public final class Air {
-    /** From a wake call's end until the device listens. */
-    public static final long WAKING_US = 2_000;
-
-    private static final long ACCESS_US = 1_300;
-    private static final long BYTE_US = 32;
-
-    private static final double USE_MEMORY_US = 10_000_000;
+    private static final double USE_MEMORY_US = 5_000_000;
     private static final long REPORT_LOST_AFTER_US = 400_000;
+
+    /** A radio that backs off may give a frame up after a few busy checks, which is no reason to lose it. */
+    private static final int TRIES_FOR_THE_CHANNEL = 3;
+
+    private static final long GAVE_UP_EARLY_US = 100_000;
 
     private final Loop loop;
     private final GatewayRadio radio;
     private final GatewayLink link;
-    private final Channel frames = new Channel();
-    private final Channel calls = new Channel();
+    private final RadioTiming timing = new RadioTiming();
+    private final Tickets frames = new Tickets();
+    private final Tickets calls = new Tickets();
     private int epoch;
     private long tickets;
+
+    /** Until then the relays may be busy with the gateway's own last frame. */
+    private long ownUntilUs;
+
     /** Airtime, which counts for less as it ages. */
     private double recentAirtimeUs;
 
@@ -46,41 +48,60 @@ public final class Air {
         agedUs = loop.nowUs();
     }
 
-    /** How long a frame takes the data channel for each hop. */
-    public static long hopUs(int payloadBytes) {
-        return ACCESS_US + BYTE_US * (Frame.HEADER_BYTES + payloadBytes);
+    public RadioTiming timing() {
+        return timing;
+    }
+
+    /** The share of the last few seconds that the data channel was busy, with a guess at the frames that were lost. */
+    public double use() {
+        age();
+        return recentAirtimeUs / USE_MEMORY_US;
     }
 
     /** An empty frame, as large as the radio allows. */
-    public DownlinkPacker newFrame() {
-        return new DownlinkPacker(radio.payloadLimitBytes());
+    public OutgoingFrame newFrame() {
+        return new OutgoingFrame(radio.payloadLimitBytes());
     }
 
-    public void send(DownlinkPacker items, Collection<Peer> peers, Sent sent) {
-        Frame frame = link.seal(epoch, items);
-        count(frame, peers.stream().mapToInt(peer -> peer.path().hops()).max().orElse(1));
-        radio.send(
-                frames.await(sent), frame, peers.stream().map(Peer::hardwareId).toList());
+    public void send(OutgoingFrame frame, Sent sent) {
+        used((double) frame.hops() * timing.hopUs(frame.sizeBytes()));
+        List<Long> hardwareIds = frame.peers.stream().map(Peer::hardwareId).toList();
+        hand(link.seal(epoch, frame.packer), hardwareIds, frame.hops(), TRIES_FOR_THE_CHANNEL, sent);
+    }
+
+    private void hand(Frame frame, List<Long> hardwareIds, int hops, int tries, Sent sent) {
+        long handedUs = loop.nowUs();
+        boolean alone = frames.waiting.isEmpty() && handedUs >= ownUntilUs;
+        long ticket = frames.await(left -> {
+            long tookUs = loop.nowUs() - handedUs;
+            ownUntilUs = loop.nowUs() + (hops - 1) * timing.hopUs(frame.payloadBytes());
+            if (left && alone) {
+                timing.frameTook(tookUs, frame.payloadBytes());
+            }
+            if (!left && tries > 1 && tookUs < GAVE_UP_EARLY_US) {
+                hand(frame, hardwareIds, hops, tries - 1, sent);
+            } else {
+                sent.sent(left);
+            }
+        });
+        radio.send(ticket, frame, hardwareIds);
     }
 
     public void wake(List<WakeAddress> addresses, Sent sent) {
-        radio.wake(calls.await(sent), addresses);
+        long handedUs = loop.nowUs();
+        boolean alone = calls.waiting.isEmpty() && addresses.size() == 1;
+        long ticket = calls.await(left -> {
+            if (left && alone) {
+                timing.callTook(loop.nowUs() - handedUs);
+            }
+            sent.sent(left);
+        });
+        radio.wake(ticket, addresses);
     }
 
-    void count(Frame frame, int hops) {
+    void used(double airtimeUs) {
         age();
-        recentAirtimeUs += (double) (hops * hopUs(frame.payloadBytes()));
-    }
-
-    /** Frames that never reached the gateway took the channel too, and are not in it. */
-    int channelPercent() {
-        age();
-        return (int) Math.min(100, Math.round(100 * recentAirtimeUs / USE_MEMORY_US));
-    }
-
-    private void age() {
-        recentAirtimeUs *= StrictMath.exp((double) (agedUs - loop.nowUs()) / USE_MEMORY_US);
-        agedUs = loop.nowUs();
+        recentAirtimeUs += airtimeUs;
     }
 
     void setEpoch(int newEpoch) {
@@ -95,10 +116,18 @@ public final class Air {
         calls.report(ticket, left);
     }
 
+    private void age() {
+        if (loop.nowUs() > agedUs) {
+            recentAirtimeUs *= StrictMath.exp((double) (agedUs - loop.nowUs()) / USE_MEMORY_US);
+            agedUs = loop.nowUs();
+        }
+    }
+
     private record Waiting(long ticket, long sinceUs, Sent sent) {}
 
-    private final class Channel {
-        private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+    /** What one channel has yet to report. */
+    private final class Tickets {
+        final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
         private boolean watching;
 
         long await(Sent sent) {

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.rouse.gateway.shards.Session;
 import org.rouse.messages.proto.Member;
+import org.rouse.messages.proto.RadioPath;
 import org.rouse.messages.proto.Roster;
 import org.rouse.messages.proto.ShardItem;
 import org.rouse.platform.Loop;
@@ -32,6 +33,8 @@ import org.rouse.wire.Uplink;
  */
 public final class Cell implements Session.Served, GatewayRadio.Listener {
     private static final int MOST_OVERHEARD = 4_096;
+    private static final long OVERHEARD_LASTS_US = 500_000;
+    private static final int TOLD_WITHIN_PERCENT = 3;
 
     private final String name;
     private final Loop loop;
@@ -43,9 +46,16 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
 
     private final Map<Integer, Peer> byAddress = new TreeMap<>();
     private final Map<Long, Peer> byHardwareId = new HashMap<>();
+    private final PathEstimate.Usual usualPath = new PathEstimate.Usual();
     private final JoinTurns joinTurns = new JoinTurns(byAddress.values());
-    /** Devices' hops, noted on standby, so that a backup starts out knowing them. A forged one costs only time. */
-    private final Map<Long, Integer> overheard = new HashMap<>();
+
+    /**
+     * Each device's newest frame while this gateway did not serve it. So a backup starts out knowing the hops, and has the
+     * reports that the dead gateway never answered. A forged one costs only time.
+     */
+    private final Map<Long, Overheard> overheard = new HashMap<>();
+
+    private record Overheard(Frame frame, int hops, long atUs) {}
 
     private final Set<String> unheard = new HashSet<>();
     private String keeper = "";
@@ -105,7 +115,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
 
     @Override
     public int channelPercent() {
-        return air.channelPercent();
+        return (int) Math.min(100, Math.round(100 * air.use()));
     }
 
     @Override
@@ -125,14 +135,17 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
             }
         }
         for (Member member : roster.getMembersList()) {
-            Peer peer = byAddress.computeIfAbsent(member.getSpec().getAddress(), address -> new Peer(member.getSpec()));
+            Peer peer = byAddress.computeIfAbsent(
+                    member.getSpec().getAddress(),
+                    address -> new Peer(member.getSpec(), new PathEstimate(usualPath, air.timing())));
             byHardwareId.put(peer.hardwareId(), peer);
             peer.session = session;
-            Integer hops = overheard.remove(peer.hardwareId());
-            if (hops != null) {
-                peer.path().overheard(hops);
+            Overheard last = overheard.get(peer.hardwareId());
+            if (last != null) {
+                peer.path().overheard(last.hops());
             }
-            Orders.enrol(peer, member, loop.nowUs());
+            ShardItems.enrol(peer, member, loop.nowUs());
+            tellWhatIsLearnt(peer);
         }
         if (roster.getEpoch() > 0 && roster.getEpoch() >= highestEpoch) {
             epoch = roster.getEpoch();
@@ -150,7 +163,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
             if (peer == null || !session.equals(peer.session)) {
                 continue;
             }
-            Orders.take(peer, item, loop.nowUs());
+            ShardItems.take(peer, item, loop.nowUs());
             if (item.hasExpect() && peer.isServed()) {
                 policy.expected(peer, item.getExpect());
             }
@@ -182,10 +195,14 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
 
     @Override
     public void received(Frame frame, int hops) {
-        air.count(frame, hops);
         Peer peer = byHardwareId.get(frame.source());
-        if (peer == null && overheard.size() < MOST_OVERHEARD) {
-            overheard.put(frame.source(), hops);
+        double delivery = peer == null ? 1 : peer.path().delivery();
+        // Each frame that arrives stands for some that were lost, about halfway.
+        air.used(air.timing().hopUs(frame.payloadBytes()) * (hops + (1 / delivery - 1) * (hops + 1) / 2));
+        if (peer == null
+                ? overheard.size() < MOST_OVERHEARD || overheard.containsKey(frame.source())
+                : !peer.isServed()) {
+            overheard.put(frame.source(), new Overheard(frame, hops, loop.nowUs()));
         }
         if (byAddress.isEmpty()) {
             return;
@@ -193,7 +210,8 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         if (peer == null) {
             strangers++;
         } else if (peer.isServed()) {
-            link.open(frame).ifPresent(received -> take(peer, received, hops));
+            link.open(frame, peer.guess(loop.nowUs())).ifPresent(received -> take(peer, received, hops));
+            tellWhatIsLearnt(peer);
         }
     }
 
@@ -213,16 +231,35 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         peer.path().heard(hops, received.count());
         peer.staleIncarnation = incarnation < peer.incarnation ? incarnation : 0;
         if (incarnation == 0) {
+            policy.heard(peer, received.items());
             peer.joining.asked(peer, (Uplink.Join) received.items().get(0), nowUs, random, joinTurns);
         } else if (incarnation < peer.incarnation) {
             peer.reply(new Downlink.Rejoin(peer.address(), incarnation));
         } else if (incarnation > peer.incarnation) {
-            Reports.passOn(peer, incarnation, received.items());
+            UplinkItems.passOn(peer, incarnation, received.items());
         } else {
             policy.heard(peer, received.items());
-            Reports.take(peer, received.items(), nowUs);
+            UplinkItems.take(peer, received.items(), received.wasShort(), nowUs);
         }
         policy.changed(peer);
+    }
+
+    private void tellWhatIsLearnt(Peer peer) {
+        PathEstimate path = peer.path();
+        int lossPercent = path.lossPercent();
+        if (path.isKnown()
+                && (path.hops() != peer.toldHops
+                        || Math.abs(lossPercent - peer.toldLossPercent) > TOLD_WITHIN_PERCENT)) {
+            peer.toldHops = path.hops();
+            peer.toldLossPercent = lossPercent;
+            peer.tell(peer.item()
+                    .setPath(RadioPath.newBuilder().setHops(path.hops()).setLossPercent(lossPercent)));
+        }
+        int version = link.versionOf(peer.hardwareId());
+        if (version != peer.toldVersion) {
+            peer.toldVersion = version;
+            peer.tell(peer.item().setRadioVersion(version));
+        }
     }
 
     private void review() {
@@ -230,6 +267,11 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
             peer.onAir = epoch != 0;
             peer.offerClockAheadUs = OfferClock.aheadUs(firstEpoch);
             policy.changed(peer);
+            Overheard last = peer.isServed() ? overheard.remove(peer.hardwareId()) : null;
+            if (last != null && loop.nowUs() - last.atUs() < OVERHEARD_LASTS_US) {
+                // To the books it is a frame that the radio has delayed.
+                received(last.frame(), last.hops());
+            }
         }
     }
 }

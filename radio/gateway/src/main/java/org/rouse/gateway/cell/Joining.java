@@ -41,7 +41,7 @@ final class Joining {
             return;
         }
         peer.silence().end();
-        peer.windows().learn(nowUs - peer.path().hops() * Air.hopUs(0), join.windowInMs(), 0);
+        peer.learnWindows(nowUs, join.windowInMs(), 0);
         if (welcome != null && welcome.nonce() == join.nonce()) {
             peer.reply(welcome);
         } else {

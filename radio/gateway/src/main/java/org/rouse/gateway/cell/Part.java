@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Effort;
+import org.rouse.messages.proto.Prepare;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Cover;
 import org.rouse.wire.Downlink;
@@ -34,41 +35,43 @@ public final class Part {
         RELEASING
     }
 
+    /** What the gateway knows of the device's lock, from least to most. */
+    private enum Lock {
+        NONE,
+        POSSIBLE,
+        /** The device has been heard to hold it. */
+        HEARD,
+        /** In a frame that shows that the device has heard a whole number from this gateway. */
+        ANCHORED
+    }
+
     /** Ops up to this size fit a frame beside any numbers and hints. */
     private static final int SURELY_FITS_BYTES = Frame.LEAST_PAYLOAD_LIMIT_BYTES - 36;
 
+    private static final long UNSENT = Long.MIN_VALUE;
+
     private final int device;
     private final long number;
+    private final long knownUs;
     private Stage stage;
+    private long enteredUs;
+    private long sinceUs;
+    private long sentUs = UNSENT;
     private Effort effort = Effort.getDefaultInstance();
+    private Prepare prepare = Prepare.getDefaultInstance();
     private List<Op> ops = List.of();
     private List<Downlink> pieces = List.of();
-    private int ask;
-    private long sinceUs;
-    private long dueUs;
-    private long sentUs;
-    /** When it entered its stage, whatever its place in the queue. */
-    private long enteredUs;
-    /** When the first frame left since the device was last known to lack this stage. */
-    private long likelyHeardUs;
+    private int piecesPacked;
+    private Lock lock = Lock.POSSIBLE;
+    private boolean ofCrowd;
 
-    private int tries;
-    private int packed;
-    private double missedChance;
-    private boolean mayBeLocked = true;
     /** Whether the device has shown that it has the part's ops. */
-    private boolean known;
+    private boolean opsKnown;
 
-    private boolean confirmed;
     private @Nullable Value value;
-    /** The newest word of a device that has answered a call under this number. */
-    Uplink.@Nullable Vote ready;
 
-    /** The newest word of a device that has offered this number with a report, until a prepare replaces that. */
-    Uplink.@Nullable Vote offer;
-
-    /** When the gateway first knew of it. */
-    final long knownUs;
+    /** The newest word of a device that took this number unasked. A prepare replaces an offer, but not a ready. */
+    Uplink.@Nullable Vote unasked;
 
     /** It was undecided when its session ended. */
     boolean orphaned;
@@ -101,105 +104,123 @@ public final class Part {
         return stage == Stage.COMMITTING || stage == Stage.RELEASING;
     }
 
+    /** When the gateway first knew of it. */
+    public long knownUs() {
+        return knownUs;
+    }
+
     /** When it entered its stage. */
+    public long enteredUs() {
+        return enteredUs;
+    }
+
+    /** The same, or earlier if it has taken another part's place in the queue. */
     public long sinceUs() {
         return sinceUs;
     }
 
-    /** When it is next to be sent. */
-    public long dueUs() {
-        return stage == Stage.VOTED ? Long.MAX_VALUE : dueUs;
+    /** The log does not have its number yet, so its prepare must not be sent. */
+    public boolean isTentative() {
+        return prepare.getTentative();
     }
 
-    /** How often it has been sent in this stage. */
-    public int tries() {
-        return tries;
+    /** Its lock will be kept for other readers. */
+    public boolean isKept() {
+        return prepare.getKept();
     }
 
-    public void setDueUs(long atUs) {
-        dueUs = atUs;
+    /** Its device has voted before, and a round that is nearly done waits for it to do so again. */
+    public boolean isRefresh() {
+        return prepare.getAsk() > 0;
     }
 
-    /** When it was last sent. */
-    public long sentUs() {
-        return sentUs;
+    /** Its transaction has many devices in this cell. */
+    public boolean isOfCrowd() {
+        return ofCrowd;
     }
 
-    /** The chance that the device has heard none of this stage's tries. */
-    public double missedChance() {
-        return missedChance;
+    public void setOfCrowd() {
+        ofCrowd = true;
     }
 
-    /** The device has shown that it heard none. */
-    public void missed() {
-        missedChance = 1;
+    public boolean wasOffered() {
+        return unasked != null && unasked.answer() == Uplink.Answer.OFFERED;
     }
 
-    /** Offers the items in turn, from the one that was refused last time. True once the last has been taken. */
-    public boolean pack(List<Downlink> items, Predicate<Downlink> taker) {
-        while (packed < items.size() && taker.test(items.get(packed))) {
-            packed++;
-        }
-        if (packed < items.size()) {
-            return false;
-        }
-        packed = 0;
-        return true;
+    /** Whether it ends an answer to a call that no prepare has followed. */
+    public boolean isUnwantedReady() {
+        return stage == Stage.RELEASING && unasked != null && !wasOffered() && ops.isEmpty();
     }
 
-    public void sent(long nowUs, double chanceOfHearing) {
-        likelyHeardUs = missedChance == 1 ? nowUs : likelyHeardUs;
-        tries++;
-        sentUs = nowUs;
-        missedChance *= 1 - chanceOfHearing;
-        mayBeLocked = true;
+    /** Whether its device is known to have locked it, or the shard says so. */
+    public boolean hasVoted() {
+        return lock.compareTo(Lock.HEARD) >= 0 || stage == Stage.COMMITTING || ops.isEmpty();
     }
 
-    /** Its prepare is so long that it goes in pieces, with hints that cannot change. */
-    public boolean isLarge() {
-        return stage == Stage.ASKING && !pieces.isEmpty();
+    /** Whether it is a commit for which an actuator may be waiting. */
+    public boolean moves() {
+        return stage == Stage.COMMITTING
+                && !wasOffered()
+                && (ops.isEmpty() || ops.stream().anyMatch(op -> op.writes() && !(op instanceof Op.GetEvent)));
     }
 
-    /** What to send in this stage. */
-    public List<Downlink> items(long floor, Hints hints, boolean lazyAck) {
-        return switch (stage) {
-            case ASKING -> isLarge() ? pieces : List.of(new Downlink.Prepare(device, number, floor, ask, ops, hints));
-            case VOTED -> List.of();
-            case COMMITTING ->
-                List.of(new Downlink.Commit(device, number, lazyAck && !effort.getAwaited(), known ? null : value));
-            case RELEASING -> List.of(new Downlink.Release(device, number, confirmed));
-        };
+    /** Whether a device that answers a wake call could make its prepare needless. */
+    public boolean mayBeCovered() {
+        return stage == Stage.ASKING && !isRefresh() && Cover.couldCover(ops);
     }
 
-    /** From the shard's word until the frame that the device most likely heard had made its first hop. */
-    long deliveredAfterUs() {
-        return Math.max(0, likelyHeardUs - enteredUs);
+    /** The device has been called, and may have locked this number by itself. */
+    public void mayHaveLocked() {
+        lock = lock == Lock.NONE ? Lock.POSSIBLE : lock;
+    }
+
+    /** It has been packed. {@code surelyNew} says that the device can have heard no earlier copy of an outcome. */
+    public void sent(boolean surelyNew, long nowUs) {
+        sentUs = sentUs == UNSENT || (surelyNew && isOutcome()) ? nowUs : sentUs;
+        mayHaveLocked();
+    }
+
+    /** From its entering its stage until the first frame that the device can have heard, or zero. */
+    long sentAfterUs() {
+        return sentUs == UNSENT ? 0 : sentUs - enteredUs;
     }
 
     int ask() {
-        return ask;
+        return prepare.getAsk();
+    }
+
+    boolean isLarge() {
+        return stage == Stage.ASKING && !pieces.isEmpty();
     }
 
     boolean mayBeLocked() {
-        return mayBeLocked;
+        return lock != Lock.NONE;
     }
 
-    public void setMayBeLocked(boolean locked) {
-        mayBeLocked = locked;
+    boolean mayBeShortened() {
+        return lock == Lock.ANCHORED;
     }
 
-    /** Whether it ends a device's answer to a call, which no prepare has followed. */
-    public boolean releasesUnwantedVote() {
-        return stage == Stage.RELEASING && ready != null && ops.isEmpty();
+    /** Takes the prepare that follows a tentative one, if this is it. A vote that has come meanwhile stands. */
+    boolean followsTentative(Prepare next) {
+        boolean follows = isTentative()
+                && !orphaned
+                && next.getAsk() == ask()
+                && next.getOpsList().equals(prepare.getOpsList());
+        prepare = follows ? next : prepare;
+        return follows;
     }
 
-    /** Its device may be asleep, and each call for one more blind copy of its release would wake it. */
-    public void wantConfirmation() {
-        confirmed = true;
+    /** The gateway is the first to ask for it. */
+    void isNew() {
+        lock = Lock.NONE;
     }
 
-    void setKnown() {
-        known = true;
+    void heardLocked(Uplink.Vote vote, boolean inShortFrame) {
+        boolean asked = !vote.answer().isUnasked();
+        lock = asked || inShortFrame || lock == Lock.ANCHORED ? Lock.ANCHORED : Lock.HEARD;
+        opsKnown |= asked;
+        unasked = asked ? unasked : vote;
     }
 
     void setValue(Value put) {
@@ -210,26 +231,45 @@ public final class Part {
         return mayBeCovered() && cover.covers(ops);
     }
 
-    /** Whether a device that answers a wake call could make its prepare needless. */
-    public boolean mayBeCovered() {
-        return stage == Stage.ASKING && ask == 0 && Cover.couldCover(ops);
-    }
-
     void setEffort(Effort newEffort) {
         effort = newEffort;
     }
 
     /** False if no device has room for these ops. */
-    boolean prepare(List<Op> newOps, int newAsk, long floor) {
-        offer = null;
+    boolean prepare(Prepare asked, List<Op> newOps, long floor) {
+        unasked = wasOffered() ? null : unasked;
+        prepare = asked;
         ops = newOps;
-        ask = newAsk;
         if (OpCodec.sizeOf(ops) <= SURELY_FITS_BYTES) {
             return true;
         }
-        Hints hints = new Hints(isSafety(), 1, Hints.PLAIN.listenMs());
-        pieces = Fragments.split(new Downlink.Prepare(device, number, floor, ask, ops, hints));
+        // Pieces of two tries mix only if they are equal, so their hints never change.
+        pieces = Fragments.split(new Downlink.Prepare(device, number, floor, ask(), ops, new Hints(isSafety(), 1, 0)));
         return !pieces.isEmpty();
+    }
+
+    boolean packPrepare(long floor, Hints hints, Predicate<Downlink> taker) {
+        if (pieces.isEmpty()) {
+            return taker.test(new Downlink.Prepare(device, number, floor, ask(), ops, hints));
+        }
+        while (piecesPacked < pieces.size() && taker.test(pieces.get(piecesPacked))) {
+            piecesPacked++;
+            mayHaveLocked();
+        }
+        boolean whole = piecesPacked == pieces.size();
+        piecesPacked = whole ? 0 : piecesPacked;
+        return whole;
+    }
+
+    Downlink outcome(Downlink.Ack ack) {
+        return stage == Stage.COMMITTING
+                ? new Downlink.Commit(device, number, ack, opsKnown ? null : value)
+                : new Downlink.Release(device, number, ack == Downlink.Ack.NOW);
+    }
+
+    Downlink shortOutcome(long logged) {
+        boolean commits = stage == Stage.COMMITTING;
+        return Downlink.ShortOutcome.of(device, number, commits, commits && !opsKnown ? value : null, logged);
     }
 
     /** Makes it count as that old in the queue for the radio. */
@@ -239,11 +279,9 @@ public final class Part {
 
     void enter(Stage next, long nowUs) {
         stage = next;
-        sinceUs = nowUs;
         enteredUs = nowUs;
-        dueUs = nowUs;
-        tries = 0;
-        packed = 0;
-        missedChance = 1;
+        sinceUs = nowUs;
+        sentUs = UNSENT;
+        piecesPacked = 0;
     }
 }

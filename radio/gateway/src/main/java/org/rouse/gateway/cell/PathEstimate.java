@@ -1,49 +1,112 @@
 package org.rouse.gateway.cell;
 
-/** A device's hops, from its frames' mesh headers, and its loss, from the gaps in their counters. */
+/**
+ * A device's hops, from its frames' mesh headers, and its loss, from the gaps in their counters. Until it has sent many,
+ * its hops are taken to lose what the cell's others do.
+ */
 public final class PathEstimate {
-    private static final int HOPS_UNTIL_HEARD = 3;
-    private static final double USUAL_HOP_DELIVERY = 0.87;
-    private static final double WORST_HOP_DELIVERY = 0.8;
     private static final double PRIOR_FRAMES = 16;
     private static final double MEMORY_FRAMES = 256;
-    /** A longer gap is a boot or an outage, and says nothing of ordinary loss. */
-    private static final long LONGEST_GAP = 12;
 
-    private int hops = HOPS_UNTIL_HEARD;
+    /** A device is not given up for gone unless it would have answered over hops this bad. */
+    private static final double WORST_HOP_DELIVERY = 0.8;
+
+    /** A longer gap is a boot or an outage, and says nothing of ordinary loss. */
+    private static final long LONGEST_GAP = 16;
+
+    private static final int MOST_HOPS = 16;
+
+    /** What a cell's paths have in common. */
+    static final class Usual {
+        private static final double MEMORY_HOPS = 4_000;
+
+        private double hopsTried = 20;
+        private double hopsLost = hopsTried * (1 - WORST_HOP_DELIVERY);
+        private int mostHops = 1;
+
+        double hopDelivery() {
+            return 1 - hopsLost / hopsTried;
+        }
+
+        /** A lost frame tried about half of its path. */
+        void heard(int hops, long lost) {
+            double kept = hopsTried > MEMORY_HOPS ? 0.5 : 1;
+            hopsTried = kept * hopsTried + hops + (double) lost * (hops + 1) / 2;
+            hopsLost = kept * hopsLost + (double) lost;
+        }
+    }
+
+    private final Usual usual;
+    private final RadioTiming timing;
+    private int hops;
     private long count = -1;
+    private long lostBeforeNewest;
     private double sent;
     private double arrived;
-    private double delivery = StrictMath.pow(USUAL_HOP_DELIVERY, hops);
 
+    PathEstimate(Usual usual, RadioTiming timing) {
+        this.usual = usual;
+        this.timing = timing;
+    }
+
+    /** One that has not been heard counts as far as the farthest that has. */
     public int hops() {
-        return hops;
+        return hops > 0 ? hops : usual.mostHops;
     }
 
     /** The chance that a frame or a call crosses the whole path. */
     public double delivery() {
-        return delivery;
+        double prior = 1;
+        for (int hop = 0; hop < hops(); hop++) {
+            prior *= usual.hopDelivery();
+        }
+        return (arrived + PRIOR_FRAMES * prior) / (sent + PRIOR_FRAMES);
     }
 
     /** As low as the delivery can reasonably be, for judging that a device is gone. */
     public double worstDelivery() {
-        return Math.min(delivery, StrictMath.pow(WORST_HOP_DELIVERY, hops));
+        return Math.min(delivery(), StrictMath.pow(WORST_HOP_DELIVERY, hops > 0 ? hops : Math.max(3, hops())));
+    }
+
+    /** How long a short frame is on its way before its last hop begins. */
+    public long leadUs() {
+        return (hops() - 1) * timing.hopUs(0);
+    }
+
+    /** How long a short frame takes over the whole path. */
+    public long crossingUs() {
+        return hops() * timing.hopUs(0);
+    }
+
+    /** How many of its frames in a row were lost before the one just heard. */
+    public long lostBeforeNewest() {
+        return lostBeforeNewest;
+    }
+
+    boolean isKnown() {
+        return hops > 0;
+    }
+
+    /** On each hop. */
+    int lossPercent() {
+        return (int) Math.round(100 * (1 - StrictMath.pow(delivery(), 1.0 / hops())));
     }
 
     /** From frames that were meant for another gateway. It counts only until this one hears the device itself. */
     void overheard(int newHops) {
-        if (count < 0) {
-            hops = Math.max(1, newHops);
-            delivery = StrictMath.pow(USUAL_HOP_DELIVERY, hops);
-        }
+        hops = count < 0 ? Math.max(1, Math.min(newHops, MOST_HOPS)) : hops;
     }
 
     void heard(int newHops, long newCount) {
-        hops = Math.max(1, newHops);
+        hops = Math.max(1, Math.min(newHops, MOST_HOPS));
+        usual.mostHops = Math.max(usual.mostHops, hops);
         long gap = newCount - count;
-        if (count >= 0 && gap > 0 && gap <= LONGEST_GAP) {
+        boolean tells = count >= 0 && gap > 0 && gap <= LONGEST_GAP;
+        lostBeforeNewest = tells ? gap - 1 : 0;
+        if (tells) {
             sent += (double) gap;
             arrived++;
+            usual.heard(hops, lostBeforeNewest);
         }
         if (gap > 0 || gap < -Long.SIZE) {
             count = newCount;
@@ -52,6 +115,5 @@ public final class PathEstimate {
             sent /= 2;
             arrived /= 2;
         }
-        delivery = (arrived + PRIOR_FRAMES * StrictMath.pow(USUAL_HOP_DELIVERY, hops)) / (sent + PRIOR_FRAMES);
     }
 }

@@ -1,58 +1,87 @@
 package org.rouse.gateway.cell;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.gateway.shards.Session;
 import org.rouse.messages.Units;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.GatewayItem;
+import org.rouse.wire.Cover;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Fragments;
+import org.rouse.wire.OfferClock;
+import org.rouse.wire.ShortNumbers;
+import org.rouse.wire.ShortUplink;
 
 /**
- * A device as its gateway knows it. It can be owed three things: its {@link #parts}; an {@link #errands errand}, which
- * like a part is repeated until the device answers; and {@link #packReplies replies} to what it has just said, which
- * are sent once, since the device asks again.
+ * A device as its gateway knows it. It can be owed four things: its {@link #parts}; an {@link #errands errand}, which like
+ * a part is repeated until the device answers; word that its samples are {@link #logged}; and a {@link #packReplies reply}
+ * to its joining. It asks again for the last two, so they may be given up.
  */
 public final class Peer {
     private static final int ATTEND_FOR_MS = 12_000;
+
     /** The shard repeats a probe about every five seconds, so this outlasts the next one. */
     static final long ATTENTIVE_ENOUGH_US = 6_000_000;
+
+    private static final long FIRST_RETRY_PAUSE_US = 15_000;
+    private static final long LONGEST_RETRY_PAUSE_US = 500_000;
 
     final TreeMap<Long, Part> parts = new TreeMap<>();
     final UnloggedSamples samples = new UnloggedSamples();
     final Joining joining = new Joining();
+    final ShortNumbers.Sender numbers = new ShortNumbers.Sender();
     int incarnation;
+
     /** The older incarnation in which the device was last heard, or zero. */
     int staleIncarnation;
 
     long floor;
+
+    /** The highest number that it has been heard to lock or finish. */
+    long highestHeard;
+
     long heardUs = Long.MIN_VALUE / 2;
+    long enrolledUs;
     long probedSinceUs;
     long probedUntilUs = Long.MIN_VALUE;
+
+    /** Until then some probe is more than routine, and some is for safety. */
+    long soughtUntilUs = Long.MIN_VALUE;
+
     long urgentUntilUs = Long.MIN_VALUE;
+
+    /** Until then it is pinged for the time of its windows, whatever else it says. */
+    long phaseWantedUntilUs = Long.MIN_VALUE;
+
     long offerClockAheadUs;
     boolean owesGroups;
-    boolean owesLogged;
+    boolean loggedNews;
     boolean onAir;
+
+    /** What its shard was last told of its path and of its protocol's version. */
+    int toldHops;
+
+    int toldLossPercent;
+    int toldVersion;
 
     @Nullable
     Session session;
 
     private final long hardwareId;
-    private final PathEstimate path = new PathEstimate();
+    private final PathEstimate path;
     private final Silence silence = new Silence();
     private Windows windows;
     private DeviceSpec spec;
-    private final ArrayDeque<Downlink> replies = new ArrayDeque<>(1);
+    private List<Downlink> reply = List.of();
+    private int replyItemsPacked;
 
-    Peer(DeviceSpec spec) {
+    Peer(DeviceSpec spec, PathEstimate path) {
         this.spec = spec;
+        this.path = path;
         this.hardwareId = Units.hardwareId(spec);
         this.windows = new Windows(spec.getWakePeriodMs() * 1_000L, path);
     }
@@ -113,6 +142,14 @@ public final class Peer {
         return !part.isLarge() || parts.headMap(part.number()).values().stream().noneMatch(Part::isLarge);
     }
 
+    /** When a part that was answered "retry" is worth asking again. It most likely waits for a lower one. */
+    public long retryUs(Part part, long nowUs) {
+        boolean followsAsked = parts.headMap(part.number()).values().stream()
+                .anyMatch(earlier -> earlier.stage() == Part.Stage.ASKING);
+        long pauseUs = Math.min(FIRST_RETRY_PAUSE_US + (nowUs - part.sinceUs()) / 4, LONGEST_RETRY_PAUSE_US);
+        return followsAsked ? nowUs : nowUs + pauseUs;
+    }
+
     /** The release has been sent often enough. */
     public void released(Part part) {
         if (part.stage() == Part.Stage.RELEASING) {
@@ -120,9 +157,29 @@ public final class Peer {
         }
     }
 
-    /** Whether it has said something that the gateway has yet to answer. */
     public boolean hasReplies() {
-        return owesLogged || !replies.isEmpty();
+        return !reply.isEmpty();
+    }
+
+    /** Packs as much of the reply as fits, at most once. It is done with once it has gone this many times. */
+    public void packReplies(OutgoingFrame frame, int copies) {
+        while (hasReplies() && frame.add(this, reply.get(replyItemsPacked % reply.size()))) {
+            if (++replyItemsPacked % reply.size() == 0) {
+                reply = replyItemsPacked < copies * reply.size() ? reply : List.of();
+                return;
+            }
+        }
+    }
+
+    /** Whether, since this was last asked, the device has had reason to wait for {@link #logged}. */
+    public boolean takeLoggedNews() {
+        boolean news = loggedNews;
+        loggedNews = false;
+        return news;
+    }
+
+    public Downlink logged() {
+        return new Downlink.Logged(address(), incarnation, samples.logged());
     }
 
     /** Whether some sample of it waits for the log. */
@@ -130,21 +187,31 @@ public final class Peer {
         return !samples.isEmpty();
     }
 
-    /** Offers the replies in turn, and keeps those from the first that is refused. True if none is left. */
-    public boolean packReplies(Predicate<Downlink> taker) {
-        while (!replies.isEmpty() && taker.test(replies.element())) {
-            replies.remove();
-        }
-        owesLogged = owesLogged && !(replies.isEmpty() && taker.test(logged()));
-        return !hasReplies();
-    }
-
-    public Downlink logged() {
-        return new Downlink.Logged(address(), incarnation, samples.logged());
+    /** The highest sample number that is logged or has been heard. */
+    public long newestSample() {
+        return samples.newest();
     }
 
     public boolean hasErrand(long nowUs) {
-        return owesGroups || isProbed(nowUs);
+        return owesGroups || isProbed(nowUs) || nowUs < phaseWantedUntilUs;
+    }
+
+    /** Whether any frame from it would end its errands. */
+    public boolean isOnlyProbed(long nowUs) {
+        return !owesGroups && nowUs >= phaseWantedUntilUs;
+    }
+
+    /** Whether nobody waits for its errands. */
+    public boolean hasOnlyRoutineErrands(long nowUs) {
+        return !owesGroups && nowUs >= soughtUntilUs;
+    }
+
+    /** Whether its errands can wait for its next window, where they cost it nothing. */
+    public boolean canWaitForWindow(long nowUs) {
+        return isProbed(nowUs)
+                && hasOnlyRoutineErrands(nowUs)
+                && windows.isPhaseKnown()
+                && nowUs - probedSinceUs < spec.getWakePeriodMs() * 1_020L;
     }
 
     public List<Downlink> errands(long nowUs) {
@@ -152,14 +219,15 @@ public final class Peer {
         if (owesGroups) {
             errands.add(new Downlink.Groups(address(), spec.getGroupsList()));
         }
-        if (isProbed(nowUs)) {
+        if (isProbed(nowUs) || nowUs < phaseWantedUntilUs) {
             if (staleIncarnation != 0) {
                 // As a reply to the pong it would find the device asleep.
                 errands.add(new Downlink.Rejoin(address(), staleIncarnation));
             }
             // A device whose replies are lost can be locked without the gateway knowing.
             errands.add(new Downlink.Floor(address(), floor));
-            errands.add(hearsCalls() ? new Downlink.Ping(address(), 1) : attend(ATTEND_FOR_MS, nowUs < urgentUntilUs));
+            boolean pings = hearsCalls() || nowUs >= soughtUntilUs;
+            errands.add(pings ? new Downlink.Ping(address()) : attend(ATTEND_FOR_MS, nowUs < urgentUntilUs));
         }
         return errands;
     }
@@ -168,11 +236,7 @@ public final class Peer {
         return attend(forMs, false);
     }
 
-    private Downlink attend(int forMs, boolean forSafety) {
-        return new Downlink.Attend(address(), forMs, Windows.ATTEND_PERIOD_MS, windows.attendListenMs(), forSafety);
-    }
-
-    /** For a device that hears no calls: the earliest time at which a frame may find it listening. */
+    /** The earliest time at which a frame may find it listening without a call. */
     public long nextListensUs(long nowUs) {
         long soughtSinceUs = isProbed(nowUs) ? probedSinceUs : nowUs;
         for (Part part : parts.values()) {
@@ -202,6 +266,40 @@ public final class Peer {
         return nowUs < probedUntilUs;
     }
 
+    /** What a short frame from it most likely leaves out. */
+    ShortUplink.Guess guess(long nowUs) {
+        return new ShortUplink.Guess() {
+            @Override
+            public long nextNumber() {
+                return Math.max(floor, highestHeard + 1);
+            }
+
+            @Override
+            public long newestSample() {
+                return samples.newest();
+            }
+
+            @Override
+            public int clock() {
+                return OfferClock.at(offerTimeUs(nowUs));
+            }
+
+            @Override
+            public @Nullable Cover cover(int point) {
+                return point < spec.getPointsCount() ? Translation.cover(point, spec.getPoints(point)) : null;
+            }
+        };
+    }
+
+    /** From a frame that has just come. */
+    void learnWindows(long nowUs, int windowInMs, int attentiveMs) {
+        windows.learn(nowUs - path.crossingUs(), windowInMs, attentiveMs);
+        phaseWantedUntilUs = Long.MIN_VALUE;
+        if (hearsCalls()) {
+            windows.trust();
+        }
+    }
+
     void respecify(DeviceSpec next) {
         owesGroups |= incarnation != 0 && !next.getGroupsList().equals(spec.getGroupsList());
         if (next.getWakePeriodMs() != spec.getWakePeriodMs()) {
@@ -212,8 +310,8 @@ public final class Peer {
 
     /** Replaces any earlier answer to a join, or to a frame of an old incarnation. */
     void reply(Downlink item) {
-        replies.clear();
-        replies.addAll(Fragments.split(item));
+        reply = Fragments.split(item);
+        replyItemsPacked = 0;
     }
 
     GatewayItem.Builder item() {
@@ -224,5 +322,9 @@ public final class Peer {
         if (session != null) {
             session.send(item.build());
         }
+    }
+
+    private Downlink attend(int forMs, boolean forSafety) {
+        return new Downlink.Attend(address(), forMs, Windows.ATTEND_PERIOD_MS, windows.attendListenMs(), forSafety);
     }
 }

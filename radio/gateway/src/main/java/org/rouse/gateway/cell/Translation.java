@@ -1,14 +1,19 @@
 package org.rouse.gateway.cell;
 
+import java.math.BigDecimal;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.Offer;
+import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.Spending;
+import org.rouse.messages.proto.ValueData;
 import org.rouse.messages.proto.Vote;
 import org.rouse.messages.proto.Welcome;
 import org.rouse.tuples.Value;
+import org.rouse.wire.Cover;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.OfferClock;
 import org.rouse.wire.Op;
@@ -50,6 +55,21 @@ public final class Translation {
                 floor,
                 peer.spec().getGroupsList(),
                 tuples);
+    }
+
+    /** What a device that is built as the site says would be ready for at this point, if it is an actuator. */
+    static @Nullable Cover cover(int index, PointSpec point) {
+        if (point.getRole() != PointSpec.Role.ACTUATOR) {
+            return null;
+        }
+        return point.getType() == PointSpec.Type.BOOLEAN
+                ? new Cover.Switch(index)
+                : new Cover.Range(
+                        index, number(point.hasMin(), point.getMin()), number(point.hasMax(), point.getMax()));
+    }
+
+    private static @Nullable BigDecimal number(boolean present, ValueData data) {
+        return present && Protos.value(data) instanceof Value.Decimal decimal ? decimal.number() : null;
     }
 
     static Sample sample(Uplink.Sample sample) {

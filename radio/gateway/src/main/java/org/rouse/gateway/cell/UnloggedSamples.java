@@ -21,6 +21,10 @@ final class UnloggedSamples {
         return logged;
     }
 
+    long newest() {
+        return kept.isEmpty() ? logged : kept.lastKey();
+    }
+
     boolean isEmpty() {
         return kept.isEmpty();
     }

@@ -92,7 +92,7 @@ public final class Windows {
         long waitUs = periodUs - intoUs;
         if (attentiveForUs(nowUs) > 0) {
             long intoSlotUs = intoUs % (ATTEND_PERIOD_MS * US_A_MS);
-            if (intoSlotUs < attendListenMs() * US_A_MS + slackUs - path.hops() * Air.hopUs(0)) {
+            if (intoSlotUs < attendListenMs() * US_A_MS + slackUs - path.crossingUs()) {
                 return nowUs;
             }
             waitUs = Math.min(waitUs, ATTEND_PERIOD_MS * US_A_MS - intoSlotUs);
@@ -116,6 +116,11 @@ public final class Windows {
         doubtUs = !agrees ? LONGEST_QUEUE_US : attentiveMs > 0 ? doubtUs / DOUBT_SHRINKS_BY : doubtUs;
         known = true;
         attentiveUntilUs = saidUs + attentiveMs * US_A_MS;
+    }
+
+    /** For a device that can be called if a window is missed, so that frames need not go early. */
+    void trust() {
+        doubtUs = 0;
     }
 
     void forget() {

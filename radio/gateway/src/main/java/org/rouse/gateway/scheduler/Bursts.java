@@ -1,23 +1,28 @@
 package org.rouse.gateway.scheduler;
 
-/** Tells whether a cell's losses come in bursts, by how often an answer needs more tries than chance would explain. */
+/** Tells whether a cell's losses come in bursts, by whether runs of lost frames are longer than chance would make them. */
 final class Bursts {
-    /** With independent losses, about this share of answers comes as a surprise. */
-    private static final double SURPRISE = 0.002;
+    private static final double MEMORY_RUNS = 150;
+    private static final double LIKELY_ABOVE = 1.9;
 
-    private static final double LIKELY_ABOVE = 0.015;
-    private static final double MEMORY_ANSWERS = 400;
-    /** A device may also have been asleep for a try. */
-    private static final double AWAKE = 0.7;
+    /** Frames lost after the first of a run, lately. */
+    private double followers;
 
-    private double surprises;
+    /** The same if losses were independent. It starts high, so that a few runs prove nothing. */
+    private double expected = 10;
+
+    private boolean likely;
 
     boolean areLikely() {
-        return surprises > LIKELY_ABOVE;
+        return likely;
     }
 
-    void answered(int triesMissed, double delivery) {
-        boolean surprise = triesMissed > 0 && StrictMath.pow(1 - AWAKE * delivery * delivery, triesMissed) < SURPRISE;
-        surprises += ((surprise ? 1 : 0) - surprises) / MEMORY_ANSWERS;
+    /** So many frames in a row were lost, on a path that delivers this share. */
+    void lost(long frames, double delivery) {
+        if (frames > 0) {
+            followers += (double) (frames - 1) - followers / MEMORY_RUNS;
+            expected += (1 - delivery) / delivery - expected / MEMORY_RUNS;
+            likely = followers > expected * (likely ? (1 + LIKELY_ABOVE) / 2 : LIKELY_ABOVE);
+        }
     }
 }

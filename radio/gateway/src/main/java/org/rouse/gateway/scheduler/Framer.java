@@ -1,134 +1,138 @@
 package org.rouse.gateway.scheduler;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.rouse.gateway.cell.Air;
-import org.rouse.gateway.scheduler.Job.Kind;
-import org.rouse.gateway.scheduler.Job.Rank;
+import org.rouse.gateway.scheduler.Asking.Rank;
 import org.rouse.platform.Loop;
 
 /**
- * Runs the data channel, one frame at a time. The channel is first come first served, so the queue is kept here, where
- * it can be ordered and merged, and a frame that draws answers waits until the channel is nearly clear for them.
+ * Runs the data channel, one frame at a time. The queue is kept here, where it can be ordered and merged. What ends a lock
+ * or a repeat goes first, and a frame that draws answers waits until the channel is nearly clear for them.
  */
 final class Framer {
-    /** A device less likely than this to be listening is left for the next call. */
-    private static final double LISTENS = 0.14;
+    private static final long SAFETY_HORIZON_US = 10_000;
+    private static final long RIDE_HORIZON_US = 15_000;
 
-    private static final long ASK_WITHIN_US = 2_000;
-    private static final long SAFETY_WITHIN_US = 10_000;
-    /** A repeat that is nearly due joins a frame that goes now, which keeps a room's devices in step. */
-    private static final long RIDE_EARLY_US = 5_000;
-    /**
-     * A sensor that has set a rule off takes the call to its room for an answer, so its "logged" waits for a frame that
-     * goes anyway. It does not in a cell whose load is below this many times the chance that the sensor misses a call.
-     */
-    private static final double HOLD_LOAD = 0.25;
+    /** More than this many do not fit one frame, so it is kept to the paths of the first and shorter ones. */
+    private static final int SHARE_A_FRAME = 20;
 
-    private static final long HOLD_US = 100_000;
-    /** A sensor that still repeats its report after this long has missed the calls. */
-    private static final long MISSED_CALLS_US = 50_000;
+    private static final Comparator<Contact> LEAST_TOLD =
+            Comparator.comparingDouble(contact -> contact.peer.hasReplies() ? -1 : -contact.telling.missed());
 
     private final Loop loop;
     private final Air air;
-    private final Backlog backlog;
-    private final Caller caller;
+    private final Channel channel;
     private final Runnable done;
     private boolean sending;
 
-    Framer(Loop loop, Air air, Backlog backlog, Caller caller, Runnable done) {
+    Framer(Loop loop, Air air, Channel channel, Runnable done) {
         this.loop = loop;
         this.air = air;
-        this.backlog = backlog;
-        this.caller = caller;
+        this.channel = channel;
         this.done = done;
     }
 
-    /** Sends a frame if one is worth sending. The jobs are in order. Returns when to look again. */
-    long send(List<Job> jobs, long nowUs) {
-        if (sending || jobs.isEmpty()) {
-            return Contact.NEVER;
+    /** Sends a frame if one is worth sending, and gives when to look again. Those that are asked something are in order. */
+    long send(List<Contact> asked, List<Contact> told, long nowUs) {
+        if (sending || channel.nextFrameUs() > nowUs) {
+            return sending ? Contact.NEVER : channel.nextFrameUs();
         }
-        Round round = new Round(
-                air.newFrame(),
-                backlog,
-                (int) jobs.stream().filter(job -> job.kind() == Kind.ASK).count(),
-                nowUs);
-        List<Job> waiting = new ArrayList<>();
+        boolean farVotesAwaited = asked.stream().anyMatch(contact -> contact.hops() > 2 && contact.asking.wantsVote());
         long againUs = Contact.NEVER;
-        for (Job job : jobs) {
-            long readyUs = readyUs(job, nowUs);
-            if (readyUs <= nowUs && round.hasRoomFor(job)) {
-                round.add(job);
+        List<Contact> toTell = new ArrayList<>();
+        for (Contact contact : told) {
+            long dueUs = contact.peer.hasReplies() ? nowUs : contact.telling.dueUs(nowUs, farVotesAwaited);
+            if (dueUs <= nowUs) {
+                toTell.add(contact);
             } else {
-                waiting.add(job);
-                againUs = Math.min(againUs, readyUs);
+                againUs = Math.min(againUs, dueUs);
             }
         }
-        if (round.isEmpty()) {
+        List<Contact> toAsk = new ArrayList<>();
+        for (Contact contact : asked) {
+            if (contact.asking.wantsFrame(nowUs, false)) {
+                long readyUs = channel.clearUs() - horizonUs(contact, nowUs);
+                againUs = Math.min(againUs, readyUs);
+                if (readyUs <= nowUs) {
+                    toAsk.add(contact);
+                }
+            }
+        }
+        if (toTell.isEmpty() && toAsk.isEmpty()) {
             return againUs;
         }
-        for (Job job : waiting) {
-            if (rides(job, round, nowUs)) {
-                round.add(job);
-            }
+        toTell.sort(LEAST_TOLD);
+        FrameDraft draft = new FrameDraft(air.newFrame(), channel, nowUs);
+        fill(draft, toAsk, toTell, asked, told, nowUs);
+        if (draft.isEmpty()) {
+            return nowUs + Contact.MARGIN_US;
         }
-        caller.takeBystanders().forEach(round::dismiss);
         sending = true;
-        round.send(air, left -> {
+        air.send(draft.frame(), left -> {
             sending = false;
-            round.sent(loop.nowUs(), left);
+            draft.sent(loop.nowUs(), left);
             done.run();
         });
         return Contact.NEVER;
     }
 
-    private long readyUs(Job job, long nowUs) {
-        Contact contact = job.contact();
-        if (job.kind() == Kind.EXPECT) {
-            return Contact.NEVER;
+    private void fill(
+            FrameDraft draft,
+            List<Contact> toAsk,
+            List<Contact> toTell,
+            List<Contact> asked,
+            List<Contact> told,
+            long nowUs) {
+        if (toTell.isEmpty() && FrameDraft.isSought(toAsk.get(0), nowUs)) {
+            toAsk.forEach(draft::seek);
+            return;
         }
-        if (job.dueUs() > nowUs) {
-            return job.dueUs();
+        // Among many that are told something, a safety vote must still find room.
+        boolean many = toTell.size() > SHARE_A_FRAME;
+        toAsk.stream()
+                .takeWhile(contact -> many && contact.asking.rank() == Rank.SAFETY)
+                .limit(SHARE_A_FRAME / 4)
+                .forEach(draft::ask);
+        int hops = many ? toTell.get(0).hops() : Integer.MAX_VALUE;
+        boolean roomToAsk = channel.clearUs() - nowUs <= RIDE_HORIZON_US;
+        for (boolean farthest : List.of(true, false)) {
+            for (Contact contact : toTell) {
+                if (farthest ? contact.hops() == hops : contact.hops() < hops) {
+                    // An outcome alone would send to sleep a device that is about to be asked.
+                    if (!(contact.asking.wantsFrame(nowUs, true) && draft.ask(contact))) {
+                        draft.tell(contact, true);
+                    }
+                }
+            }
         }
-        if (job.kind() == Kind.ASK && contact.readyByUs > nowUs) {
-            return contact.readyByUs;
+        toAsk.stream().filter(contact -> contact.hops() <= hops).forEach(draft::ask);
+        for (Contact contact : asked) {
+            boolean reached = contact.hops() <= draft.hops() && contact.asking.rank() != Rank.SPARE;
+            if (roomToAsk && reached && contact.asking.wantsFrame(nowUs, true)) {
+                draft.ask(contact);
+            }
         }
-        if (contact.listens(job, nowUs) < LISTENS) {
-            long wakesUs = contact.wakefulness.wakesUs() - contact.leadUs();
-            return wakesUs > nowUs ? wakesUs : Contact.NEVER;
+        for (Contact contact : told) {
+            if (contact.hops() <= draft.hops() && contact.telling.rides(nowUs)) {
+                draft.tell(contact, false);
+            }
         }
-        // An attentive device listens only for moments, which the queue must not make the frame miss.
-        long readyUs = contact.listensInSlots(job, nowUs) && job.rank() != Rank.SPARE
-                ? nowUs
-                : switch (job.rank()) {
-                    case FIRST -> nowUs;
-                    case SAFETY -> backlog.clearUs() - SAFETY_WITHIN_US;
-                    case NORMAL, COMFORT -> backlog.clearUs() - ASK_WITHIN_US;
-                    case SPARE -> backlog.clearUs();
-                };
-        boolean reporter = job.kind() == Kind.REPLY || (job.kind() == Kind.ASK && contact.habits.awaitsLogged(nowUs));
-        long heldUntilUs = contact.expectedUs() + HOLD_US;
-        return reporter
-                        && heldUntilUs > nowUs
-                        && contact.reportedUs < contact.expectedUs() + MISSED_CALLS_US
-                        && backlog.load(nowUs) > HOLD_LOAD * (1 - contact.delivery())
-                ? Math.max(readyUs, heldUntilUs)
-                : readyUs;
     }
 
-    private static boolean rides(Job job, Round round, long nowUs) {
-        Contact contact = job.contact();
-        if (job.kind() == Kind.ERRAND && contact.isSought(nowUs)) {
-            return contact.peer.nextListensUs(nowUs) <= nowUs;
+    /** How long a queue the frame may meet. An attentive device listens only for moments, which it must not miss. */
+    private long horizonUs(Contact contact, long nowUs) {
+        Rank rank = contact.asking.rank();
+        if (rank != Rank.SPARE
+                && contact.asking.isInWindow(nowUs)
+                && contact.peer.windows().attentiveForUs(nowUs) > 0) {
+            return Integer.MAX_VALUE;
         }
-        if (job.kind() == Kind.EXPECT || contact.hops() > round.hops() || contact.listens(job, nowUs) < LISTENS) {
-            return false;
-        }
-        if (!job.kind().drawsAnswer()) {
-            return true;
-        }
-        boolean due = Math.max(job.dueUs(), contact.readyByUs) <= nowUs + (job.kind() == Kind.ASK ? RIDE_EARLY_US : 0);
-        return due && round.hasRoomFor(job) && (job.rank() != Rank.SPARE || round.reaches(contact));
+        return rank == Rank.SPARE
+                ? 0
+                : Math.max(
+                        rank == Rank.SAFETY ? SAFETY_HORIZON_US : 0,
+                        channel.knobs().us(Knob.ASK_HORIZON_MS));
     }
 }

@@ -1,35 +1,50 @@
 package org.rouse.gateway.scheduler;
 
+import java.util.Comparator;
 import java.util.List;
-import org.rouse.gateway.scheduler.Job.Rank;
+import org.rouse.gateway.scheduler.Asking.Rank;
 
 /**
  * Clears a busy cell's channels for a {@code safety} transaction. Going first is not enough there, since the work that
- * fills each gap draws answers, and those queue ahead of the next safety frame.
+ * fills each gap draws answers, and those queue ahead of the next safety frame. Safety work that never pauses loses the
+ * right, and then takes its turn by age, so nobody starves.
  */
 final class RightOfWay {
     /** On an emptier channel this costs the others more than it gains. */
-    private static final double ABOVE_LOAD = 0.55;
-    /** Work that is this old only goes second. So nobody starves, and the backlog after a failover is not held up. */
-    private static final long LATE_US = 450_000;
+    private static final double ABOVE_LOAD = 0.3;
+
+    private static final double MEMORY_US = 3_000_000;
+    private static final double MOST_SHARE = 0.6;
+
     /** A cell does not wait for a device that may well be dead. */
-    private static final int TRIES = 12;
+    private static final int TRIES = 16;
 
-    private RightOfWay() {}
+    /** How much of the recent past safety work has been waiting. */
+    private double share;
 
-    /** Takes out the jobs that must wait. */
-    static void enforce(List<Job> jobs, double load, long nowUs) {
-        if (load > ABOVE_LOAD && jobs.stream().anyMatch(RightOfWay::hasIt)) {
-            jobs.removeIf(job ->
-                    (job.rank() == Rank.NORMAL || job.rank() == Rank.COMFORT) && nowUs - job.sinceUs() < LATE_US);
+    private boolean waited;
+    private long reviewedUs;
+
+    /** Takes out those that must stand back. Those that are asked something are in order, before and after. */
+    void enforce(List<Contact> asked, List<Contact> told, double load, long nowUs) {
+        if (waited || share > 0) {
+            double kept = StrictMath.exp((double) (reviewedUs - nowUs) / MEMORY_US);
+            share = waited ? 1 - (1 - share) * kept : share < 0.01 ? 0 : share * kept;
         }
-    }
-
-    private static boolean hasIt(Job job) {
-        Contact contact = job.contact();
-        return job.rank() == Rank.SAFETY
-                && contact.habits.servesSafety()
-                && contact.peer.hearsCalls()
-                && contact.peer.silence().tries() < TRIES;
+        reviewedUs = nowUs;
+        waited = asked.stream()
+                .takeWhile(contact -> contact.asking.rank() == Rank.SAFETY)
+                .anyMatch(contact ->
+                        contact.peer.hearsCalls() && contact.peer.silence().tries() < TRIES);
+        if (!waited || (load < ABOVE_LOAD && asked.size() + told.size() < Contact.WIDE)) {
+            return;
+        }
+        if (share < MOST_SHARE) {
+            asked.removeIf(contact -> contact.asking.rank() != Rank.SAFETY);
+            told.removeIf(contact -> contact.telling.onlyLogsToASleeper() && contact.asking.rank() != Rank.SAFETY);
+        } else {
+            asked.sort(Comparator.comparingLong(
+                    contact -> contact.asking.rank() == Rank.SPARE ? Long.MAX_VALUE : contact.asking.orderUs()));
+        }
     }
 }

@@ -2,6 +2,7 @@ package org.rouse.gateway.scheduler;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -9,19 +10,21 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.gateway.cell.Air;
+import org.rouse.gateway.cell.Part;
 import org.rouse.gateway.cell.Peer;
 import org.rouse.gateway.cell.RadioPolicy;
+import org.rouse.gateway.scheduler.Asking.Rank;
 import org.rouse.messages.proto.Effort;
 import org.rouse.platform.Loop;
 import org.rouse.wire.Uplink;
 
 /**
- * The wake-aware policy. Whenever something changes or a channel falls free, it lists what every device is owed, puts
- * the list in order, and lets the {@link Caller} and the {@link Framer} each take what they can from the top.
+ * The wake-aware policy. Whenever something changes or a channel falls free, it lists who is to be asked and who is to be
+ * told, and lets the {@link Caller} and the {@link Framer} each take what they can.
  */
 public final class Scheduler implements RadioPolicy {
-    /** Beliefs about who listens fade with time, so work that is due and stuck is looked at this often. */
-    private static final long LOOK_EVERY_US = 5_000;
+    /** Work that waits for room on the channel is looked at this often. */
+    private static final long LOOK_EVERY_US = 3_000;
 
     private static final long SETS_OFF_WITHIN_US = 20_000;
 
@@ -29,35 +32,31 @@ public final class Scheduler implements RadioPolicy {
     private static final long OLDEST_REPORT_MS = 150;
 
     private final Loop loop;
-    private final Backlog backlog = new Backlog();
-    private final Bursts bursts = new Bursts();
+    private final Channel channel;
     private final Groups groups = new Groups();
+    private final RightOfWay rightOfWay = new RightOfWay();
     private final Caller caller;
     private final Framer framer;
     private final Map<Integer, Contact> contacts = new HashMap<>();
     private final Set<Contact> active = new LinkedHashSet<>();
-    private @Nullable Contact reporter;
-    private long reportedUs;
+    private final Set<Contact> locked = new HashSet<>();
+    private long reportedUs = Contact.LONG_AGO;
     private long reportAgeUs;
     private Loop.@Nullable Timer timer;
     private long timerUs = Contact.NEVER;
 
-    public Scheduler(Loop loop, Air air) {
+    public Scheduler(Loop loop, Air air, Tuning tuning) {
         this.loop = loop;
-        this.caller = new Caller(loop, air, backlog, groups, this::planSoon);
-        this.framer = new Framer(loop, air, backlog, caller, this::planSoon);
+        this.channel = new Channel(air, tuning);
+        this.caller = new Caller(loop, air, channel, groups, this::planSoon);
+        this.framer = new Framer(loop, air, channel, this::planSoon);
     }
 
     @Override
     public void expected(Peer peer, Effort effort) {
         long nowUs = loop.nowUs();
         boolean followsReport = nowUs - reportedUs < SETS_OFF_WITHIN_US;
-        contact(peer).expect(effort, nowUs, followsReport ? nowUs - reportAgeUs : nowUs);
-        if (reporter != null && followsReport) {
-            // The shard says nothing to a device whose offer it takes.
-            reporter.habits.serves(effort);
-        }
-        reporter = null;
+        contact(peer).asking.expect(effort, nowUs, followsReport ? nowUs - reportAgeUs : nowUs);
     }
 
     @Override
@@ -65,6 +64,11 @@ public final class Scheduler implements RadioPolicy {
         Contact contact = contact(peer);
         groups.enter(contact);
         contact.idleUntilUs = 0;
+        if (contact.awaitsOutcome()) {
+            locked.add(contact);
+        } else {
+            locked.remove(contact);
+        }
         active.add(contact);
         planSoon();
     }
@@ -75,19 +79,24 @@ public final class Scheduler implements RadioPolicy {
         long nowUs = loop.nowUs();
         if (!items.isEmpty() && items.get(0) instanceof Uplink.Sample sample) {
             reportAgeUs = Math.min(sample.ms(), OLDEST_REPORT_MS) * 1_000;
-            reporter = contact;
             reportedUs = nowUs;
         }
-        boolean awaited = contact.mayAnswerSoon(nowUs);
+        channel.bursts.lost(peer.path().lostBeforeNewest(), contact.delivery());
+        boolean awaited = contact.asking.awaitsAnswer();
         contact.heard(items, nowUs);
-        backlog.used(nowUs, contact.hops() * Round.ANSWER_HOP_US / contact.delivery());
-        if (awaited && active.stream().noneMatch(other -> other.mayAnswerSoon(nowUs))) {
-            backlog.answered(nowUs);
+        if (awaited && active.stream().noneMatch(other -> other.asking.awaitsAnswer())) {
+            channel.answered(nowUs);
         }
     }
 
     private Contact contact(Peer peer) {
-        return contacts.computeIfAbsent(peer.address(), address -> new Contact(peer, bursts));
+        Contact known = contacts.get(peer.address());
+        if (known != null && known.peer == peer) {
+            return known;
+        }
+        Contact contact = new Contact(peer, channel, groups);
+        contacts.put(peer.address(), contact);
+        return contact;
     }
 
     private void planSoon() {
@@ -107,35 +116,71 @@ public final class Scheduler implements RadioPolicy {
     private void plan() {
         timerUs = Contact.NEVER;
         long nowUs = loop.nowUs();
-        List<Job> jobs = new ArrayList<>();
+        channel.review(locked.size());
+        List<Contact> asked = new ArrayList<>();
+        List<Contact> told = new ArrayList<>();
         long againUs = Contact.NEVER;
         for (Iterator<Contact> each = active.iterator(); each.hasNext(); ) {
             Contact contact = each.next();
-            if (contact.idleUntilUs > nowUs) {
-                againUs = Math.min(againUs, contact.idleUntilUs);
-                continue;
+            if (contact.idleUntilUs <= nowUs) {
+                contact.idleUntilUs = contact.peer.isServed() ? list(contact, asked, told, nowUs) : Contact.NEVER;
             }
-            int from = jobs.size();
-            contact.review(nowUs);
-            if (contact.peer.isServed()) {
-                Jobs.list(contact, backlog.load(nowUs), nowUs, jobs);
-            }
-            long nextUs = contact.answerByUs();
-            if (jobs.size() == from && nextUs == Contact.NEVER) {
+            if (contact.idleUntilUs == Contact.NEVER) {
                 each.remove();
-                continue;
+            } else {
+                againUs = Math.min(againUs, nextLookUs(contact, nowUs));
             }
-            boolean rests = nextUs == Contact.NEVER;
-            for (Job job : jobs.subList(from, jobs.size())) {
-                nextUs = Math.min(nextUs, job.dueUs() > nowUs ? job.dueUs() : nowUs + LOOK_EVERY_US);
-                rests &= job.kind() == Job.Kind.POLL && job.dueUs() > nowUs;
-            }
-            contact.idleUntilUs = rests ? nextUs : 0;
-            againUs = Math.min(againUs, nextUs);
         }
-        RightOfWay.enforce(jobs, backlog.load(nowUs), nowUs);
-        jobs.sort(Job.ORDER);
-        caller.call(jobs, nowUs);
-        planAt(Math.min(againUs, framer.send(jobs, nowUs)));
+        asked.sort(Asking.ORDER);
+        channel.setDevicesAsked(asked.size());
+        markCrowds(asked);
+        rightOfWay.enforce(asked, told, channel.load(), nowUs);
+        caller.call(asked, told, nowUs);
+        planAt(Math.max(nowUs + 1, Math.min(againUs, framer.send(asked, told, nowUs))));
+    }
+
+    /** Puts the device on the lists that it belongs on, and gives the time until which it can be left alone. */
+    private static long list(Contact contact, List<Contact> asked, List<Contact> told, long nowUs) {
+        contact.review(nowUs);
+        boolean asks = contact.asking.rank() != Rank.NONE;
+        boolean tells = !contact.telling.isIdle(nowUs) || contact.peer.hasReplies();
+        if (asks) {
+            asked.add(contact);
+        }
+        if (tells) {
+            told.add(contact);
+        }
+        return asks || tells ? nowUs : contact.telling.pollsUs();
+    }
+
+    private static long nextLookUs(Contact contact, long nowUs) {
+        if (contact.idleUntilUs > nowUs) {
+            return contact.idleUntilUs;
+        }
+        long askUs = contact.asking.isDue(nowUs) ? nowUs + LOOK_EVERY_US : Contact.NEVER;
+        long tellUs = contact.telling.isIdle(nowUs) ? Contact.NEVER : nowUs + 10 * LOOK_EVERY_US;
+        tellUs = Math.min(tellUs, Math.max(nowUs + LOOK_EVERY_US, contact.telling.receiptDueUs(nowUs)));
+        return Math.min(Math.min(askUs, tellUs), contact.asking.nextUs(nowUs));
+    }
+
+    /** A transaction with many devices in this cell takes so long that they sleep between their votes and its outcome. */
+    private static void markCrowds(List<Contact> asked) {
+        if (asked.size() < Contact.WIDE) {
+            return;
+        }
+        Map<Long, Integer> sizes = new HashMap<>();
+        asked.stream()
+                .filter(contact -> contact.asking.isOfWide())
+                .forEach(contact -> sizes.merge(contact.asking.transaction(), 1, Integer::sum));
+        for (Contact contact : asked) {
+            if (sizes.getOrDefault(contact.asking.transaction(), 0) >= Contact.WIDE) {
+                contact.asking.setOfCrowd();
+            }
+            for (Part part : contact.peer.parts()) {
+                if (sizes.getOrDefault(part.effort().getTransaction(), 0) >= Contact.WIDE) {
+                    part.setOfCrowd();
+                }
+            }
+        }
     }
 }

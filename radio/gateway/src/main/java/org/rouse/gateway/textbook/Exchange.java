@@ -2,17 +2,22 @@ package org.rouse.gateway.textbook;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.gateway.cell.Air;
+import org.rouse.gateway.cell.OutgoingFrame;
 import org.rouse.gateway.cell.Part;
 import org.rouse.gateway.cell.Part.Stage;
 import org.rouse.gateway.cell.Peer;
+import org.rouse.gateway.cell.RadioTiming;
 import org.rouse.platform.Loop;
+import org.rouse.wire.Brief;
 import org.rouse.wire.Downlink;
-import org.rouse.wire.DownlinkPacker;
 import org.rouse.wire.Hints;
-import org.rouse.wire.Pacing;
 import org.rouse.wire.Uplink;
 import org.rouse.wire.WakeAddress;
 
@@ -26,8 +31,8 @@ import org.rouse.wire.WakeAddress;
  */
 final class Exchange {
     private static final long NEVER = Long.MAX_VALUE;
-    private static final long LISTENS_AFTER_VOTE_US = Hints.PLAIN.listenMs() * 900L;
-    private static final long LISTENS_AFTER_CALL_US = Pacing.AFTER_CALL_US - 12_000;
+    private static final long LISTENS_AFTER_VOTE_US = 1_000L * Brief.NONE.listenMs() * Brief.NONE.asks();
+    private static final long LISTENS_AFTER_CALL_US = Brief.AFTER_CALL_MS * 1_000L - 12_000;
     /** A frame that waited longer than this shows a channel on which the answer may well have been dropped. */
     private static final long CONGESTED_US = 40_000;
 
@@ -47,7 +52,13 @@ final class Exchange {
     private final Air air;
     private final Timeout timeout;
     private final CallQueue calls;
+    private final Map<Part, Tries> tries = new LinkedHashMap<>();
     private long expectedUntilUs;
+    private boolean owesLogged;
+
+    /** Its last frame said that it does not listen for the answer. */
+    private boolean sleeps;
+
     private Loop.@Nullable Timer timer;
     private long timerUs = NEVER;
     private int onAir;
@@ -83,20 +94,27 @@ final class Exchange {
     void heard(List<Uplink> items) {
         long nowUs = loop.nowUs();
         judgeUs = NEVER;
+        sleeps = items.stream().anyMatch(item -> item instanceof Uplink.Manner manner && manner.asleep());
         for (Uplink item : items) {
             if (item instanceof Uplink.Vote vote) {
                 Part part = peer.part(vote.number());
+                if (part != null && part.stage() == Stage.ASKING && vote.answer() == Uplink.Answer.RETRY) {
+                    triesOf(part).dueUs = peer.retryUs(part, nowUs);
+                }
                 if (part != null && part.stage() == Stage.RELEASING && askedUs == NEVER) {
                     // It asks, so it has missed every release so far, and listens now.
-                    part.missed();
-                    part.setDueUs(nowUs);
+                    triesOf(part).missed = 1;
+                    triesOf(part).dueUs = nowUs;
                 }
-                if (part != null && part.stage() == Stage.COMMITTING && nowUs - part.sinceUs() > OVERDUE_US) {
+                if (part != null
+                        && part.stage() == Stage.COMMITTING
+                        && !sleeps
+                        && nowUs - part.sinceUs() > OVERDUE_US) {
                     answerAtOnce(part);
                 }
                 calledUntilUs = 0;
-                votedUntilUs = nowUs + (askedUs == NEVER ? LISTENS_AFTER_CALL_US : LISTENS_AFTER_VOTE_US);
-            } else if (item instanceof Uplink.Applied && peer.parts().size() <= 1) {
+                votedUntilUs = sleeps ? 0 : nowUs + (askedUs == NEVER ? LISTENS_AFTER_CALL_US : LISTENS_AFTER_VOTE_US);
+            } else if (item instanceof Uplink.Over && items.stream().noneMatch(Uplink.Vote.class::isInstance)) {
                 votedUntilUs = 0;
             }
         }
@@ -109,7 +127,7 @@ final class Exchange {
     /** A device whose battery account is empty listens only just after it asks, which tries on a timer can miss for long. */
     private void answerAtOnce(Part commit) {
         for (int copy = 0; copy < peer.path().hops(); copy++) {
-            send(commit.items(peer.floor(), Hints.PLAIN, false), left -> {});
+            send(frame -> frame.addOutcome(peer, commit, Downlink.Ack.NOW), left -> {});
         }
     }
 
@@ -132,10 +150,14 @@ final class Exchange {
         if (!peer.isServed()) {
             return;
         }
-        peer.packReplies(reply -> {
-            send(List.of(reply), left -> {});
-            return true;
-        });
+        tries.keySet().removeIf(part -> peer.part(part.number()) != part);
+        while (peer.hasReplies()) {
+            send(frame -> peer.packReplies(frame, 1), left -> {});
+        }
+        owesLogged |= peer.takeLoggedNews();
+        if (!sleeps) {
+            sendLogged();
+        }
         long nowUs = loop.nowUs();
         if (onAir > 0) {
             if (isOwedOutcome()) {
@@ -162,7 +184,7 @@ final class Exchange {
     }
 
     private long dueUs(long nowUs) {
-        long dueUs = peer.hasErrand(nowUs) ? errandDueUs : NEVER;
+        long dueUs = owesLogged ? nowUs : peer.hasErrand(nowUs) ? errandDueUs : NEVER;
         for (Part part : sendable()) {
             dueUs = Math.min(dueUs, dueUs(part));
         }
@@ -170,7 +192,11 @@ final class Exchange {
     }
 
     private long dueUs(Part part) {
-        return part.isOutcome() ? part.dueUs() : Math.max(part.dueUs(), timeout.congestedUntilUs());
+        if (part.stage() == Stage.VOTED || (part.stage() == Stage.ASKING && part.isTentative())) {
+            return NEVER;
+        }
+        long dueUs = triesOf(part).dueUs;
+        return part.isOutcome() ? dueUs : Math.max(dueUs, timeout.congestedUntilUs());
     }
 
     /** A long chain asked all at once would fill the channel until its first votes were stale, again and again. */
@@ -217,7 +243,7 @@ final class Exchange {
         }
         air.wake(List.of(new WakeAddress.Device(peer.hardwareId())), left -> {
             onAir--;
-            notBeforeUs = loop.nowUs() + (left ? Air.WAKING_US : PAUSE_AFTER_DROP_US);
+            notBeforeUs = loop.nowUs() + (left ? RadioTiming.WAKING_US : PAUSE_AFTER_DROP_US);
             calledUntilUs = left ? loop.nowUs() + LISTENS_AFTER_CALL_US : 0;
             repeatsCall = false;
             calls.called();
@@ -233,11 +259,12 @@ final class Exchange {
                 .toList();
         if (below.size() > 1) {
             below.subList(0, below.size() - 1).forEach(peer::released);
-            send(List.of(new Downlink.Floor(peer.address(), peer.floor())), left -> {});
+            send(frame -> frame.add(peer, new Downlink.Floor(peer.address(), peer.floor())), left -> {});
         }
     }
 
     private void sendDue(long nowUs) {
+        sendLogged();
         sendFloor();
         calledUntilUs = repeatsCall ? 0 : calledUntilUs;
         repeatsCall = true;
@@ -248,32 +275,40 @@ final class Exchange {
                 .toList();
         due.forEach(this::sendPart);
         if (peer.hasErrand(nowUs) && errandDueUs <= nowUs) {
-            ask(peer.errands(nowUs), true, () -> errandDueUs = askAgainUs());
+            ask(
+                    frame -> peer.errands(nowUs).forEach(item -> frame.add(peer, item)),
+                    true,
+                    () -> errandDueUs = askAgainUs());
         }
     }
 
     private void sendPart(Part part) {
         Stage stage = part.stage();
-        Hints hints = new Hints(part.isSafety(), 1, Hints.PLAIN.listenMs());
+        Tries soFar = triesOf(part);
         boolean listens = loop.nowUs() < votedUntilUs;
         boolean hasRoom = timeout.congestedUntilUs() <= loop.nowUs();
         // An estimate that is too kind compounds with each copy, so a long series of them goes by the worst.
         double delivery =
                 listens || !hasRoom ? peer.path().delivery() : peer.path().worstDelivery();
-        part.sent(loop.nowUs(), listens ? delivery : delivery * delivery);
-        for (Downlink item : part.items(peer.floor(), hints, false)) {
-            ask(List.of(item), stage != Stage.RELEASING, () -> {
-                if (part.stage() == stage) {
-                    part.setDueUs(stage == Stage.ASKING ? askAgainUs() : repeatUs());
-                }
-            });
+        part.sent(soFar.missed == 1, loop.nowUs());
+        soFar.missed *= 1 - (listens ? delivery : delivery * delivery);
+        Runnable setRepeat = () -> soFar.dueUs = stage == Stage.ASKING ? askAgainUs() : repeatUs();
+        if (part.isOutcome()) {
+            ask(
+                    frame -> frame.addOutcome(
+                            peer, part, stage == Stage.COMMITTING ? Downlink.Ack.NOW : Downlink.Ack.LAZY),
+                    stage != Stage.RELEASING,
+                    setRepeat);
         }
-        if (part.missedChance() <= (listens || !hasRoom ? RELEASE_MISSED : SLEEPERS_RELEASE_MISSED)) {
+        for (AtomicBoolean whole = new AtomicBoolean(part.isOutcome()); !whole.get(); ) {
+            ask(frame -> whole.set(frame.addPrepare(peer, part, new Hints(part.isSafety(), 1, 0))), true, setRepeat);
+        }
+        if (soFar.missed <= (listens || !hasRoom ? RELEASE_MISSED : SLEEPERS_RELEASE_MISSED)) {
             peer.released(part);
         }
     }
 
-    private void ask(List<Downlink> items, boolean wantsAnswer, Runnable setRepeat) {
+    private void ask(Consumer<OutgoingFrame> items, boolean wantsAnswer, Runnable setRepeat) {
         long handedUs = loop.nowUs();
         onAir++;
         send(items, left -> {
@@ -306,9 +341,37 @@ final class Exchange {
                         : Math.max(afterUs, peer.windows().spacingUs(nowUs)));
     }
 
-    private void send(List<Downlink> items, Air.Sent sent) {
-        DownlinkPacker frame = air.newFrame();
-        items.forEach(frame::add);
-        air.send(frame, List.of(peer), sent);
+    private void sendLogged() {
+        if (owesLogged) {
+            owesLogged = false;
+            send(frame -> frame.add(peer, peer.logged()), left -> {});
+        }
+    }
+
+    private void send(Consumer<OutgoingFrame> items, Air.Sent sent) {
+        OutgoingFrame frame = air.newFrame();
+        items.accept(frame);
+        air.send(frame, sent);
+    }
+
+    private Tries triesOf(Part part) {
+        return tries.compute(part, (same, known) -> known != null && known.isOf(part) ? known : new Tries(part));
+    }
+
+    /** A part's tries in its present stage. */
+    private static final class Tries {
+        private final Stage stage;
+        private final long enteredUs;
+        long dueUs;
+        double missed = 1;
+
+        Tries(Part part) {
+            stage = part.stage();
+            enteredUs = part.enteredUs();
+        }
+
+        boolean isOf(Part part) {
+            return part.stage() == stage && part.enteredUs() == enteredUs;
+        }
     }
 }

@@ -11,7 +11,7 @@ class WindowsTest {
 
     @Test
     void oneSweepFindsAWindowThatHasMovedToAnyPhase() {
-        Windows windows = new Windows(PERIOD_US, new PathEstimate());
+        Windows windows = new Windows(PERIOD_US, new PathEstimate(new PathEstimate.Usual(), new RadioTiming()));
         windows.learn(0, 2_000, 0);
         long[] tries = LongStream.iterate(
                         windows.nextUs(0, 0),

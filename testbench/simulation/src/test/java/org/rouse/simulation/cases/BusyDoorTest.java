@@ -62,8 +62,12 @@ class BusyDoorTest {
                 .request(1_000, "first", 2_000, "put a/jobs (\"v\", 1)")
                 .play(20);
 
-        assertThat(played.commits("admit").stream().filter(commit -> commit.decidedUs() / 10_000_000 == 1))
-                .hasSizeBetween(5, 11);
+        List<Attempt> commits = played.commits("admit");
+        assertThat(commits).as("32 in a row, and then some more").hasSizeBetween(32 + 5, 32 + 11);
+        for (int index = 33; index < commits.size(); index++) {
+            assertThat(commits.get(index).begunUs() - commits.get(index - 1).begunUs())
+                    .isGreaterThanOrEqualTo(1_000_000);
+        }
     }
 
     private Stage queue(String alsoDoes) {

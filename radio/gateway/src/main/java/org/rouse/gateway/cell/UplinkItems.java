@@ -8,13 +8,13 @@ import org.rouse.wire.Uplink;
 import org.rouse.wire.Uplink.Answer;
 
 /** Enters in the books what a joined device says, and passes on what its shard needs. */
-final class Reports {
-    private static final long FIRST_RETRY_PAUSE_US = 15_000;
-    private static final long LONGEST_RETRY_PAUSE_US = 500_000;
+final class UplinkItems {
+    /** A vote this soon after a roster may answer a prepare of an earlier session. */
+    private static final long SESSION_SETTLES_US = 6_000_000;
 
-    private Reports() {}
+    private UplinkItems() {}
 
-    static void take(Peer peer, List<Uplink> items, long nowUs) {
+    static void take(Peer peer, List<Uplink> items, boolean inShortFrame, long nowUs) {
         boolean wasSilent = peer.silence().isSilent();
         peer.heardUs = nowUs;
         peer.silence().end();
@@ -23,9 +23,12 @@ final class Reports {
             if (item instanceof Uplink.Sample sample) {
                 sample(peer, sample, nowUs);
             } else if (item instanceof Uplink.Vote vote) {
-                vote(peer, vote, nowUs);
+                vote(peer, vote, inShortFrame, nowUs);
             } else if (item instanceof Uplink.Applied applied) {
                 applied(peer, applied.number());
+            } else if (item instanceof Uplink.Over over) {
+                peer.highestHeard = Math.max(peer.highestHeard, over.through());
+                List.copyOf(peer.parts.headMap(over.through(), true).keySet()).forEach(number -> applied(peer, number));
             } else if (item instanceof Uplink.Pong pong) {
                 pong(peer, pong, nowUs);
             } else if (item instanceof Uplink.Grouped) {
@@ -34,9 +37,11 @@ final class Reports {
                 peer.tell(peer.item().setSpending(Translation.spending(spending)));
             }
         }
-        if (peer.hearsCalls() && (wasSilent || peer.isProbed(nowUs))) {
+        // One without a receiver is reachable only once it is attentive, so it has merely been heard.
+        boolean isAnswer = peer.isProbed(nowUs) && (peer.hearsCalls() || nowUs >= peer.soughtUntilUs);
+        if (isAnswer || (wasSilent && peer.hearsCalls())) {
             peer.probedUntilUs = Long.MIN_VALUE;
-            peer.tell(peer.item().setReachableMs(0));
+            peer.tell(peer.item().setReachableMs(peer.hearsCalls() ? 0 : 1));
         }
     }
 
@@ -57,7 +62,7 @@ final class Reports {
 
     private static void sample(Peer peer, Uplink.Sample heard, long nowUs) {
         if (heard.number() <= peer.samples.logged()) {
-            peer.owesLogged = true;
+            peer.loggedNews = true;
             return;
         }
         // The first boot follows the join, whose phase is still good.
@@ -65,70 +70,62 @@ final class Reports {
             peer.windows().forget();
         }
         Sample sample = Translation.sample(heard);
+        if (sample.hasAgeMs()) {
+            sample = sample.toBuilder()
+                    .setAgeMs(sample.getAgeMs() + peer.path().crossingUs() / 1_000)
+                    .build();
+        }
         if (peer.samples.keep(sample, nowUs)) {
             peer.tell(peer.item().setSample(sample));
         }
     }
 
-    private static void vote(Peer peer, Uplink.Vote vote, long nowUs) {
+    private static void vote(Peer peer, Uplink.Vote vote, boolean inShortFrame, long nowUs) {
         Part part = peer.parts.get(vote.number());
-        boolean locked = vote.answer() == Answer.OK
-                || vote.answer() == Answer.WITHDRAWN
-                || vote.answer().isUnasked();
+        boolean locked = vote.answer().holdsLock();
+        peer.highestHeard = Math.max(peer.highestHeard, locked ? vote.number() : 0);
+        if (vote.number() < peer.floor && locked && part == null && peer.parts.size() < ShardItems.MAX_PARTS_A_DEVICE) {
+            part = new Part(peer.address(), vote.number(), Stage.RELEASING, nowUs);
+            peer.parts.put(vote.number(), part);
+        }
         if (part != null && part.isOutcome()) {
+            if (locked) {
+                part.heardLocked(vote, false);
+            }
             return;
         }
-        if (vote.number() < peer.floor) {
-            if (locked) {
-                Orders.release(peer, vote.number(), nowUs);
-                Offers.note(peer.parts.get(vote.number()), vote);
-            }
+        if (vote.number() < peer.floor || vote.answer() == Answer.RETRY) {
             return;
         }
         if (vote.answer().isUnasked()) {
-            Offers.heard(peer, vote, nowUs);
+            UnaskedVotes.heard(peer, vote, inShortFrame, nowUs);
             return;
         }
-        if (vote.answer() == Answer.RETRY) {
-            if (part != null && part.stage() == Stage.ASKING) {
-                part.setDueUs(retryUs(peer, part, nowUs));
-            }
-            return;
-        }
+        Vote.Builder passed = Translation.vote(vote).toBuilder();
         if (part != null && part.stage() == Stage.ASKING && (vote.ask() >= part.ask() || vote.answer() != Answer.OK)) {
+            boolean isOurs = part.enteredUs() - peer.enrolledUs > SESSION_SETTLES_US;
+            passed.setWaitedMs(isOurs ? (int) (part.sentAfterUs() / 1_000) : 0);
             part.enter(Stage.VOTED, nowUs);
         }
         if (part != null && locked) {
-            part.setMayBeLocked(true);
-            part.setKnown();
+            part.heardLocked(vote, false);
         }
-        peer.tell(peer.item().setVote(Translation.vote(vote)));
-    }
-
-    /** A part that follows one which the device has yet to lock most likely waits for just that, and goes with it. */
-    private static long retryUs(Peer peer, Part part, long nowUs) {
-        for (Part earlier : peer.parts.headMap(part.number()).values()) {
-            if (earlier.stage() == Stage.ASKING) {
-                return earlier.dueUs() == Long.MAX_VALUE ? nowUs : Math.max(nowUs, earlier.dueUs());
-            }
-        }
-        return nowUs + Math.min(FIRST_RETRY_PAUSE_US + (nowUs - part.sinceUs()) / 4, LONGEST_RETRY_PAUSE_US);
+        peer.tell(peer.item().setVote(passed));
     }
 
     private static void applied(Peer peer, long number) {
         Part part = peer.parts.get(number);
         if (part != null && part.stage() == Stage.COMMITTING) {
             peer.parts.remove(number);
-            long otherHopsUs = (peer.path().hops() - 1) * Air.hopUs(0);
-            peer.tell(peer.item().setApplied(number).setDeliveredAfterUs(part.deliveredAfterUs() + otherHopsUs));
+            long deliveredUs = part.sentAfterUs() + peer.path().crossingUs();
+            peer.tell(peer.item().setApplied(number).setDeliveredAfterUs(deliveredUs));
         } else if (part != null) {
             peer.released(part);
         }
     }
 
     private static void pong(Peer peer, Uplink.Pong pong, long nowUs) {
-        long saidUs = nowUs - peer.path().hops() * Air.hopUs(0);
-        peer.windows().learn(saidUs, pong.windowInMs(), pong.attentiveMs());
+        peer.learnWindows(nowUs, pong.windowInMs(), pong.attentiveMs());
         if (!peer.hearsCalls() && pong.attentiveMs() > 0) {
             peer.probedUntilUs = Long.MIN_VALUE;
             peer.tell(peer.item().setReachableMs(pong.attentiveMs()));

@@ -14,7 +14,7 @@ import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.Verb;
 import org.rouse.tuples.Value;
 
-class OrdersTest {
+class ShardItemsTest {
     private static final DeviceSpec SPEC = DeviceSpec.newBuilder()
             .setName("b1/fan")
             .setAddress(1)
@@ -22,7 +22,7 @@ class OrdersTest {
             .setOnDemand(true)
             .build();
 
-    private final Peer peer = new Peer(SPEC);
+    private final Peer peer = new Peer(SPEC, new PathEstimate(new PathEstimate.Usual(), new RadioTiming()));
 
     @Test
     void aNewLeadersPrepareTakesThePlaceOfThePartThatItsFloorEnded() {
@@ -46,7 +46,7 @@ class OrdersTest {
     }
 
     private void enrol(long floor, long nowUs) {
-        Orders.enrol(
+        ShardItems.enrol(
                 peer,
                 Member.newBuilder()
                         .setSpec(SPEC)
@@ -60,10 +60,10 @@ class OrdersTest {
         Prepare.Builder prepare = Prepare.newBuilder()
                 .setNumber(number)
                 .addOps(DeviceOp.newBuilder().setVerb(Verb.PUT).setValue(Protos.data(Value.of(1))));
-        Orders.take(
+        ShardItems.take(
                 peer,
                 ShardItem.newBuilder().setFloor(number).setPrepare(prepare).build(),
                 nowUs);
-        peer.parts().forEach(part -> part.setMayBeLocked(true));
+        peer.parts().forEach(Part::mayHaveLocked);
     }
 }

@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Enters in the books what a shard asks for. */
-final class Orders {
-    private static final Logger LOG = LoggerFactory.getLogger(Orders.class);
+final class ShardItems {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardItems.class);
     /** Far more than a device can lock. Beyond it prepares are refused; outcomes never are. */
     static final int MAX_PARTS_A_DEVICE = 1_024;
 
@@ -24,7 +24,7 @@ final class Orders {
     private static final long JUST_HEARD_US = 1_000_000;
     private static final long MOST_BACKDATED_US = 1_000_000;
 
-    private Orders() {}
+    private ShardItems() {}
 
     /** A new session. The shard sends again what it still wants, so until then nothing is asked. */
     static void enrol(Peer peer, Member member, long nowUs) {
@@ -37,6 +37,9 @@ final class Orders {
         }
         peer.joining.forgetWelcome();
         peer.floor = 0;
+        peer.enrolledUs = nowUs;
+        peer.toldHops = 0;
+        peer.toldVersion = 0;
         for (Part part : peer.parts()) {
             part.orphaned |= !part.isOutcome();
             if (part.stage() == Stage.ASKING) {
@@ -50,9 +53,9 @@ final class Orders {
                 peer.tell(peer.item().setOrphan(part.number()));
             }
         }
-        peer.owesLogged |= peer.samples.log(member.getLoggedSample());
+        peer.loggedNews |= peer.samples.log(member.getLoggedSample());
         peer.samples.all(nowUs).forEach(sample -> peer.tell(peer.item().setSample(sample)));
-        Offers.repeat(peer, nowUs);
+        UnaskedVotes.repeat(peer, nowUs);
     }
 
     static void take(Peer peer, ShardItem item, long nowUs) {
@@ -65,7 +68,7 @@ final class Orders {
         switch (item.getKindCase()) {
             case PREPARE -> prepare(peer, item.getPrepare(), nowUs);
             case COMMIT -> commit(peer, item.getCommit(), nowUs);
-            case LOGGED -> peer.owesLogged |= peer.samples.log(item.getLogged());
+            case LOGGED -> peer.loggedNews |= peer.samples.log(item.getLogged());
             case WELCOME -> welcome(peer, item.getWelcome());
             case PROBE -> probe(peer, item.getProbe(), nowUs);
             case RELEASE, EXPECT, KIND_NOT_SET -> {}
@@ -92,14 +95,19 @@ final class Orders {
         if (number < peer.floor || (known != null && known.isOutcome())) {
             return;
         }
+        if (known != null && known.followsTentative(prepare)) {
+            return;
+        }
         Part part = known == null ? new Part(peer.address(), number, Stage.VOTED, nowUs) : known;
         part.setEffort(prepare.getEffort());
-        part.setMayBeLocked(known != null && known.mayBeLocked());
+        if (known == null) {
+            part.isNew();
+        }
         if (peer.parts.size() < MAX_PARTS_A_DEVICE && load(peer, part, prepare)) {
             part.enter(Stage.ASKING, nowUs);
             peer.parts.put(number, part);
             succeedOrphans(peer, part, nowUs);
-            Offers.countIfCovered(peer, part, nowUs);
+            UnaskedVotes.countIfCovered(peer, part, nowUs);
         } else {
             Vote.Builder refusal =
                     Vote.newBuilder().setNumber(number).setAsk(prepare.getAsk()).setAnswer(Vote.Answer.REFUSED);
@@ -118,7 +126,7 @@ final class Orders {
         for (Iterator<Part> each = peer.parts.headMap(part.number()).values().iterator(); each.hasNext(); ) {
             Part old = each.next();
             if (old.orphaned && old.stage() == Stage.RELEASING) {
-                part.backdate(Math.max(old.knownUs, nowUs - MOST_BACKDATED_US));
+                part.backdate(Math.max(old.knownUs(), nowUs - MOST_BACKDATED_US));
                 if (old.number() < peer.floor) {
                     each.remove();
                 }
@@ -128,7 +136,7 @@ final class Orders {
 
     private static boolean load(Peer peer, Part part, Prepare prepare) {
         try {
-            return part.prepare(Translation.ops(prepare.getOpsList()), prepare.getAsk(), peer.floor);
+            return part.prepare(prepare, Translation.ops(prepare.getOpsList()), peer.floor);
         } catch (IllegalArgumentException e) {
             LOG.warn("Refused part {} of {}: {}", part.number(), peer.spec().getName(), e.getMessage());
             return false;
@@ -176,7 +184,8 @@ final class Orders {
         peer.incarnation = incarnation;
         peer.parts.clear();
         peer.samples.reset();
-        peer.owesLogged = false;
+        peer.loggedNews = false;
+        peer.highestHeard = 0;
         peer.owesGroups = false;
     }
 
@@ -196,6 +205,11 @@ final class Orders {
             peer.probedSinceUs = nowUs;
         }
         peer.probedUntilUs = nowUs + PROBE_LASTS_US;
+        if (!effort.getRoutine()) {
+            peer.soughtUntilUs = peer.probedUntilUs;
+        } else if (peer.hearsCalls() && !peer.windows().isPhaseKnown()) {
+            peer.phaseWantedUntilUs = peer.probedUntilUs;
+        }
         if (effort.getUrgency() == Effort.Lane.SAFETY) {
             peer.urgentUntilUs = peer.probedUntilUs;
         }

@@ -1,0 +1,54 @@
+package org.rouse.device.link;
+
+import org.rouse.device.Board;
+import org.rouse.device.memory.Lock;
+import org.rouse.wire.Brief;
+import org.rouse.wire.Downlink;
+import org.rouse.wire.OfferClock;
+import org.rouse.wire.Uplink;
+
+/** The gateway's brief, and its clock. Both are in RAM, so after a boot the device votes only when it is asked. */
+final class Briefing {
+    private final Board board;
+    private Brief brief = Brief.NONE;
+    private boolean briefed;
+    private int clock;
+    private long heardUs;
+
+    Briefing(Board board) {
+        this.board = board;
+    }
+
+    Brief brief() {
+        return brief;
+    }
+
+    boolean isBriefed() {
+        return briefed;
+    }
+
+    void set(Downlink.Briefing briefing) {
+        brief = briefing.brief();
+        briefed = true;
+        clock = briefing.clock();
+        heardUs = board.uptimeUs();
+    }
+
+    /** Another gateway speaks, by another clock. */
+    void forget() {
+        brief = Brief.NONE;
+        briefed = false;
+    }
+
+    /** What the device says of a lock. One that nobody asked for is dated by the gateway's clock while it holds true. */
+    Uplink.Vote vote(Lock lock) {
+        if (lock.basis() instanceof Lock.Asked asked) {
+            Uplink.Answer answer = lock.withdrawn() ? Uplink.Answer.WITHDRAWN : Uplink.Answer.OK;
+            return new Uplink.Vote(lock.number(), answer, asked.ask(), lock.sample());
+        }
+        int stamp = briefed && !lock.withdrawn() ? OfferClock.after(clock, board.uptimeUs() - heardUs) + 1 : 0;
+        return lock.basis() instanceof Lock.Ready ready
+                ? new Uplink.Vote(lock.number(), Uplink.Answer.READY, stamp, lock.sample(), ready.cover())
+                : new Uplink.Vote(lock.number(), Uplink.Answer.OFFERED, stamp, lock.sample());
+    }
+}

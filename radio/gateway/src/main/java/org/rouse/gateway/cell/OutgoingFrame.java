@@ -1,0 +1,75 @@
+package org.rouse.gateway.cell;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.rouse.wire.Downlink;
+import org.rouse.wire.DownlinkPacker;
+import org.rouse.wire.Hints;
+
+/** A frame that a policy is filling. Whatever does not fit changes nothing. Frames must be sent in the order of packing. */
+public final class OutgoingFrame {
+    private static final int LEAST_USEFUL_BYTES = 8;
+
+    final DownlinkPacker packer;
+    final Set<Peer> peers = new LinkedHashSet<>();
+    private final int limitBytes;
+    private int hops;
+
+    OutgoingFrame(int limitBytes) {
+        this.limitBytes = limitBytes;
+        packer = new DownlinkPacker(limitBytes);
+    }
+
+    public boolean isEmpty() {
+        return packer.isEmpty();
+    }
+
+    public boolean isNearlyFull() {
+        return packer.sizeBytes() > limitBytes - LEAST_USEFUL_BYTES;
+    }
+
+    public int sizeBytes() {
+        return packer.sizeBytes();
+    }
+
+    /** To the farthest device that it is for. */
+    public int hops() {
+        return hops;
+    }
+
+    public boolean add(Peer peer, Downlink item) {
+        if (!packer.add(item)) {
+            return false;
+        }
+        peer.numbers.packed(item);
+        reach(peer);
+        return true;
+    }
+
+    /** Makes the frame one for this device, which then takes its items for everyone. */
+    public void reach(Peer peer) {
+        peers.add(peer);
+        hops = Math.max(hops, peer.path().hops());
+    }
+
+    /** A long prepare goes in pieces, from the one that did not fit last time. True once the last is in. */
+    public boolean addPrepare(Peer peer, Part part, Hints hints) {
+        return part.packPrepare(peer.floor, hints, item -> add(peer, item));
+    }
+
+    public boolean addOutcome(Peer peer, Part part, Downlink.Ack ack) {
+        return add(peer, part.outcome(ack));
+    }
+
+    /** False also if the outcome has no short form. {@code logged} adds that the device's samples are logged. */
+    public boolean addShortOutcome(Peer peer, Part part, boolean logged) {
+        boolean commits = part.stage() == Part.Stage.COMMITTING;
+        if (!part.mayBeShortened()
+                || !peer.numbers.mayShorten(part.number(), commits, peer.floor)
+                || !add(peer, part.shortOutcome(logged ? peer.samples.logged() : 0))) {
+            return false;
+        }
+        peer.numbers.shortened(part.number());
+        return true;
+    }
+}

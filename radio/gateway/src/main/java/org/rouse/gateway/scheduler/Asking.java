@@ -1,0 +1,368 @@
+package org.rouse.gateway.scheduler;
+
+import static org.rouse.gateway.scheduler.Contact.LONG_AGO;
+import static org.rouse.gateway.scheduler.Contact.MARGIN_US;
+import static org.rouse.gateway.scheduler.Contact.NEVER;
+
+import java.util.Comparator;
+import java.util.List;
+import org.rouse.gateway.cell.Part;
+import org.rouse.gateway.cell.Peer;
+import org.rouse.gateway.cell.RadioTiming;
+import org.rouse.messages.proto.Effort;
+import org.rouse.wire.Brief;
+import org.rouse.wire.Hints;
+import org.rouse.wire.Uplink;
+
+/** Gets an answer out of one device: a vote, an overdue acknowledgement, or a sign of life. */
+final class Asking {
+    static final Comparator<Contact> ORDER = Comparator.<Contact, Rank>comparing(contact -> contact.asking.rank)
+            .thenComparingLong(contact -> contact.asking.orderUs);
+
+    /** Who goes first. */
+    enum Rank {
+        SAFETY,
+        NORMAL,
+        COMFORT,
+        /** Nobody waits for it, or the device is probably gone. */
+        SPARE,
+        /** Nothing is wanted. */
+        NONE
+    }
+
+    private static final long EXPECT_LASTS_US = 50_000;
+    private static final int QUICK_TRIES = 3;
+    private static final int DOUBTFUL_TRIES = 32;
+
+    /** A wide transaction ages this many times more slowly, so that small ones pass it. */
+    private static final int WIDE_AGEING = 16;
+
+    /** Where a call would draw nothing, a device is asked once it is this likely to be listening, whatever the knob. */
+    private static final double MUST_ASK_IF = 0.35;
+
+    /** In a window that was aimed at from an old report, over a channel with a queue. */
+    static final double HITS_WINDOW = 0.5;
+
+    private final Contact contact;
+    private final Peer peer;
+    private final Chase chase = new Chase();
+    private final Heat heat = new Heat();
+
+    private Rank rank = Rank.NONE;
+    private long orderUs;
+    private long notBeforeUs;
+    private boolean begun;
+
+    /** What is wanted, as of the last review. */
+    private int partsAsked;
+
+    private boolean hasItems;
+    private boolean callServes;
+    private boolean ofWide;
+    private boolean ofCrowd;
+    private long transaction;
+
+    private Effort expected = Effort.getDefaultInstance();
+    private long expectedUs = LONG_AGO;
+    private long setOffUs;
+    private long retryUs;
+    private long promptedUs = LONG_AGO;
+    private long windowTryUs;
+    private Hints hints = Hints.PLAIN;
+
+    Asking(Contact contact) {
+        this.contact = contact;
+        this.peer = contact.peer;
+    }
+
+    /** A prepare is on its way from the shard, for a change that happened at {@code changedUs}. */
+    void expect(Effort effort, long nowUs, long changedUs) {
+        expected = effort;
+        expectedUs = nowUs;
+        setOffUs = changedUs;
+        heat.used(nowUs);
+    }
+
+    Rank rank() {
+        return rank;
+    }
+
+    long orderUs() {
+        return orderUs;
+    }
+
+    boolean wantsVote() {
+        return partsAsked > 0;
+    }
+
+    /** The oldest transaction that wants its vote. */
+    long transaction() {
+        return transaction;
+    }
+
+    boolean isOfCrowd() {
+        return ofCrowd;
+    }
+
+    void setOfCrowd() {
+        ofCrowd = true;
+    }
+
+    boolean isOfWide() {
+        return ofWide;
+    }
+
+    boolean awaitsAnswer() {
+        return begun && chase.awaitsAnswer();
+    }
+
+    Chase chase() {
+        return chase;
+    }
+
+    Heat heat() {
+        return heat;
+    }
+
+    void review(long nowUs) {
+        survey(nowUs);
+        if (rank == Rank.NONE) {
+            begun = false;
+            return;
+        }
+        if (!begun) {
+            begun = true;
+            chase.begin(contact.telling.chanceOfWaiting(), contact.listensFromUs(), contact.listensUntilUs());
+        }
+        chase.review(peer, nowUs);
+        notBeforeUs = Math.max(Math.max(retryUs, peer.silence().nextTryUs()), heat.nextTurnUs(partsAsked, nowUs));
+        int lateTries = Math.min(peer.silence().tries() - QUICK_TRIES, 2 * QUICK_TRIES);
+        if (lateTries > 0 && peer.hearsCalls()) {
+            notBeforeUs = Math.max(
+                    notBeforeUs,
+                    promptedUs + lateTries * contact.channel.knobs().us(Knob.BACKOFF_MS));
+        }
+    }
+
+    /** When to look at it again, if nothing is sent for it now. */
+    long nextUs(long nowUs) {
+        if (rank == Rank.NONE) {
+            return NEVER;
+        }
+        long nextUs = Math.min(chase.nextUs(nowUs, contact.leadUs()), notBeforeUs > nowUs ? notBeforeUs : NEVER);
+        long windowUs = isMetInWindows(nowUs) ? windowUs(nowUs) : NEVER;
+        return Math.min(nextUs, windowUs > nowUs ? windowUs : NEVER);
+    }
+
+    /** Whether it is held back by the channel alone. */
+    boolean isDue(long nowUs) {
+        return rank != Rank.NONE && notBeforeUs <= nowUs && !(isMetInWindows(nowUs) && windowUs(nowUs) > nowUs);
+    }
+
+    boolean wantsCall(long nowUs) {
+        if (rank == Rank.NONE || notBeforeUs > nowUs || isMetInWindows(nowUs)) {
+            return false;
+        }
+        double useful = chase.asleep() + (repeats(nowUs) ? chase.listensAt(nowUs + MARGIN_US) : 0);
+        // Those of a crowd are many, and those of no haste cost a call to themselves.
+        boolean thrifty = rank == Rank.SPARE || isOneOfMany() || heat.isHot(nowUs);
+        return useful > (thrifty ? 0.45 : contact.channel.knobs().of(Knob.CALL_IF))
+                && !(thrifty && chase.awaitsAnswer());
+    }
+
+    /** The airtime that a call now would lead to. */
+    double airtimeOfCallUs() {
+        return chase.asleep() * contact.delivery() * contact.answerUs();
+    }
+
+    boolean wantsFrame(long nowUs, boolean rides) {
+        if (!hasItems || notBeforeUs > nowUs) {
+            return false;
+        }
+        double limit = contact.channel.knobs().of(rides ? Knob.ASK_RIDE_IF : Knob.ASK_IF);
+        double listens = chase.listensAt(nowUs + contact.leadUs());
+        boolean patient = (rank == Rank.SPARE || isOneOfMany()) && chase.awaitsAnswer();
+        return (!patient && listens > (callServes && repeats(nowUs) ? limit : Math.min(limit, MUST_ASK_IF)))
+                || isInWindow(nowUs);
+    }
+
+    /** Whether a frame now would aim at a moment in which the device listens by itself. */
+    boolean isInWindow(long nowUs) {
+        return isMetInWindows(nowUs) && windowUs(nowUs) <= nowUs;
+    }
+
+    /** A call that named it has ended. */
+    void called(long endUs) {
+        if (!begun) {
+            return;
+        }
+        long awakeUs = endUs + RadioTiming.WAKING_US;
+        double woken = chase.reachSleeper(contact.delivery());
+        if (callServes && contact.brief().answersCalls()) {
+            double again = repeats(endUs) ? chase.reachListener(contact.delivery(), awakeUs) : 0;
+            long spokeUs = awakeUs + contact.brief().turnMs() * 1_000L;
+            prompted(woken + again, contact.brief().voteCopies(), spokeUs, contact.afterVoteUs(), true);
+        } else {
+            chase.listens(woken, awakeUs, awakeUs + Brief.AFTER_CALL_MS * 1_000L - MARGIN_US);
+        }
+        if (contact.brief().answersCalls()) {
+            peer.parts().forEach(Part::mayHaveLocked);
+        }
+    }
+
+    /** The hints for its prepares in this frame. */
+    Hints hints(Part part, boolean inCrowd, long nowUs) {
+        boolean hot = heat.isHot(nowUs);
+        int restsAfterMs = !peer.hearsCalls() && !inCrowd ? 0 : inCrowd ? 64 : hot || part.isKept() ? 24 : 0;
+        hints = new Hints(part.isSafety(), isOneOfMany() ? 1 : contact.briefer.copies(Knob.ASK_MISS), restsAfterMs);
+        return hints;
+    }
+
+    /** The first hop of a frame that wants an answer is over. */
+    void asked(long handedUs, long reachesUs, long turnUs, boolean fair) {
+        double reached = chase.reachListener(contact.delivery(), handedUs + contact.leadUs());
+        if (isMetInWindows(handedUs)) {
+            // Most tries of a search find no window, and say nothing.
+            boolean aimed = peer.windows().attentiveForUs(handedUs) > 0;
+            reached += aimed ? chase.reachSleeper(contact.delivery() * HITS_WINDOW) : 0;
+            windowTryUs = handedUs + peer.windows().spacingUs(handedUs);
+        }
+        long listensUs = wantsVote() ? listensAfterUs() : 0;
+        prompted(reached, wantsVote() ? hints.copies() : 1, reachesUs + turnUs, listensUs, fair);
+    }
+
+    /** An outcome has gone without a prepare, and may have sent the device to sleep. */
+    void dismissed(long reachesUs) {
+        if (begun && !contact.awaitsOutcome()) {
+            chase.sleeps(chase.reachListener(contact.delivery(), reachesUs));
+        }
+    }
+
+    /** How long the device listens after this vote. */
+    long listensAfterUs(Uplink.Vote vote) {
+        return vote.answer().isUnasked() ? contact.afterVoteUs() : listensAfterUs();
+    }
+
+    void heard(List<Uplink> items, long nowUs) {
+        begun = false;
+        retryUs = 0;
+        for (Uplink item : items) {
+            Part part = item instanceof Uplink.Vote vote ? peer.part(vote.number()) : null;
+            if (item instanceof Uplink.Vote vote && part != null && part.stage() == Part.Stage.ASKING) {
+                heat.voted(nowUs);
+                retryUs = vote.answer() == Uplink.Answer.RETRY ? peer.retryUs(part, nowUs) : retryUs;
+            }
+        }
+    }
+
+    /** While a crowd fills the channel each try must count. Its stragglers are pressed like anyone else. */
+    private boolean isOneOfMany() {
+        return ofCrowd
+                && contact.channel.devicesAsked() >= Contact.WIDE / 2
+                && peer.silence().tries() < QUICK_TRIES;
+    }
+
+    private long listensAfterUs() {
+        return hints.restsAfterMs() > 0 ? hints.restsAfterMs() * 1_000L : contact.afterVoteUs();
+    }
+
+    /** In this share the device speaks then, and afterwards listens for so long. */
+    private void prompted(double share, int copies, long atUs, long listensUs, boolean fair) {
+        Channel channel = contact.channel;
+        double comes = share * (1 - StrictMath.pow(1 - contact.delivery(), copies));
+        long speaksUs = atUs + RadioTiming.WRITING_US;
+        if (share > 0) {
+            channel.expect(speaksUs, share * copies * contact.answerUs());
+            promptedUs = atUs;
+        }
+        long aloneUs = speaksUs + contact.hops() * channel.timing().hopUs(2);
+        long dueUs = Math.max(channel.clearUs(), aloneUs) + channel.knobs().us(Knob.MARGIN_MS);
+        double worse = peer.path().worstDelivery() / contact.delivery();
+        boolean counts = fair && !channel.isCongested(atUs);
+        chase.answers(comes, dueUs, counts ? comes * worse * worse * worse : 0);
+        chase.listens(share - comes, speaksUs, Math.max(speaksUs, atUs + listensUs - MARGIN_US));
+    }
+
+    /** Whether a call would draw a lost vote again. */
+    private boolean repeats(long nowUs) {
+        return contact.brief().repeatsAtCalls()
+                && callServes
+                && nowUs + contact.channel.timing().callUs() - promptedUs
+                        > contact.brief().guardMs() * 1_000L;
+    }
+
+    private boolean isMetInWindows(long nowUs) {
+        return !peer.hearsCalls() || (partsAsked == 0 && rank == Rank.SPARE && peer.canWaitForWindow(nowUs));
+    }
+
+    private long windowUs(long nowUs) {
+        return peer.nextListensUs(Math.max(nowUs, Math.max(windowTryUs, notBeforeUs)));
+    }
+
+    /** Finds what is wanted of the device, and how urgently. Its parts go together, with the best rank and age of any. */
+    private void survey(long nowUs) {
+        rank = Rank.NONE;
+        orderUs = nowUs;
+        partsAsked = 0;
+        hasItems = false;
+        callServes = true;
+        ofWide = false;
+        ofCrowd = false;
+        for (Part part : peer.parts()) {
+            if (part.stage() == Part.Stage.ASKING) {
+                expectedUs = part.sinceUs() >= expectedUs ? LONG_AGO : expectedUs;
+                callServes &= partsAsked > 0 || part.mayBeCovered();
+                hasItems |= !part.isTentative();
+                ofCrowd |= part.isOfCrowd();
+                want(part.effort(), part.isRefresh() ? LONG_AGO : Math.min(part.sinceUs(), setOffUs), nowUs);
+            } else if (part.stage() == Part.Stage.VOTED) {
+                // Its ready may have come before the prepare, or be for another part.
+                expectedUs = part.knownUs() >= expectedUs ? LONG_AGO : expectedUs;
+                callServes = false;
+            }
+        }
+        if (nowUs - expectedUs < EXPECT_LASTS_US && peer.hearsCalls()) {
+            want(expected, setOffUs, nowUs);
+        }
+        if (partsAsked == 0) {
+            setOffUs = NEVER;
+        }
+        boolean polls = partsAsked == 0 && contact.telling.pollsUs() <= nowUs;
+        if (polls) {
+            rank = contact.telling.isAckAwaited() ? Rank.NORMAL : Rank.SPARE;
+            orderUs = contact.telling.pollsUs();
+            callServes &= contact.telling.hasLikelyHeardAll();
+            ofCrowd = peer.parts().stream().anyMatch(Part::isOfCrowd);
+        }
+        if (peer.hasErrand(nowUs)) {
+            // A search for a window is always due, so at any higher rank it would shut comfort out.
+            boolean searches = !peer.hearsCalls() && !peer.windows().isPhaseKnown();
+            raise(peer.hasOnlyRoutineErrands(nowUs) ? Rank.SPARE : searches ? Rank.COMFORT : Rank.NORMAL);
+            callServes &= partsAsked > 0 || peer.isOnlyProbed(nowUs);
+        }
+        hasItems |= polls || peer.hasErrand(nowUs);
+        if (rank != Rank.NONE && peer.silence().tries() >= DOUBTFUL_TRIES) {
+            rank = Rank.SPARE;
+        }
+    }
+
+    private void want(Effort effort, long sinceUs, long nowUs) {
+        if (partsAsked++ == 0) {
+            transaction = effort.getTransaction();
+            ofWide = Contact.isWide(effort);
+        }
+        long waitedUs =
+                nowUs - sinceUs + contact.hops() * contact.channel.knobs().us(Knob.HEAD_START_MS);
+        orderUs = Math.min(orderUs, nowUs - (Contact.isWide(effort) ? waitedUs / WIDE_AGEING : waitedUs));
+        raise(
+                switch (effort.getUrgency()) {
+                    case SAFETY -> Rank.SAFETY;
+                    case COMFORT -> Rank.COMFORT;
+                    case NORMAL, UNRECOGNIZED -> Rank.NORMAL;
+                });
+    }
+
+    private void raise(Rank to) {
+        rank = to.compareTo(rank) < 0 ? to : rank;
+    }
+}

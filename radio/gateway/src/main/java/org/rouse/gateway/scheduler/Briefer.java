@@ -1,0 +1,210 @@
+package org.rouse.gateway.scheduler;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.rouse.gateway.cell.Peer;
+import org.rouse.gateway.cell.RadioTiming;
+import org.rouse.messages.proto.PointSpec;
+import org.rouse.wire.Brief;
+import org.rouse.wire.Downlink;
+import org.rouse.wire.OfferClock;
+
+/**
+ * Works out one device's {@link Brief}, and tells it. A brief rides on frames that go anyway and is never acknowledged, so
+ * it is told until it has very probably been heard. A device that has none says so.
+ */
+final class Briefer {
+    private static final long CLOCK_TOLD_EVERY_US = 600_000_000;
+    private static final double TOLD_UNTIL_MISS = 0.03;
+
+    /** Timing alone is told again after this long, or a tenth of it if the load has changed much, and less surely. */
+    private static final long RETIMED_EVERY_US = 60_000_000;
+
+    private static final double MUCH_LOAD = 0.3;
+    private static final double RETIMED_UNTIL_MISS = 0.25;
+
+    private static final int ASKS = 3;
+
+    /** An acknowledgement waits long for a ride only where airtime is worth saving. */
+    private static final double LAZY_ABOVE_LOAD = 0.15;
+
+    private static final int LAZY_ACK_MS = 3_600;
+    private static final int QUIET_ACK_MS = 1_400;
+
+    /** An actuator of a wide rule listens while other cells vote; one of a crowd, from its call until its commit. */
+    private static final int WIDE_LISTEN_MS = 600;
+
+    private static final int CROWD_CALLED_MS = 2_500;
+
+    /** A crowd's calls go on for about this long after the first of them has its commit. */
+    private static final int CROWD_CALLS_MS = 250;
+
+    private static final int SPACING_MS = 10;
+    private static final double CHATTY_SAMPLES = 9;
+
+    /** From a vote's arrival until its outcome can be back, at the least. */
+    private static final long DECIDING_US = 3_000;
+
+    private final Peer peer;
+    private final Channel channel;
+    private final Groups groups;
+    private @Nullable Brief told;
+    private boolean unbriefed;
+    private final Heat samples = new Heat();
+    private boolean chatty;
+    private boolean first = true;
+    private boolean hasBeenAsked;
+    private double missed;
+    private double toldLoad;
+    private long toldUs = Contact.LONG_AGO;
+
+    Briefer(Peer peer, Channel channel, Groups groups) {
+        this.peer = peer;
+        this.channel = channel;
+        this.groups = groups;
+    }
+
+    /** What the device most likely goes by. */
+    Brief inForce() {
+        return told == null || unbriefed ? Brief.NONE : told;
+    }
+
+    void heard(boolean saysUnbriefed) {
+        unbriefed = saysUnbriefed;
+        first |= saysUnbriefed;
+        missed = saysUnbriefed ? 1 : missed;
+    }
+
+    /** Whether the device may have had no brief from this gateway before. */
+    boolean isFirst() {
+        return first;
+    }
+
+    /** A new sample has come. A device that has very many is told to send them in batches. */
+    void sampled(long nowUs) {
+        samples.used(nowUs);
+        chatty = samples.exceeds(chatty ? CHATTY_SAMPLES / 4 : CHATTY_SAMPLES, nowUs);
+    }
+
+    /** Whether one address wakes it with all of a crowd. */
+    boolean isInCrowd() {
+        return groups.isInCrowd(peer);
+    }
+
+    void asked() {
+        hasBeenAsked = true;
+    }
+
+    /** What to add to a frame for the device, unless it has been told often enough. */
+    Optional<Downlink> next(boolean mayRetime, long nowUs) {
+        Brief wanted = wanted();
+        long sinceUs = nowUs - toldUs;
+        boolean matters = told == null
+                || invitesOtherwise(told, wanted)
+                || ((wanted.offers() || wanted.answersCalls()) && sinceUs > CLOCK_TOLD_EVERY_US);
+        boolean due = mayRetime
+                && wanted.offers()
+                && !groups.isInCrowd(peer)
+                && sinceUs > RETIMED_EVERY_US / (Math.abs(channel.load() - toldLoad) > MUCH_LOAD ? 10 : 1);
+        if (told == null || matters || (due && isTimedOtherwise(told, wanted))) {
+            told = wanted;
+            toldUs = nowUs;
+            toldLoad = channel.load();
+            missed = Math.max(missed, matters ? 1 : TOLD_UNTIL_MISS / RETIMED_UNTIL_MISS);
+        }
+        return missed > TOLD_UNTIL_MISS || isUnheard()
+                ? Optional.of(new Downlink.Briefing(peer.address(), OfferClock.at(peer.offerTimeUs(nowUs)), told))
+                : Optional.empty();
+    }
+
+    /** It has gone in a frame that the device heard with this chance. */
+    void sent(double chance) {
+        missed *= 1 - chance;
+        unbriefed &= missed > 0.5;
+        first &= missed > TOLD_UNTIL_MISS;
+    }
+
+    /** The fewest copies that are all lost with at most the knob's chance. */
+    int copies(Knob miss) {
+        double loss = 1 - peer.path().delivery();
+        int copies = 1;
+        for (double lost = loss; lost > channel.knobs().of(miss) && copies < Brief.MOST_COPIES; lost *= loss) {
+            copies++;
+        }
+        return copies;
+    }
+
+    private Brief wanted() {
+        Tuning.Values knobs = channel.knobs();
+        RadioTiming timing = channel.timing();
+        int hops = peer.path().hops();
+        boolean called = peer.hearsCalls();
+        boolean inCrowd = called && groups.isInCrowd(peer);
+        boolean wide = called && peer.spec().getWidestRule() >= Contact.WIDE;
+        boolean offers = (hasBeenAsked || peer.spec().getWidestRule() > 0 || groups.isInAny(peer));
+        long roundTripUs = 2 * peer.path().leadUs() + DECIDING_US;
+        double farness = Math.min(1, (hops - 1) / 2.0);
+        double callsUs = (1 - farness) * knobs.us(Knob.RECEIPT_NEAR_MS)
+                + farness * knobs.us(Knob.RECEIPT_FAR_MS)
+                + Math.max(0, hops - 3) * 2.0 * timing.hopUs(0)
+                + timing.slowerCallUs();
+        double framesUs = (double) (roundTripUs + knobs.us(Knob.RECEIPT_NEAR_MS) / 2 + timing.jitterUs() * hops);
+        double turnUs = knobs.of(Knob.TURN_PATHS) * timing.contention() * hops * timing.hopUs(0);
+        double listenMs = knobs.of(Knob.LISTEN_A_HOP_MS) * hops + timing.slowerCallUs() * (2.0 + hops) / 1_000;
+        int listensMs = wide && !inCrowd && has(PointSpec.Role.ACTUATOR) ? WIDE_LISTEN_MS : (int) listenMs;
+        return new Brief(
+                hops,
+                offers && !inCrowd && !(chatty && !has(PointSpec.Role.EVENT)),
+                offers && called && !isUnheard(),
+                !inCrowd && !wide && knobs.of(Knob.REPEATS_AT_CALLS) > 0.5,
+                offers && !chatty ? copies(Knob.REPORT_MISS) : 1,
+                inCrowd ? 1 : copies(Knob.VOTE_MISS),
+                wide || inCrowd ? 0 : ASKS,
+                ms(turnUs * groups.placeOf(peer)),
+                ms((knobs.us(Knob.COPY_GAP_MS) + timing.contention() * timing.hopUs(0)) * (hops - 1)),
+                ms((double) roundTripUs),
+                ms(chatty ? 3 * framesUs : offers && called && !inCrowd ? callsUs : framesUs),
+                inCrowd ? CROWD_CALLS_MS : ms((double) timing.callUs()),
+                ms((double) knobs.us(Knob.GUARD_MS)),
+                called ? ms((double) (knobs.us(Knob.MEET_MS) + timing.slowerCallUs())) : 0,
+                listensMs,
+                inCrowd ? CROWD_CALLED_MS : listensMs,
+                chatty ? (int) (Heat.BETWEEN_TURNS_US / 2_000) * (hops + 1) : SPACING_MS,
+                channel.load() > LAZY_ABOVE_LOAD || inCrowd ? LAZY_ACK_MS : QUIET_ACK_MS);
+    }
+
+    private boolean has(PointSpec.Role role) {
+        return peer.spec().getPointsList().stream().anyMatch(point -> point.getRole() == role);
+    }
+
+    /** If it hears and is not heard, each call would leave it locked under a number that nobody knows to release. */
+    private boolean isUnheard() {
+        return peer.hearsCalls() && peer.silence().isSilent();
+    }
+
+    private static int ms(double us) {
+        return (int) Math.round(us / 1_000);
+    }
+
+    private static boolean invitesOtherwise(Brief one, Brief other) {
+        return one.hops() != other.hops()
+                || one.offers() != other.offers()
+                || one.answersCalls() != other.answersCalls()
+                || one.asks() != other.asks()
+                || one.spacingMs() != other.spacingMs();
+    }
+
+    private static boolean isTimedOtherwise(Brief one, Brief other) {
+        return one.repeatsAtCalls() != other.repeatsAtCalls()
+                || one.reportCopies() != other.reportCopies()
+                || one.voteCopies() != other.voteCopies()
+                || differ(one.turnMs(), other.turnMs())
+                || differ(one.receiptMs(), other.receiptMs())
+                || differ(one.listenMs(), other.listenMs())
+                || differ(one.ackMs(), other.ackMs());
+    }
+
+    private static boolean differ(int oneMs, int otherMs) {
+        return Math.abs(oneMs - otherMs) > 1 + Math.max(oneMs, otherMs) / 4;
+    }
+}

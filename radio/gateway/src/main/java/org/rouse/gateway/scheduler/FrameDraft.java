@@ -1,0 +1,187 @@
+package org.rouse.gateway.scheduler;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.rouse.gateway.cell.OutgoingFrame;
+import org.rouse.gateway.cell.Part;
+import org.rouse.gateway.cell.Peer;
+import org.rouse.wire.Downlink;
+
+/** One frame, from its packing until its first hop is over. */
+final class FrameDraft {
+    /** A device that hears no calls stays attentive for this long, if it has been used twice in that time. */
+    private static final int STAYS_ATTENTIVE_MS = 60_000;
+
+    /** A brief takes the room of seven outcomes, so few go in a frame, and one that only retimes goes in a small one. */
+    private static final int MOST_BRIEFS = 2;
+
+    private static final int SMALL_FRAME_DEVICES = 5;
+
+    private final OutgoingFrame frame;
+    private final Channel channel;
+    private final long handedUs;
+    private final Set<Contact> packed = new HashSet<>();
+
+    /** Those that are to answer, and how long each waits for its turn. */
+    private final Map<Contact, Long> turnsUs = new LinkedHashMap<>();
+
+    private double answersUs;
+    private int briefs;
+    private Downlink.@Nullable Attend sharedAttend;
+
+    FrameDraft(OutgoingFrame frame, Channel channel, long nowUs) {
+        this.frame = frame;
+        this.channel = channel;
+        this.handedUs = nowUs;
+    }
+
+    /** Whether all that is wanted is to find a device in its scheduled window. */
+    static boolean isSought(Contact contact, long nowUs) {
+        return !contact.peer.hearsCalls()
+                && contact.peer.windows().attentiveForUs(nowUs) == 0
+                && !contact.peer.hasOnlyRoutineErrands(nowUs)
+                && !contact.asking.wantsVote();
+    }
+
+    OutgoingFrame frame() {
+        return frame;
+    }
+
+    boolean isEmpty() {
+        return frame.isEmpty();
+    }
+
+    int hops() {
+        return frame.hops();
+    }
+
+    /** {@code own} says that the frame would have gone for this alone. */
+    void tell(Contact contact, boolean own) {
+        if (!packed.add(contact)) {
+            return;
+        }
+        if (contact.peer.hasReplies()) {
+            contact.peer.packReplies(frame, contact.briefer.copies(Knob.REPORT_MISS));
+        } else if (contact.telling.pack(frame, false, false, handedUs)) {
+            brief(contact, contact.delivery());
+            contact.telling.sent(handedUs, own);
+            contact.asking.dismissed(handedUs + contact.leadUs());
+        }
+    }
+
+    /** Packs all that the device is asked, after what it has to be told. False if its answer has no room. */
+    boolean ask(Contact contact) {
+        if (answersUs > channel.knobs().us(Knob.ANSWERS_MS) || frame.isNearlyFull() || !packed.add(contact)) {
+            return false;
+        }
+        Peer peer = contact.peer;
+        int steps = (int) Math.round(answersUs
+                * channel.timing().contention()
+                * channel.knobs().of(Knob.TURN_PATHS)
+                / Downlink.Turn.STEP_US);
+        Downlink.Turn turn = new Downlink.Turn(peer.address(), steps);
+        if (steps > 0) {
+            frame.add(peer, turn);
+        }
+        boolean polls = !contact.asking.wantsVote() && contact.telling.pollsUs() <= handedUs;
+        boolean told = contact.telling.pack(frame, polls, true, handedUs);
+        boolean prepares = packPrepares(contact);
+        boolean asks = packErrands(peer) || prepares || (told && polls);
+        double listens = Math.max(contact.asking.chase().listensAt(handedUs + contact.leadUs()), 0.1);
+        if (told) {
+            contact.telling.sent(handedUs, false);
+        }
+        if (asks) {
+            brief(contact, listens * contact.delivery());
+            turnsUs.put(contact, (long) turn.steps() * Downlink.Turn.STEP_US);
+            // Where frames collide, a turn is taken up whether or not the device speaks in it.
+            double share = listens * contact.delivery();
+            answersUs +=
+                    contact.answerUs() * (share + (1 - share) * channel.timing().contention());
+        }
+        return true;
+    }
+
+    /** A frame must fit a window whole, so it stays short however many devices are sought: one "attend" serves all. */
+    void seek(Contact contact) {
+        if (!isSought(contact, handedUs)) {
+            return;
+        }
+        boolean first = frame.isEmpty();
+        for (Downlink item : contact.peer.errands(handedUs)) {
+            if (item instanceof Downlink.Attend attend) {
+                var forAll = new Downlink.Attend(
+                        Downlink.EVERYONE, attend.forMs(), attend.periodMs(), attend.listenMs(), attend.safety());
+                sharedAttend = sharedAttend == null && frame.add(contact.peer, forAll) ? forAll : sharedAttend;
+                if (!forAll.equals(sharedAttend)) {
+                    return;
+                }
+            } else if (first || !(item instanceof Downlink.Floor)) {
+                frame.add(contact.peer, item);
+            }
+        }
+        frame.reach(contact.peer);
+        turnsUs.put(contact, 0L);
+    }
+
+    /** The frame's first hop is over, so the time of its answers can be told. */
+    void sent(long nowUs, boolean left) {
+        long hopUs = channel.timing().hopUs(frame.sizeBytes());
+        channel.sent(nowUs, nowUs - handedUs - hopUs, (frame.hops() - 1) * hopUs);
+        packed.forEach(contact -> contact.idleUntilUs = 0);
+        turnsUs.forEach((contact, turnUs) -> {
+            contact.idleUntilUs = 0;
+            contact.asking.asked(handedUs, nowUs + (contact.hops() - 1) * hopUs, turnUs, left);
+        });
+    }
+
+    /** A part may build on those before it, so a device's parts go in order, and none passes one that did not fit. */
+    private boolean packPrepares(Contact contact) {
+        Peer peer = contact.peer;
+        int sizeBefore = frame.sizeBytes();
+        for (Part part : peer.parts()) {
+            if (part.stage() != Part.Stage.ASKING) {
+                continue;
+            }
+            if (part.isTentative()
+                    || !peer.maySend(part)
+                    || !frame.addPrepare(peer, part, contact.asking.hints(part, part.isOfCrowd(), handedUs))) {
+                break;
+            }
+            part.sent(true, handedUs);
+            contact.briefer.asked();
+        }
+        boolean any = frame.sizeBytes() > sizeBefore;
+        boolean runsOut = peer.windows().attentiveForUs(handedUs) < STAYS_ATTENTIVE_MS * 750L;
+        boolean inSteadyUse = handedUs - contact.asking.heat().usedBeforeUs() < STAYS_ATTENTIVE_MS * 1_000L;
+        if (any && !peer.hearsCalls() && runsOut && inSteadyUse) {
+            frame.add(peer, peer.attend(STAYS_ATTENTIVE_MS));
+        }
+        return any;
+    }
+
+    private boolean packErrands(Peer peer) {
+        return peer.hasErrand(handedUs) && peer.errands(handedUs).stream().allMatch(item -> frame.add(peer, item));
+    }
+
+    /** The floor goes with the first, since a device honours short outcomes only once it has heard a whole number. */
+    private void brief(Contact contact, double chance) {
+        Peer peer = contact.peer;
+        if (briefs == MOST_BRIEFS || contact.asking.isOfCrowd() || contact.telling.isOfCrowd()) {
+            return;
+        }
+        contact.briefer
+                .next(briefs == 0 && packed.size() <= SMALL_FRAME_DEVICES, handedUs)
+                .ifPresent(briefing -> {
+                    if (frame.add(peer, briefing)
+                            && (!contact.briefer.isFirst()
+                                    || frame.add(peer, new Downlink.Floor(peer.address(), peer.floor())))) {
+                        contact.briefer.sent(chance);
+                        briefs++;
+                    }
+                });
+    }
+}

@@ -1,0 +1,118 @@
+package org.rouse.gateway.scheduler;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * The value of each {@link Knob} in a calm cell, in a crowded one, and where losses come in bursts. Between calm and
+ * crowded, values are blended geometrically by the channel's load. The table is {@code tuning.csv}, which {@code
+ * benchmarks/tune} writes.
+ */
+public final class Tuning {
+    /** The table's columns. */
+    public enum Column {
+        CALM,
+        CROWDED,
+        BURSTY
+    }
+
+    private static final double CALM_LOAD = 0.15;
+    private static final double CROWDED_LOAD = 0.8;
+    private static final int STEPS = 8;
+
+    public static final Tuning DEFAULT = parse(shipped());
+
+    private final Map<Column, Map<Knob, Double>> table;
+    private final Values[] byLoad = new Values[STEPS + 1];
+    private final Values bursty;
+
+    /** Every knob's value under some conditions. */
+    static final class Values {
+        private final Map<Knob, Double> values;
+
+        private Values(Map<Knob, Double> values) {
+            this.values = values;
+        }
+
+        double of(Knob knob) {
+            return requireNonNull(values.get(knob));
+        }
+
+        /** For a knob in milliseconds. */
+        long us(Knob knob) {
+            return (long) (of(knob) * 1_000);
+        }
+    }
+
+    private Tuning(Map<Column, Map<Knob, Double>> table) {
+        this.table = table;
+        for (int step = 0; step <= STEPS; step++) {
+            Map<Knob, Double> blend = new EnumMap<>(Knob.class);
+            for (Knob knob : Knob.values()) {
+                double calm = value(knob, Column.CALM);
+                blend.put(knob, calm * StrictMath.pow(value(knob, Column.CROWDED) / calm, (double) step / STEPS));
+            }
+            byLoad[step] = new Values(blend);
+        }
+        bursty = new Values(requireNonNull(table.get(Column.BURSTY)));
+    }
+
+    /** Reads what {@link #toString} writes. */
+    public static Tuning parse(String csv) {
+        Map<Column, Map<Knob, Double>> table = new EnumMap<>(Column.class);
+        csv.lines().skip(1).map(line -> line.split(",", -1)).forEach(cells -> {
+            int cell = 1;
+            for (Column column : Column.values()) {
+                table.computeIfAbsent(column, none -> new EnumMap<>(Knob.class))
+                        .put(Knob.valueOf(cells[0]), Double.valueOf(cells[cell++]));
+            }
+        });
+        return new Tuning(table);
+    }
+
+    public double value(Knob knob, Column column) {
+        return requireNonNull(requireNonNull(table.get(column)).get(knob), () -> "the tuning lacks " + knob);
+    }
+
+    public Tuning with(Knob knob, Column column, double value) {
+        Map<Column, Map<Knob, Double>> changed = new EnumMap<>(table);
+        Map<Knob, Double> values = new EnumMap<>(requireNonNull(table.get(column)));
+        values.put(knob, value);
+        changed.put(column, values);
+        return new Tuning(changed);
+    }
+
+    Values at(double load, boolean inBursts) {
+        double crowding = Math.max(0, Math.min(1, (load - CALM_LOAD) / (CROWDED_LOAD - CALM_LOAD)));
+        return inBursts ? bursty : byLoad[(int) Math.round(crowding * STEPS)];
+    }
+
+    @Override
+    public String toString() {
+        return Arrays.stream(Knob.values())
+                .map(knob -> Arrays.stream(Column.values())
+                        .map(column -> new BigDecimal(value(knob, column), new MathContext(3))
+                                .stripTrailingZeros()
+                                .toPlainString())
+                        .collect(Collectors.joining(",", knob + ",", "\n")))
+                .collect(Collectors.joining("", "knob,calm,crowded,bursty\n", ""));
+    }
+
+    private static String shipped() {
+        try (InputStream in = requireNonNull(Tuning.class.getResourceAsStream("tuning.csv"))) {
+            return new String(in.readAllBytes(), UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
