@@ -27,7 +27,8 @@ class CommissioningTest(ClusterCase):
             "gateways.csv": "gateway\nsüd/gw\n",
             "devices.csv": "device,gateway,wake_period_s,on_demand,hardware_id\n"
                            f"{FAN},süd/gw,1,yes,{fan_id}\n{lamp},süd/gw,1,yes,{lamp_id}\n",
-            "points.csv": f"device,point,role,type,initial\n{FAN},stufe,actuator,number,0\n{lamp},stufe,actuator,number,0\n",
+            "points.csv": f"device,point,role,type,initial\n{FAN},stufe,actuator,number,0\n{lamp},stufe,actuator,number,0\n"
+                          f"{FAN},höhe,actuator,number,0\n",
         })
 
     def keys(self, *arguments):
@@ -77,3 +78,4 @@ class CommissioningTest(ClusterCase):
         unit.printed(r'act \("stufe", 6\)')
         self.assertIn('("stufe", 6)', self.run_rouse("history", typed_on_a_mac).stdout)
         self.assertIn('("stufe", 6)', self.run_rouse("why", typed_on_a_mac).stdout)
+        self.assertIn("send it composed", self.rouse("put", FAN, unicodedata.normalize("NFD", '("höhe", 1)'))["detail"])

@@ -11,6 +11,7 @@ import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
+import org.rouse.rules.Spelling;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.state.Plan;
 import org.rouse.tuples.Condition;
@@ -154,6 +155,9 @@ final class DeviceLines {
         String text = name instanceof Value.Text string ? string.text() : name.toString();
         List<String> points =
                 device.getPointsList().stream().map(PointSpec::getName).toList();
-        return "there is no point " + Names.quoted(text) + Names.suggestion(text, points);
+        return "there is no point " + Names.quoted(text)
+                + (points.contains(Spelling.composed(text))
+                        ? " in this Unicode form; a string is compared exactly, so send it composed (NFC)"
+                        : Names.suggestion(text, points));
     }
 }
