@@ -18,12 +18,14 @@
     <module>radio/wire</module>
     <module>radio/device</module>
     <module>radio/gateway</module>
+    <module>radio/tether</module>
     <module>equipment/modbus</module>
     <module>servers/replication</module>
     <module>servers/shard</module>
     <module>servers/coordinator</module>
     <module>plumbing/network</module>
     <module>servers/api</module>
+    <module>servers/node</module>
     <module>tools/client</module>
     <module>tools/mqtt</module>
     <module>testbench/scenario</module>
@@ -33,6 +35,8 @@
     <module>testbench/simulation</module>
     <module>testbench/launch</module>
     <module>tools/cli</module>
+    <module>testbench/commands</module>
+    <module>tools/archive</module>
   </modules>
 
   <properties>
@@ -205,38 +209,53 @@
         <version>${project.version}</version>
       </dependency>
       <dependency>
-        <groupId>org.rouse</groupId>
+        <groupId>org.rouse.testbench</groupId>
         <artifactId>rouse-scenario</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
-        <groupId>org.rouse</groupId>
+        <groupId>org.rouse.testbench</groupId>
         <artifactId>rouse-record</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
-        <groupId>org.rouse</groupId>
+        <groupId>org.rouse.testbench</groupId>
         <artifactId>rouse-hardware</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
-        <groupId>org.rouse</groupId>
+        <groupId>org.rouse.testbench</groupId>
         <artifactId>rouse-verification</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
-        <groupId>org.rouse</groupId>
+        <groupId>org.rouse.testbench</groupId>
         <artifactId>rouse-simulation</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
-        <groupId>org.rouse</groupId>
+        <groupId>org.rouse.testbench</groupId>
         <artifactId>rouse-launch</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>org.rouse</groupId>
         <artifactId>rouse-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.rouse</groupId>
+        <artifactId>rouse-tether</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.rouse</groupId>
+        <artifactId>rouse-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.rouse.testbench</groupId>
+        <artifactId>rouse-commands</artifactId>
         <version>${project.version}</version>
       </dependency>
     </dependencies>

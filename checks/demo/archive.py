@@ -12,7 +12,7 @@ TOOLS = ["sh", "dirname", "readlink", "cksum", "tr", "rm", "sleep", "ls", "mkdir
 
 def unpack(scratch, home):
     """Gives a link to the launcher, and the options that start it as a user who has nothing else."""
-    archives = list(ROOT.glob("tools/cli/target/rouse-*.tar.gz"))
+    archives = list(ROOT.glob("tools/archive/target/rouse-*.tar.gz"))
     if len(archives) != 1:
         raise AssertionError("build the archive first, with: mvn -B -DskipTests clean package")
     scratch.chmod(0o755)

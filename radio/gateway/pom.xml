@@ -28,7 +28,7 @@
       <artifactId>slf4j-api</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.rouse</groupId>
+      <groupId>org.rouse.testbench</groupId>
       <artifactId>rouse-hardware</artifactId>
       <scope>test</scope>
     </dependency>

@@ -8,9 +8,14 @@
     <version>0.1.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
+  <groupId>org.rouse.testbench</groupId>
   <artifactId>rouse-hardware</artifactId>
   <description>Simulated radios, flash and batteries</description>
   <dependencies>
+    <dependency>
+      <groupId>org.rouse</groupId>
+      <artifactId>rouse-tether</artifactId>
+    </dependency>
     <dependency>
       <groupId>org.rouse</groupId>
       <artifactId>rouse-device</artifactId>
@@ -20,11 +25,11 @@
       <artifactId>rouse-platform</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.rouse</groupId>
+      <groupId>org.rouse.testbench</groupId>
       <artifactId>rouse-scenario</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.rouse</groupId>
+      <groupId>org.rouse.testbench</groupId>
       <artifactId>rouse-record</artifactId>
     </dependency>
   </dependencies>

@@ -8,31 +8,20 @@
     <version>0.1.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
+  <groupId>org.rouse.testbench</groupId>
   <artifactId>rouse-launch</artifactId>
-  <description>Nodes as real processes</description>
+  <description>Scenarios and the demo on real processes</description>
   <dependencies>
     <dependency>
       <groupId>org.rouse</groupId>
-      <artifactId>rouse-api</artifactId>
+      <artifactId>rouse-node</artifactId>
     </dependency>
     <dependency>
       <groupId>org.rouse</groupId>
       <artifactId>rouse-client</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.rouse</groupId>
-      <artifactId>rouse-network</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.rouse</groupId>
-      <artifactId>rouse-gateway</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.rouse</groupId>
-      <artifactId>rouse-modbus</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.rouse</groupId>
+      <groupId>org.rouse.testbench</groupId>
       <artifactId>rouse-simulation</artifactId>
     </dependency>
     <dependency>

@@ -8,6 +8,7 @@
     <version>0.1.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
+  <groupId>org.rouse.testbench</groupId>
   <artifactId>rouse-scenario</artifactId>
   <description>Scenario folders and their generator</description>
   <dependencies>

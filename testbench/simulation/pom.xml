@@ -8,6 +8,7 @@
     <version>0.1.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
+  <groupId>org.rouse.testbench</groupId>
   <artifactId>rouse-simulation</artifactId>
   <description>A whole cluster on a virtual clock</description>
   <dependencies>
@@ -20,11 +21,11 @@
       <artifactId>rouse-gateway</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.rouse</groupId>
+      <groupId>org.rouse.testbench</groupId>
       <artifactId>rouse-hardware</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.rouse</groupId>
+      <groupId>org.rouse.testbench</groupId>
       <artifactId>rouse-verification</artifactId>
     </dependency>
     <dependency>

@@ -8,15 +8,16 @@
     <version>0.1.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
+  <groupId>org.rouse.testbench</groupId>
   <artifactId>rouse-verification</artifactId>
   <description>Checks a record against the promises</description>
   <dependencies>
     <dependency>
-      <groupId>org.rouse</groupId>
+      <groupId>org.rouse.testbench</groupId>
       <artifactId>rouse-scenario</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.rouse</groupId>
+      <groupId>org.rouse.testbench</groupId>
       <artifactId>rouse-record</artifactId>
     </dependency>
   </dependencies>

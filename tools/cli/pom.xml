@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>org.rouse</groupId>
-      <artifactId>rouse-launch</artifactId>
+      <artifactId>rouse-node</artifactId>
     </dependency>
     <dependency>
       <groupId>org.rouse</groupId>
@@ -28,74 +28,9 @@
       <artifactId>slf4j-simple</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <version>1.5.1</version>
+      <groupId>org.rouse.testbench</groupId>
+      <artifactId>rouse-launch</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>
-  <build>
-    <finalName>rouse-cli</finalName>
-  </build>
-  <profiles>
-    <profile>
-      <!-- Naming the profile "launcher" turns this one off, so that ./rouse does not wait for an archive. -->
-      <id>archive</id>
-      <activation>
-        <activeByDefault>true</activeByDefault>
-      </activation>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-assembly-plugin</artifactId>
-            <version>3.8.0</version>
-            <executions>
-              <execution>
-                <phase>package</phase>
-                <goals>
-                  <goal>single</goal>
-                </goals>
-                <configuration>
-                  <descriptors>
-                    <descriptor>src/archive/assembly.xml</descriptor>
-                  </descriptors>
-                  <finalName>rouse-${project.version}</finalName>
-                  <appendAssemblyId>false</appendAssemblyId>
-                  <attach>false</attach>
-                  <tarLongFileMode>posix</tarLongFileMode>
-                  <overrideUid>0</overrideUid>
-                  <overrideGid>0</overrideGid>
-                  <overrideUserName>root</overrideUserName>
-                  <overrideGroupName>root</overrideGroupName>
-                </configuration>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-    <profile>
-      <!-- Gathers the jars that ./rouse runs. -->
-      <id>launcher</id>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-dependency-plugin</artifactId>
-            <executions>
-              <execution>
-                <phase>package</phase>
-                <goals>
-                  <goal>copy-dependencies</goal>
-                </goals>
-                <configuration>
-                  <includeScope>runtime</includeScope>
-                  <outputDirectory>${launcher.jars}</outputDirectory>
-                </configuration>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-  </profiles>
 </project>

@@ -12,11 +12,11 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.rouse.hardware.datagram.CellHub;
-import org.rouse.hardware.datagram.Peer;
 import org.rouse.hardware.datagram.RemoteDevice;
-import org.rouse.hardware.datagram.RemoteRadio;
 import org.rouse.scenario.Link;
 import org.rouse.scenario.Settings;
+import org.rouse.tether.Peer;
+import org.rouse.tether.RemoteRadio;
 import org.rouse.wire.WakeAddress;
 
 class RemoteRadiosTest {

@@ -20,6 +20,7 @@ import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 import org.rouse.site.BadCell;
 import org.rouse.site.Device;
+import org.rouse.site.Durations;
 import org.rouse.site.Gateway;
 import org.rouse.site.Site;
 
@@ -42,7 +43,7 @@ final class FaultEntry {
         Fault.Target target = fields.required("target", this::target);
         List<Fault.Action> allowed = target == null ? List.of(Fault.Action.values()) : actionsOn(target);
         Fault.Action action = fields.required("do", text -> action(text, allowed));
-        Duration lasts = fields.has("for") ? fields.required("for", Fields::duration) : null;
+        Duration lasts = fields.has("for") ? fields.required("for", Durations::ofField) : null;
         return trigger == null || target == null || action == null ? null : new Fault(trigger, action, target, lasts);
     }
 
@@ -86,9 +87,9 @@ final class FaultEntry {
             if (fields.has("after")) {
                 fields.complain("after", "goes only with when; remove it");
             }
-            return fields.required("at", text -> new Fault.At(Fields.duration(text)));
+            return fields.required("at", text -> new Fault.At(Durations.ofField(text)));
         }
-        Duration after = fields.optional("after", Fields::duration, Duration.ZERO);
+        Duration after = fields.optional("after", Durations::ofField, Duration.ZERO);
         return fields.required("when", text -> condition(text, after));
     }
 

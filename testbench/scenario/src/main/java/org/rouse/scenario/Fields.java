@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Names;
@@ -20,11 +19,7 @@ import org.rouse.site.Mistake;
 
 /** One mapping of a YAML or JSON file. It remembers the line of each key, and reports mistakes there. */
 final class Fields {
-    static final Duration LONGEST = Duration.ofDays(3660);
-    private static final Pattern DURATION = Pattern.compile("(\\d{1,12}(?:\\.\\d{1,6})?) ?(ms|s|m|h|d)");
     private static final Pattern NUMBER = Pattern.compile("-?\\d{1,19}(\\.\\d{1,20})?([eE][-+]?\\d{1,2})?");
-    private static final Map<String, Long> UNIT_US =
-            Map.of("ms", 1000L, "s", 1_000_000L, "m", 60_000_000L, "h", 3_600_000_000L, "d", 86_400_000_000L);
 
     private record Field(long line, @Nullable String text, List<Fields> items) {}
 
@@ -110,22 +105,6 @@ final class Fields {
         mistakes.accept(new Mistake(file, field == null ? line : field.line(), Names.quoted(key) + " " + cause));
     }
 
-    static Duration duration(String text) {
-        if (text.equals("0")) {
-            return Duration.ZERO;
-        }
-        Matcher parts = DURATION.matcher(text);
-        if (!parts.matches()) {
-            throw new BadCell("is not a length of time; write one such as 150ms, 20s, 10m or 1h");
-        }
-        return microseconds(
-                new BigDecimal(parts.group(1)).multiply(BigDecimal.valueOf(UNIT_US.getOrDefault(parts.group(2), 0L))));
-    }
-
-    static Duration milliseconds(BigDecimal ms) {
-        return microseconds(ms.movePointRight(3));
-    }
-
     static BigDecimal number(String text) {
         if (!NUMBER.matcher(text).matches()) {
             throw new BadCell("is not a number");
@@ -145,12 +124,5 @@ final class Fields {
 
     static long toMicros(Duration duration) {
         return duration.toNanos() / 1000;
-    }
-
-    private static Duration microseconds(BigDecimal us) {
-        if (us.signum() < 0 || us.compareTo(BigDecimal.valueOf(toMicros(LONGEST))) > 0) {
-            throw new BadCell("is not a time from 0 to " + LONGEST.toDays() + " days");
-        }
-        return Duration.ofNanos(us.longValue() * 1000);
     }
 }

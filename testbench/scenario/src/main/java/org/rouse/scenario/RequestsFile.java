@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Priority;
 import org.rouse.site.BadCell;
+import org.rouse.site.Durations;
 import org.rouse.site.Mistake;
 
 /** Reads and writes requests.jsonl. The lines in {@code ops} are not checked: a scenario may send bad ones. */
@@ -64,7 +65,7 @@ final class RequestsFile {
     }
 
     private static Duration milliseconds(String text) {
-        return Fields.milliseconds(Fields.number(text));
+        return Durations.ofMilliseconds(Fields.number(text));
     }
 
     private static Priority priority(String text) {

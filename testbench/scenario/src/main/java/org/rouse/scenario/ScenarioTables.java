@@ -18,6 +18,7 @@ import org.apache.commons.csv.CSVPrinter;
 import org.rouse.rules.Names;
 import org.rouse.site.BadCell;
 import org.rouse.site.Device;
+import org.rouse.site.Durations;
 import org.rouse.site.Mistake;
 import org.rouse.site.Point;
 import org.rouse.site.Row;
@@ -148,7 +149,7 @@ final class ScenarioTables {
     private static long atUs(Row row) {
         BigDecimal ms = row.decimal("at_ms");
         try {
-            return Fields.toMicros(Fields.milliseconds(ms));
+            return Fields.toMicros(Durations.ofMilliseconds(ms));
         } catch (BadCell outOfRange) {
             throw row.bad("at_ms", String.valueOf(outOfRange.getMessage()));
         }

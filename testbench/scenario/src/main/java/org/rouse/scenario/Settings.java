@@ -3,8 +3,6 @@ package org.rouse.scenario;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import org.rouse.rules.Names;
-import org.rouse.site.BadCell;
 
 /**
  * What scenario.yaml says.
@@ -60,15 +58,6 @@ public record Settings(
     /** The network between any two coordinators: a delay each way, and the share of packets that are lost. */
     public record Wire(Duration delay, double loss) {
         public static final Wire PERFECT = new Wire(Duration.ZERO, 0);
-    }
-
-    /** Reads a length of time as scenario.yaml writes it, such as 150ms or 8h. */
-    public static Duration duration(String text) {
-        try {
-            return Fields.duration(text);
-        } catch (BadCell bad) {
-            throw new IllegalArgumentException(Names.quoted(text) + " " + bad.getMessage(), bad);
-        }
     }
 
     /** Three coordinators, the default radio and no faults. */

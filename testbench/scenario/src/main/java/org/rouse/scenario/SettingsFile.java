@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.site.BadCell;
+import org.rouse.site.Durations;
 import org.rouse.site.Mistake;
 import org.rouse.site.Site;
 
@@ -92,8 +93,8 @@ final class SettingsFile {
     private static @Nullable Settings read(Fields fields, @Nullable Site site) {
         fields.allowOnly(KEYS);
         long seed = fields.optional("seed", text -> Fields.whole(text, Long.MIN_VALUE, Long.MAX_VALUE), 1L);
-        Duration warmup = fields.optional("warmup", Fields::duration, Duration.ZERO);
-        Duration duration = fields.required("duration", Fields::duration);
+        Duration warmup = fields.optional("warmup", Durations::ofField, Duration.ZERO);
+        Duration duration = fields.required("duration", Durations::ofField);
         if (duration != null && duration.compareTo(warmup) < 0) {
             fields.complain("duration", "is shorter than the warm-up, which it includes");
         }
@@ -106,8 +107,8 @@ final class SettingsFile {
         ZoneId zone = site == null ? ZoneOffset.UTC : site.timeZone();
         Instant start = fields.optional("start", text -> instant(text, zone), Settings.DEFAULT_START);
         Settings.Radio radio = new Settings.Radio(
-                fields.optional("burst", Fields::duration, Duration.ZERO),
-                fields.optional("wake_call", Fields::duration, Settings.Radio.DEFAULT.wakeCall()),
+                fields.optional("burst", Durations::ofField, Duration.ZERO),
+                fields.optional("wake_call", Durations::ofField, Settings.Radio.DEFAULT.wakeCall()),
                 fields.optional("duplicate", SettingsFile::share, 0.0),
                 fields.optional("reorder", SettingsFile::share, 0.0),
                 fields.optional("radio", SettingsFile::access, Settings.Access.QUEUE),
@@ -116,7 +117,7 @@ final class SettingsFile {
             fields.complain("hidden", "has a meaning only where frames can collide; add radio: csma");
         }
         Settings.Wire wire = new Settings.Wire(
-                fields.optional("wire_delay", Fields::duration, Duration.ZERO),
+                fields.optional("wire_delay", Durations::ofField, Duration.ZERO),
                 fields.optional("wire_loss", SettingsFile::share, 0.0));
         List<Fault> faults = new ArrayList<>();
         for (Fields entry : fields.items("faults")) {

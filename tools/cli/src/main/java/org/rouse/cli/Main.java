@@ -10,6 +10,8 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.rouse.cli.bags.GetCommand;
 import org.rouse.cli.bags.HoldsCommand;
 import org.rouse.cli.bags.OutcomeCommand;
@@ -24,21 +26,11 @@ import org.rouse.cli.mending.RestoreCommand;
 import org.rouse.cli.mending.ResumeCommand;
 import org.rouse.cli.nodes.CertificateCommand;
 import org.rouse.cli.nodes.CoordinatorCommand;
-import org.rouse.cli.nodes.DemoCommand;
-import org.rouse.cli.nodes.DevicesCommand;
 import org.rouse.cli.nodes.GatewayCommand;
 import org.rouse.cli.nodes.InitCommand;
 import org.rouse.cli.nodes.MemberCommand;
 import org.rouse.cli.nodes.MqttCommand;
 import org.rouse.cli.nodes.TokenCommand;
-import org.rouse.cli.scenarios.FaultsCommand;
-import org.rouse.cli.scenarios.GenerateCommand;
-import org.rouse.cli.scenarios.HostCommand;
-import org.rouse.cli.scenarios.RunCommand;
-import org.rouse.cli.scenarios.ShardBenchCommand;
-import org.rouse.cli.scenarios.SimCommand;
-import org.rouse.cli.scenarios.SoakCommand;
-import org.rouse.cli.scenarios.VerifyCommand;
 import org.rouse.cli.site.ApplyCommand;
 import org.rouse.cli.site.CheckCommand;
 import org.rouse.cli.site.DisableCommand;
@@ -55,9 +47,7 @@ import org.rouse.cli.watching.WatchCommand;
 import org.rouse.cli.watching.WhyCommand;
 import org.rouse.client.NoAnswerException;
 import org.rouse.client.RejectedException;
-import org.rouse.launch.fleet.RunFailure;
 import org.rouse.messages.Release;
-import org.rouse.record.BadRecordException;
 import org.rouse.rules.Names;
 import org.rouse.site.Mistake;
 import org.rouse.site.SiteMistakes;
@@ -80,6 +70,15 @@ import picocli.CommandLine.UnmatchedArgumentException;
 public final class Main {
     private Main() {}
 
+    /**
+     * The commands on offer, by name.
+     *
+     * @param asExit turns a failure that only some of them know into an {@link Exit}, and leaves others as they are
+     */
+    public record Menu(Map<String, Class<?>> commands, UnaryOperator<Exception> asExit) {
+        static final Menu OWN = new Menu(Main.commands(), UnaryOperator.identity());
+    }
+
     static final class Version implements CommandLine.IVersionProvider {
         @Override
         public String[] getVersion() {
@@ -87,13 +86,12 @@ public final class Main {
         }
     }
 
-    static Map<String, Class<?>> commands() {
+    /** The commands that a site in service uses, in the order of the help. */
+    public static Map<String, Class<?>> commands() {
         Map<String, Class<?>> commands = new LinkedHashMap<>();
-        commands.put("demo", DemoCommand.class);
         commands.put("init", InitCommand.class);
         commands.put("coordinator", CoordinatorCommand.class);
         commands.put("gateway", GatewayCommand.class);
-        commands.put("devices", DevicesCommand.class);
         commands.put("check", CheckCommand.class);
         commands.put("plan", PlanCommand.class);
         commands.put("apply", ApplyCommand.class);
@@ -122,29 +120,30 @@ public final class Main {
         commands.put("certificate", CertificateCommand.class);
         commands.put("token", TokenCommand.class);
         commands.put("member", MemberCommand.class);
-        commands.put("generate", GenerateCommand.class);
-        commands.put("run", RunCommand.class);
-        commands.put("host", HostCommand.class);
-        commands.put("faults", FaultsCommand.class);
-        commands.put("sim", SimCommand.class);
-        commands.put("soak", SoakCommand.class);
-        commands.put("shard-bench", ShardBenchCommand.class);
-        commands.put("verify", VerifyCommand.class);
-        commands.put("help", HelpCommand.class);
         return commands;
     }
 
     public static void main(String[] arguments) {
+        runAndExit(Menu.OWN, arguments);
+    }
+
+    public static void runAndExit(Menu menu, String... arguments) {
         // Not through System.out, which would hide that the reader of a pipe has gone.
         System.exit(run(
+                menu,
                 new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8),
                 new PrintWriter(System.err, true, StandardCharsets.UTF_8),
                 arguments));
     }
 
     static int run(PrintWriter out, PrintWriter err, String... arguments) {
+        return run(Menu.OWN, out, err, arguments);
+    }
+
+    public static int run(Menu menu, PrintWriter out, PrintWriter err, String... arguments) {
         CommandLine line = new CommandLine(new Main());
-        Map<String, Class<?>> commands = commands();
+        Map<String, Class<?>> commands = new LinkedHashMap<>(menu.commands());
+        commands.put("help", HelpCommand.class);
         String named = arguments.length == 0 ? "help" : arguments[0];
         // Reading a command's options takes reflection, so only the one that is named pays for it.
         boolean all = named.equals("help") || !commands.containsKey(named);
@@ -157,19 +156,20 @@ public final class Main {
                 .setErr(err)
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
-                .setParameterExceptionHandler((mistake, given) -> explain(mistake))
-                .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, command))
+                .setParameterExceptionHandler((mistake, given) -> explain(mistake, commands.keySet()))
+                .setExecutionExceptionHandler(
+                        (failure, command, parsed) -> explain(menu.asExit().apply(failure), command))
                 .execute(arguments.length == 0 ? new String[] {"help"} : arguments);
     }
 
-    private static int explain(ParameterException mistake) {
+    private static int explain(ParameterException mistake, Set<String> commands) {
         CommandLine command = mistake.getCommandLine();
         Output.report(command, mistake.getMessage());
         // Among this many commands, picocli's measure of likeness misses even two swapped letters.
         String nearest = command.getParent() == null
                         && mistake instanceof UnmatchedArgumentException unmatched
                         && !unmatched.getUnmatched().isEmpty()
-                ? Names.nearest(unmatched.getUnmatched().get(0), commands().keySet())
+                ? Names.nearest(unmatched.getUnmatched().get(0), commands)
                 : null;
         if (nearest != null) {
             command.getErr().println("Did you mean: rouse " + nearest + "?");
@@ -186,7 +186,7 @@ public final class Main {
             Output.report(command, exit.getMessage());
             return exit.code();
         }
-        if (failure instanceof NoAnswerException || failure instanceof RunFailure) {
+        if (failure instanceof NoAnswerException) {
             Output.report(command, failure.getMessage());
             return Exit.FAILED;
         }
@@ -203,9 +203,7 @@ public final class Main {
             Output.report(command, "there is no " + missing.getMessage());
         } else if (failure instanceof AccessDeniedException denied) {
             Output.report(command, "this user may not use " + denied.getMessage());
-        } else if (failure instanceof IOException
-                || failure instanceof IllegalArgumentException
-                || failure instanceof BadRecordException) {
+        } else if (failure instanceof IOException || failure instanceof IllegalArgumentException) {
             Output.report(command, failure.getMessage());
         } else {
             throw thrown;

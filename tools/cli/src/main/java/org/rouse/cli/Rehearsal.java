@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.rouse.cli.terminal.Exit;
 
@@ -45,6 +46,23 @@ public final class Rehearsal {
             "pause b --why rehearsal",
             "resume --yes");
 
+    private static final Map<String, String> SITE = Map.of(
+            "gateways.csv", "gateway\nb/gw\n",
+            "devices.csv", "device,gateway,wake_period_s,on_demand\nb/fan,b/gw,5,yes\nb/air,b/gw,5,yes\n",
+            "points.csv", """
+                    device,point,role,type,min,max,initial
+                    b/fan,speed,actuator,number,0,100,0
+                    b/air,ppm,sensor,number,,,400
+                    """,
+            "rules/a.rules", """
+                    rule r
+                    when
+                      rd b/air ("ppm", > 1000)
+                    do
+                      put b/fan ("speed", 80)
+                    end
+                    """);
+
     private Rehearsal() {}
 
     public static void main(String[] arguments) throws IOException {
@@ -69,7 +87,10 @@ public final class Rehearsal {
             COMMANDS.forEach(command -> run(cluster, command.split(" ")));
             String site = folder.resolve("site").toString();
             String backup = folder.resolve("backup").toString();
-            run(List.of("--cells=1", "--seconds=1"), "generate", "campus-peak", folder.toString());
+            Files.createDirectories(Path.of(site, "rules"));
+            for (Map.Entry<String, String> file : SITE.entrySet()) {
+                Files.writeString(Path.of(site, file.getKey()), file.getValue());
+            }
             run(List.of(), "check", site);
             run(cluster, "apply", site);
             run(cluster, "backup", backup);

@@ -8,7 +8,6 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -98,27 +97,6 @@ class CommandLineTest {
     }
 
     @Test
-    void aGeneratedScenarioIsSimulatedAndItsRecordFailsOnceAnActIsMissing() throws IOException {
-        Path scenario = scratch.resolve("scenario");
-        Path out = scratch.resolve("out");
-        assertThat(rouse("generate", "campus-peak", scenario, "--cells", 2, "--load", 0.2, "--seconds", 10)
-                        .code())
-                .isZero();
-        Ran simulated = rouse("sim", scenario, "--out", out, "--seed", 5, "--json");
-        assertThat(simulated.out()).startsWith("{").contains("\"violations\":[]");
-        assertThat(rouse("verify", out).code()).isZero();
-
-        List<String> lines = new ArrayList<>(Files.readAllLines(out.resolve("devices.jsonl")));
-        lines.remove(lines.stream()
-                .filter(line -> line.contains("\"act\""))
-                .findFirst()
-                .orElseThrow());
-        Files.write(out.resolve("devices.jsonl"), lines);
-        assertThat(rouse("verify", out).code()).isEqualTo(1);
-        assertThat(rouse("verify", site).code()).isEqualTo(2);
-    }
-
-    @Test
     void aMisspeltCommandIsBadInputWithASuggestion() {
         Ran ran = rouse("stauts");
         assertThat(ran.code()).isEqualTo(2);
@@ -140,16 +118,5 @@ class CommandLineTest {
     @Test
     void textCannotDriveTheTerminal() {
         assertThat(rouse("check", "\u001b[2J").err()).contains("\\u001b[2J").doesNotContain("\u001b");
-    }
-
-    @Test
-    void everyCommandHasHelpAndThoseThatPrintAResultHaveJson() {
-        for (String command : Main.commands().keySet()) {
-            Ran help = rouse(command, "--help");
-            assertThat(help.code()).as(command).isZero();
-            if (!command.equals("help") && !help.out().contains("Commands:")) {
-                assertThat(help.out()).as(command).contains("--json");
-            }
-        }
     }
 }

@@ -11,6 +11,9 @@ import org.rouse.hardware.FrameFormat;
 import org.rouse.hardware.Physics;
 import org.rouse.hardware.Station;
 import org.rouse.platform.Loop;
+import org.rouse.tether.CellLink;
+import org.rouse.tether.Datagram;
+import org.rouse.tether.Peer;
 import org.rouse.wire.Frame;
 import org.rouse.wire.HardwareId;
 

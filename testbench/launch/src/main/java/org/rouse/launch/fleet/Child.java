@@ -12,10 +12,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import org.rouse.launch.node.Threads;
 import org.rouse.launch.proto.Briefing;
 import org.rouse.launch.proto.Order;
 import org.rouse.launch.proto.Report;
+import org.rouse.node.Threads;
 
 /** One life of a {@link Worker}, as its runner holds it. No call blocks on a worker that is paused or slow. */
 final class Child {

@@ -10,8 +10,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.rouse.coordinator.ClusterStatus;
 import org.rouse.coordinator.CoordinatorNode;
-import org.rouse.launch.node.CoordinatorShell;
-import org.rouse.launch.node.Threads;
 import org.rouse.launch.proto.Briefing;
 import org.rouse.launch.proto.CoordinatorJob;
 import org.rouse.launch.proto.Order;
@@ -22,6 +20,8 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.network.Credentials;
+import org.rouse.node.CoordinatorShell;
+import org.rouse.node.Threads;
 import org.rouse.record.Recorder;
 import org.rouse.simulation.play.RecordingListener;
 

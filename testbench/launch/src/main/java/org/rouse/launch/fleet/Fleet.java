@@ -18,8 +18,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.rouse.client.RouseClient;
 import org.rouse.coordinator.Token;
-import org.rouse.launch.node.GatewayShell;
-import org.rouse.launch.node.Threads;
 import org.rouse.launch.proto.Briefing;
 import org.rouse.launch.proto.Job;
 import org.rouse.launch.proto.Layout;
@@ -28,6 +26,8 @@ import org.rouse.launch.proto.Report;
 import org.rouse.launch.proto.Shards;
 import org.rouse.messages.proto.ShardStatus;
 import org.rouse.network.Credentials;
+import org.rouse.node.GatewayShell;
+import org.rouse.node.Threads;
 import org.rouse.scenario.Scenario;
 import org.rouse.site.Device;
 

@@ -13,7 +13,7 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.rouse.launch.node.Addresses;
+import org.rouse.node.Addresses;
 import org.rouse.rules.Glob;
 import org.rouse.rules.Names;
 import org.rouse.site.Gateway;

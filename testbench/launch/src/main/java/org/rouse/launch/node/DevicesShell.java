@@ -28,6 +28,8 @@ import org.rouse.hardware.SimulatedCell;
 import org.rouse.hardware.datagram.CellHub;
 import org.rouse.hardware.datagram.RemoteDevice;
 import org.rouse.network.UdpPort;
+import org.rouse.node.GatewayShell;
+import org.rouse.node.Threads;
 import org.rouse.platform.Loop;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.Recorder;

@@ -1,4 +1,4 @@
-/** The shells that put a coordinator, gateways or simulated devices on real threads, sockets and disks. */
+/** The shell that puts simulated devices on real threads, sockets and disks. */
 @NullMarked
 package org.rouse.launch.node;
 

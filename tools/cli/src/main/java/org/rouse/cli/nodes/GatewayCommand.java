@@ -11,10 +11,10 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
-import org.rouse.launch.node.Addresses;
-import org.rouse.launch.node.ClusterWatch;
-import org.rouse.launch.node.GatewayShell;
-import org.rouse.launch.node.Threads;
+import org.rouse.node.Addresses;
+import org.rouse.node.ClusterWatch;
+import org.rouse.node.GatewayShell;
+import org.rouse.node.Threads;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,7 +42,7 @@ public final class GatewayCommand implements Callable<Integer> {
     @Option(
             names = "--radio",
             paramLabel = "[CELL=]HOST:PORT",
-            defaultValue = DevicesCommand.DEFAULT_RADIO,
+            defaultValue = GatewayShell.DEFAULT_RADIO,
             description = "Where a cell's radio is, or every other cell's (${DEFAULT-VALUE}). It may be repeated.")
     private List<String> radios;
 

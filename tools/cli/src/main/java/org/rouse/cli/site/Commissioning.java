@@ -9,7 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.AllDevices;
 import org.rouse.client.RouseClient;
-import org.rouse.launch.node.GatewayShell;
+import org.rouse.node.GatewayShell;
 import org.rouse.site.Device;
 import org.rouse.site.Site;
 import org.rouse.wire.HardwareId;

@@ -8,7 +8,7 @@ import java.util.concurrent.Callable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
-import org.rouse.scenario.Settings;
+import org.rouse.site.Durations;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,7 +35,7 @@ public final class DisableCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Duration duration = Settings.duration(time);
+        Duration duration = Durations.ofOption(time);
         List<String> rules = cluster.client().disable(rule, duration);
         output.result(
                 Map.of("rules", rules),

@@ -10,7 +10,6 @@ import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.rouse.verification.report.Report;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -34,12 +33,6 @@ public final class Output {
     /** Prints the value, which may be a record, a map or a JSON tree, or else the text. */
     public void result(Object value, Supplier<String> text) {
         command.commandLine().getOut().println(json ? Json.write(value) : plain(text.get()));
-    }
-
-    /** Prints a record's report, and gives the exit code that goes with it. */
-    public int verdict(Report report) {
-        result(report.json(), report::summary);
-        return report.passed() ? Exit.FINE : Exit.FAILED;
     }
 
     public static String json(Object value) {

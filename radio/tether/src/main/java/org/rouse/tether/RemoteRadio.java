@@ -1,0 +1,65 @@
+package org.rouse.tether;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rouse.platform.Loop;
+import org.rouse.wire.Frame;
+import org.rouse.wire.GatewayRadio;
+import org.rouse.wire.HardwareId;
+import org.rouse.wire.WakeAddress;
+
+/** A gateway's radio on one cell, at the far end of a socket. Everything is called on the gateway's loop. */
+public final class RemoteRadio implements GatewayRadio {
+    private final CellLink link;
+    private @Nullable Listener listener;
+    private int payloadLimitBytes = Frame.LEAST_PAYLOAD_LIMIT_BYTES;
+
+    public RemoteRadio(Loop loop, String cell, String gateway, Peer hub) {
+        this.link = new CellLink(loop, cell, HardwareId.of(gateway), hub);
+    }
+
+    /** Until the cell has said, it is what every radio can carry. */
+    @Override
+    public int payloadLimitBytes() {
+        return payloadLimitBytes;
+    }
+
+    /** The first call attaches it to the cell. */
+    @Override
+    public void listen(Listener newListener) {
+        if (listener == null) {
+            link.stayAttached(new Datagram.Attach());
+        }
+        listener = newListener;
+    }
+
+    @Override
+    public void send(long ticket, Frame frame, List<Long> hardwareIds) {
+        link.send(new Datagram.SendDown(ticket, frame, hardwareIds));
+    }
+
+    @Override
+    public void wake(long ticket, List<WakeAddress> addresses) {
+        link.send(new Datagram.Call(ticket, addresses));
+    }
+
+    /** Returns false, having done nothing, if the datagram is malformed or for another radio. */
+    public boolean receive(byte[] datagram) {
+        Datagram.Body body = link.open(datagram).orElse(null);
+        if (listener == null) {
+            return false;
+        }
+        if (body instanceof Datagram.Arrived arrived) {
+            listener.received(arrived.frame(), arrived.hops());
+        } else if (body instanceof Datagram.Attached attached) {
+            payloadLimitBytes = attached.payloadLimitBytes();
+        } else if (body instanceof Datagram.Sent sent && sent.isCall()) {
+            listener.callSent(sent.ticket(), sent.left());
+        } else if (body instanceof Datagram.Sent sent) {
+            listener.frameSent(sent.ticket(), sent.left());
+        } else {
+            return false;
+        }
+        return true;
+    }
+}

@@ -1,0 +1,35 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.rouse</groupId>
+    <artifactId>rouse</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>rouse-node</artifactId>
+  <description>A coordinator or a gateway as a process</description>
+  <dependencies>
+    <dependency>
+      <groupId>org.rouse</groupId>
+      <artifactId>rouse-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.rouse</groupId>
+      <artifactId>rouse-network</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.rouse</groupId>
+      <artifactId>rouse-gateway</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.rouse</groupId>
+      <artifactId>rouse-modbus</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.rouse</groupId>
+      <artifactId>rouse-tether</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,150 @@
+package org.rouse.node;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.rouse.api.ApiServer;
+import org.rouse.coordinator.CoordinatorNode;
+import org.rouse.coordinator.NodeListener;
+import org.rouse.coordinator.NodeResources;
+import org.rouse.coordinator.NodeSettings;
+import org.rouse.network.Identity;
+import org.rouse.network.NodeCredentials;
+import org.rouse.network.ThreadLoop;
+import org.rouse.network.TlsTransport;
+import org.rouse.platform.Loop;
+import org.rouse.platform.Transport;
+import org.rouse.platform.mesh.Mesh;
+import org.rouse.replication.disk.Disk;
+import org.rouse.replication.disk.file.FileDisk;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A coordinator on real threads, sockets and files, with its HTTP API. */
+public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI api) {
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorShell.class);
+    private static final int MOST_LOOPS = 8;
+    private static final int FEW_CORES = 4;
+    // Waking threads and syncing are a third of what a small node does, and a millisecond is little beside the radio.
+    private static final Duration THRIFTY_NAP = Duration.ofMillis(1);
+    private static final Duration THRIFTY_SYNCS = Duration.ofMillis(2);
+    // Long enough for a request that is passing through this node to finish its round on the radio.
+    private static final long LAST_ANSWERS_MS = 500;
+
+    /** {@code listen} is where the other nodes reach it. */
+    public record Settings(
+            Path credentials,
+            Path data,
+            Map<String, InetSocketAddress> coordinators,
+            int replicas,
+            InetSocketAddress listen,
+            InetSocketAddress api,
+            Rigging rigging) {}
+
+    /** What a test bench puts between a node and its network and disk. */
+    public interface Rigging {
+        Rigging NONE = new Rigging() {};
+
+        default Transport around(TlsTransport transport) {
+            return transport;
+        }
+
+        default Disk around(Disk disk) {
+            return disk;
+        }
+    }
+
+    public static CoordinatorShell start(Settings settings, Threads threads, NodeListener listener) throws IOException {
+        NodeCredentials credentials = NodeCredentials.load(settings.credentials());
+        NodeSettings own = new NodeSettings(founders(settings), settings.replicas(), credentials.firstTokenHash());
+        boolean thrifty = Threads.cores() <= FEW_CORES;
+        FileDisk disk = new FileDisk(
+                settings.data(), thrifty ? THRIFTY_SYNCS : Duration.ZERO, task -> Threads.vital("disk", task));
+        Duration nap = thrifty ? THRIFTY_NAP : ThreadLoop.SHORT_NAP;
+        TlsTransport transport = threads.network(Math.max(1, Math.min(4, Threads.cores() / 2)), nap)
+                .coordinator(credentials, settings.listen(), settings.coordinators());
+        Loop standIn = threads.loop("stand-in");
+        Transport mesh = Mesh.over(
+                settings.rigging().around(transport),
+                standIn,
+                Threads.freshRandom().nextInt());
+        // A client's transaction passes through these loops seven times, and would meet a nap at each.
+        Duration loopsNap = thrifty ? THRIFTY_NAP : Duration.ZERO;
+        List<Loop> loops = IntStream.range(0, Math.max(2, Math.min(MOST_LOOPS, Threads.cores())))
+                .mapToObj(number -> threads.loop("shards-" + number, loopsNap))
+                .toList();
+        CoordinatorNode node = CoordinatorNode.start(
+                own,
+                new NodeResources(
+                        loops,
+                        standIn,
+                        threads.pool("background", 2),
+                        mesh,
+                        settings.rigging().around(disk),
+                        Threads.freshRandom(),
+                        Runtime.getRuntime().maxMemory(),
+                        Threads::machineUs),
+                listener);
+        ApiServer api = ApiServer.start(node, settings.api(), credentials);
+        String host = settings.coordinators()
+                .getOrDefault(node.name(), settings.listen())
+                .getHostString();
+        node.advertise(api.urlAs(host).toString());
+        return new CoordinatorShell(node, transport, api.url());
+    }
+
+    /** For {@link NodeListener#fatal}. No shutdown hook runs, since the node must do nothing more. */
+    public static void halt(String why) {
+        LOG.error("this coordinator stops: {}", why);
+        Runtime.getRuntime().halt(ThreadLoop.FAILED);
+    }
+
+    /** Makes SIGTERM and Ctrl-C give away the node's leaderships before the process ends. */
+    public void handOverAtExit() {
+        handOverAtExit(() -> true);
+    }
+
+    /** The same, unless by then the rest of the cluster is ending too. */
+    public void handOverAtExit(BooleanSupplier othersGoOn) {
+        Runnable hook = () -> {
+            if (othersGoOn.getAsBoolean()) {
+                handOver();
+            }
+        };
+        Runtime.getRuntime().addShutdownHook(new Thread(hook, "hand-over"));
+    }
+
+    private void handOver() {
+        try {
+            node.handOver().get();
+            LOG.info("{} leads nothing, and stops", node.name());
+            Thread.sleep(LAST_ANSWERS_MS);
+        } catch (ExecutionException e) {
+            LOG.warn("{} stops without handing over: {}", node.name(), e.getMessage());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    // The lowest numbers found the catalog whatever is listed, so that every node agrees on them as the list changes.
+    private static List<String> founders(Settings settings) {
+        if (settings.coordinators().size() < settings.replicas()) {
+            throw new IllegalArgumentException(settings.replicas() + " replicas need as many coordinators, but only "
+                    + settings.coordinators().size() + " are listed");
+        }
+        return Stream.concat(
+                        IntStream.rangeClosed(1, settings.replicas())
+                                .mapToObj(number -> Identity.coordinator(number).name()),
+                        settings.coordinators().keySet().stream())
+                .distinct()
+                .toList();
+    }
+}

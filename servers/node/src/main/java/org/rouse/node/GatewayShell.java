@@ -1,0 +1,151 @@
+package org.rouse.node;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rouse.gateway.Gateway;
+import org.rouse.gateway.Protocol;
+import org.rouse.modbus.EquipmentHost;
+import org.rouse.modbus.Wiring;
+import org.rouse.modbus.io.RealWiring;
+import org.rouse.network.Credentials;
+import org.rouse.network.Network;
+import org.rouse.network.NodeCredentials;
+import org.rouse.network.ThreadLoop;
+import org.rouse.network.TlsTransport;
+import org.rouse.network.UdpPort;
+import org.rouse.platform.Loop;
+import org.rouse.platform.mesh.Mesh;
+import org.rouse.site.Site;
+import org.rouse.tether.RemoteRadio;
+import org.rouse.wire.CellSecret;
+import org.slf4j.LoggerFactory;
+
+/** Gateways that share a few loops, each with its own certificate and connections, and its radios at the far end of a UDP port. */
+public final class GatewayShell {
+    /** Where a gateway looks for its radio unless it is told, and where simulated cells listen. */
+    public static final String DEFAULT_RADIO = "127.0.0.1:7600";
+
+    private static final int GATEWAYS_A_LOOP = 50;
+
+    private final List<TlsTransport> transports = new ArrayList<>();
+
+    /**
+     * What the gateways are told when they start.
+     *
+     * @param credentials a folder for each gateway, which also says which cells it serves or backs up
+     * @param radios where each cell's radio is
+     * @param data where wired equipment's state is kept; with null, simulated radio devices stand in for it
+     */
+    public record Settings(
+            List<Path> credentials,
+            Map<String, InetSocketAddress> coordinators,
+            Function<String, InetSocketAddress> radios,
+            Protocol protocol,
+            @Nullable Path data) {
+        public Settings(
+                List<Path> credentials,
+                Map<String, InetSocketAddress> coordinators,
+                Function<String, InetSocketAddress> radios,
+                Protocol protocol) {
+            this(credentials, coordinators, radios, protocol, null);
+        }
+    }
+
+    private GatewayShell() {}
+
+    public static GatewayShell start(Settings settings, Threads threads) throws IOException {
+        GatewayShell shell = new GatewayShell();
+        int loopCount = Math.min(Threads.cores(), 1 + (settings.credentials().size() - 1) / GATEWAYS_A_LOOP);
+        Network network = threads.network((loopCount + 1) / 2);
+        List<Loop> loops = IntStream.range(0, loopCount)
+                .mapToObj(number -> threads.loop("gateways-" + number))
+                .toList();
+        Executor disk = threads.pool("equipment-disk", 1);
+        for (Path folder : settings.credentials()) {
+            Loop loop = loops.get(shell.transports.size() % loopCount);
+            NodeCredentials credentials = NodeCredentials.load(folder);
+            TlsTransport transport = network.gateway(credentials, settings.coordinators());
+            shell.transports.add(transport);
+            Gateway gateway = new Gateway(
+                    loop,
+                    Mesh.over(transport, loop, Threads.freshRandom().nextInt()),
+                    Threads.freshRandom(),
+                    List.copyOf(settings.coordinators().keySet()),
+                    settings.protocol());
+            for (Map.Entry<String, CellSecret> cell : credentials.cellSecrets().entrySet()) {
+                RemoteRadio radio = radio(threads, loop, cell.getKey(), transport.self(), settings);
+                loop.execute(() -> gateway.attach(cell.getKey(), radio, cell.getValue()));
+            }
+            if (settings.data() != null) {
+                Path own = Credentials.gatewayFolder(settings.data(), transport.self());
+                Wiring wiring = new RealWiring(own, loop, disk, GatewayShell::halt);
+                gateway.host(new EquipmentHost(transport.self(), loop, Threads.freshRandom(), wiring));
+            }
+            loop.execute(gateway::start);
+        }
+        return shell;
+    }
+
+    /** The cells that each gateway serves or backs up, whose secrets its credentials must hold. */
+    public static Map<String, Set<String>> cellsByGateway(Site site) {
+        Map<String, Set<String>> cells = new TreeMap<>();
+        for (org.rouse.site.Gateway gateway : site.gateways()) {
+            Stream.of(gateway.name(), gateway.backup())
+                    .filter(Objects::nonNull)
+                    .forEach(server -> cells.computeIfAbsent(server, first -> new TreeSet<>())
+                            .add(gateway.name()));
+        }
+        return cells;
+    }
+
+    public List<String> names() {
+        return transports.stream().map(TlsTransport::self).toList();
+    }
+
+    public void setCoordinators(Map<String, InetSocketAddress> coordinators) {
+        transports.forEach(transport -> transport.setCoordinators(coordinators));
+    }
+
+    /** Cuts the gateways off from the coordinators, or joins them again. The radios go on. */
+    public void isolate(boolean begins) {
+        transports.forEach(transport -> transport.isolateFrom(node -> begins));
+    }
+
+    /** A port for talking to one address alone, which is on loopback if that is. */
+    public static UdpPort portFacing(InetSocketAddress peer) throws IOException {
+        InetAddress own = peer.getAddress().isLoopbackAddress() ? peer.getAddress() : null;
+        return UdpPort.bind(new InetSocketAddress(own, 0));
+    }
+
+    private static void halt(String why) {
+        LoggerFactory.getLogger(GatewayShell.class).error("this gateway stops: {}", why);
+        Runtime.getRuntime().halt(ThreadLoop.FAILED);
+    }
+
+    private static RemoteRadio radio(Threads threads, Loop loop, String cell, String gateway, Settings settings)
+            throws IOException {
+        InetSocketAddress hub = settings.radios().apply(cell);
+        UdpPort port = portFacing(hub);
+        RemoteRadio radio = new RemoteRadio(loop, cell, gateway, datagram -> port.send(hub, datagram));
+        threads.listen(port, loop, (from, datagram) -> {
+            if (from.equals(hub)) {
+                radio.receive(datagram);
+            }
+        });
+        return radio;
+    }
+}

@@ -1,0 +1,100 @@
+package org.rouse.node;
+
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.UnaryOperator;
+import org.rouse.network.Network;
+import org.rouse.network.ThreadLoop;
+import org.rouse.network.UdpPort;
+import org.rouse.platform.Loop;
+
+/** The threads of one process's nodes, which end together. */
+public final class Threads implements AutoCloseable {
+    private final UnaryOperator<Loop> clock;
+    private final List<Runnable> closers = new ArrayList<>();
+    private final IdentityHashMap<Loop, ThreadLoop> threadsByLoop = new IdentityHashMap<>();
+
+    /** {@code clock} may give each loop another idea of the time. */
+    public Threads(UnaryOperator<Loop> clock) {
+        this.clock = clock;
+    }
+
+    public static int cores() {
+        return Runtime.getRuntime().availableProcessors();
+    }
+
+    /** The processor time that this process has used, for each core. */
+    static long machineUs() {
+        return ProcessHandle.current()
+                        .info()
+                        .totalCpuDuration()
+                        .orElse(Duration.ZERO)
+                        .toNanos()
+                / 1_000
+                / cores();
+    }
+
+    /** Boot nonces and session numbers come from it, so no two starts may share a seed. */
+    public static SplittableRandom freshRandom() {
+        return new SplittableRandom(new SecureRandom().nextLong());
+    }
+
+    public Loop loop(String name) {
+        return loop(name, ThreadLoop.SHORT_NAP);
+    }
+
+    Loop loop(String name, Duration nap) {
+        ThreadLoop thread = ThreadLoop.start(name, nap);
+        closers.add(thread::close);
+        Loop loop = clock.apply(thread);
+        threadsByLoop.put(loop, thread);
+        return loop;
+    }
+
+    /** The loop must be one of these threads. */
+    public void listen(UdpPort port, Loop loop, UdpPort.Receiver receiver) {
+        port.listen(Objects.requireNonNull(threadsByLoop.get(loop)), receiver);
+    }
+
+    Network network(int threadCount) {
+        return network(threadCount, ThreadLoop.SHORT_NAP);
+    }
+
+    Network network(int threadCount, Duration nap) {
+        Network network = new Network(threadCount, nap);
+        closers.add(network::close);
+        return network;
+    }
+
+    /** For work that would stall a loop. */
+    public ExecutorService pool(String name, int threadCount) {
+        ExecutorService pool = Executors.newFixedThreadPool(threadCount, task -> vital(name, task));
+        closers.add(pool::shutdownNow);
+        return pool;
+    }
+
+    /** Others wait for its work, so if it dies the process stops, and does not seem alive while it can finish nothing. */
+    static Thread vital(String name, Runnable task) {
+        Thread thread = daemon(name, task);
+        thread.setUncaughtExceptionHandler((dead, failure) -> ThreadLoop.halt(dead.getName(), failure));
+        return thread;
+    }
+
+    public static Thread daemon(String name, Runnable task) {
+        Thread thread = new Thread(task, name);
+        thread.setDaemon(true);
+        return thread;
+    }
+
+    @Override
+    public void close() {
+        closers.forEach(Runnable::run);
+    }
+}

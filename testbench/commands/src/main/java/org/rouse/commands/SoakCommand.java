@@ -1,0 +1,88 @@
+package org.rouse.commands;
+
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.terminal.Output;
+import org.rouse.simulation.soak.Soak;
+import org.rouse.simulation.soak.Sweep;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "soak", description = "Simulate random sites, rules and faults, one a seed, and check every promise.")
+@SuppressWarnings("NullAway.Init")
+public final class SoakCommand implements Callable<Integer> {
+    private static final int MOST_THREADS = 1_024;
+    private static final int PROGRESS_EVERY = 1_000;
+
+    @Option(names = "--from", paramLabel = "N", description = "The first seed. Default: 1.")
+    private long from = 1;
+
+    @Option(names = "--seeds", paramLabel = "M", description = "How many. Default: 1,000, or one with --out.")
+    private @Nullable Long seeds;
+
+    @Option(names = "--threads", paramLabel = "T", description = "Default: one a core.")
+    private int threads = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--out", paramLabel = "DIR", description = "Play one seed, and write its scenario and record here.")
+    private @Nullable Path out;
+
+    @Option(names = "--rough", description = "Play only crowded cells, wide and shared rules, bursts and long outages.")
+    private boolean rough;
+
+    @Mixin
+    private Output output;
+
+    private long done;
+
+    @Override
+    public Integer call() {
+        if ((seeds != null && seeds < 1) || threads < 1 || threads > MOST_THREADS) {
+            throw Exit.badInput("--seeds must be at least 1, and --threads from 1 to " + MOST_THREADS);
+        }
+        if (out != null) {
+            return playOne(out);
+        }
+        // Thousands of simulated nodes would bury the failures under their elections.
+        System.setProperty("org.slf4j.simpleLogger.log.org.rouse", "off");
+        Sweep.Totals totals =
+                Sweep.run(from, seeds == null ? 1_000 : seeds, threads, seed -> play(seed, null), this::show);
+        output.result(
+                totals,
+                () -> String.join(
+                                ", ",
+                                Output.count(totals.seeds(), "seed"),
+                                Output.count(totals.faults(), "fault"),
+                                Output.count(totals.commits(), "commit"),
+                                Output.count(totals.aborts(), "abort"))
+                        + (totals.failed().isEmpty()
+                                ? "; every promise held"
+                                : "; " + totals.failed().size() + " failed. See one with: rouse soak --from "
+                                        + totals.failed().get(0) + (rough ? " --rough" : "") + " --out DIR"));
+        return totals.failed().isEmpty() ? Exit.FINE : Exit.FAILED;
+    }
+
+    private int playOne(Path folder) {
+        if (seeds != null && seeds != 1) {
+            throw Exit.badInput("--out holds one seed's record; leave out --seeds");
+        }
+        Soak.Verdict verdict = play(from, folder);
+        output.result(verdict, () -> verdict.passed() ? "every promise held" : String.join("\n", verdict.failures()));
+        return verdict.passed() ? Exit.FINE : Exit.FAILED;
+    }
+
+    private Soak.Verdict play(long seed, @Nullable Path folder) {
+        return rough ? Soak.runRough(seed, folder) : Soak.run(seed, folder);
+    }
+
+    private void show(Soak.Verdict verdict) {
+        if (!verdict.passed()) {
+            output.progress("seed " + verdict.seed() + ": " + verdict.failures().get(0));
+        }
+        if (++done % PROGRESS_EVERY == 0) {
+            output.progress(Output.count(done, "seed") + " done");
+        }
+    }
+}
