@@ -22,6 +22,10 @@ None of the options but the last was built; the others were ruled out on paper.
 | An address is for ever | A device that was removed and added again got a new address, and never heard it. | The address stays with the hardware. |
 | The base value exists | An `initial` added later never reached the device, which refused every hold. | The device joins again. |
 
+**A wrong guess.** At first a device with other points was not welcomed at all. It kept asking, and spent 1.75 days of its allowance in an hour.
+Now it is welcomed with an empty bag, and joins again once it fits. It is still kept waiting if it is owed a committed part, which an empty
+snapshot would pass off as applied.
+
 **The price.** Narrowing a range takes the device out until it is installed again, though both ends check the range and the narrower would
 simply win. A changed range can also be a changed unit, and then 0.7 means something else to each end. `plan` says so beforehand.
 

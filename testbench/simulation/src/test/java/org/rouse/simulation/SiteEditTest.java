@@ -101,11 +101,12 @@ class SiteEditTest {
     }
 
     @Test
-    void aDeviceInstalledAheadOfTheSiteIsGivenNoSnapshotUntilTheSiteFollows() {
+    void aDeviceInstalledAheadOfTheSiteWaitsQuietlyWithAnEmptyBagUntilTheSiteFollows() {
         SiteFiles more = shop.edited(RELEASE, "b1/door,lamp,actuator,number,0,\n" + RELEASE);
         shop.commit("put b1/door (\"mode\", 5)");
         shop.reinstall(more, "b1/door");
         assertThat(shop.alarms("b1")).containsExactly("mismatch");
+        assertThat(shop.snapshots("b1/door")).last().isEqualTo(List.of());
 
         shop.apply(more);
         shop.commit("put b1/door (\"lamp\", 1)");

@@ -50,6 +50,7 @@ import org.rouse.scenario.Stimulus;
 import org.rouse.simulation.play.Play;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
+import org.rouse.tuples.Entry;
 import org.rouse.tuples.Value;
 
 /** Two buildings on lossy radio that a test drives step by step, as an operator would. */
@@ -182,6 +183,13 @@ final class Workshop {
                 .forEach(act -> outputs.put(
                         act.device() + requireNonNull(act.tuple()).get(0), act.device() + " " + act.tuple()));
         return outputs.values();
+    }
+
+    List<List<Entry>> snapshots(String device) {
+        return lines(DeviceLine.Event.RESTORE)
+                .filter(line -> line.device().equals(device))
+                .map(DeviceLine::held)
+                .toList();
     }
 
     Repairs repairs() {

@@ -157,11 +157,13 @@ public final class Devices implements Cells.Listener {
         due.forEach(this::expire);
     }
 
-    /** A prepared part may yet commit, and the snapshot has to include it, so the device waits for that and asks again. */
+    /** A prepared part may yet commit, and the snapshot has to include it, so the device waits for that and asks again. One with other points than the site's is given an empty snapshot, so that it stops asking, unless that would settle a part. */
     private void join(DeviceSpec device, DeviceState state, long nonce) {
         if (state.incarnation() == 0 || state.mustJoin() || state.nonce() != nonce) {
             ballots.wiped(device);
-            if (!holds.parts(device.getName()).isEmpty() || !state.fits() || !mayJoin(device)) {
+            if (!holds.parts(device.getName()).isEmpty()
+                    || (!state.fits() && state.pendingCount() > 0)
+                    || !mayJoin(device)) {
                 return;
             }
             tenure.rations().joined(device);
@@ -178,9 +180,7 @@ public final class Devices implements Cells.Listener {
                                     .setNonce(nonce)));
             tenure.wakeups().signal(device.getName());
         }
-        if (state.fits()) {
-            orders.welcome(device);
-        }
+        orders.welcome(device);
     }
 
     /** A device has only so many incarnations, and a stolen gateway must not use them up. */

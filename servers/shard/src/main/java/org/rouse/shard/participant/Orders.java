@@ -114,6 +114,13 @@ final class Orders {
     void welcome(DeviceSpec device) {
         DeviceState state = tenure.state().device(device.getName());
         Welcome.Builder welcome = Welcome.newBuilder().setNonce(state.nonce()).setIncarnation(state.incarnation());
+        if (state.fits()) {
+            addSnapshot(device, state, welcome);
+        }
+        afterCommit(device, ShardItem.newBuilder().setWelcome(welcome));
+    }
+
+    private void addSnapshot(DeviceSpec device, DeviceState state, Welcome.Builder welcome) {
         for (Entry entry : tenure.state().shelves().entries(device.getName())) {
             int point = Plan.pointIndex(device, entry.tuple().get(0));
             PointSpec.Role role = device.getPoints(point).getRole();
@@ -138,7 +145,6 @@ final class Orders {
                         .setLastsMs(ActuatorHolds.isTimed(hold) ? HoldTerms.leftOfLong(leftMs) : 0));
             }
         }
-        afterCommit(device, ShardItem.newBuilder().setWelcome(welcome));
     }
 
     static Effort effort(Branch branch) {

@@ -99,7 +99,7 @@ final class SiteEdits {
             sparePoints.add(device + SPARE_POINT.formatted(dice.pick(List.of("a-", "m-", "z-"))));
         }
         boolean deviceFirst = dice.chance(0.5);
-        campus.note(DEVICE, device, "wipe", true);
+        noteMismatch(device, true);
         if (deviceFirst) {
             install(device);
         }
@@ -107,7 +107,7 @@ final class SiteEdits {
             if (!deviceFirst) {
                 install(device);
             }
-            campus.note(DEVICE, device, "wipe", false);
+            noteMismatch(device, false);
             next();
         }));
     }
@@ -119,6 +119,12 @@ final class SiteEdits {
             spareDevices.clear();
             apply(this::next);
         });
+    }
+
+    /** It is an outage of the device, and ends with the loss of its memory. */
+    private void noteMismatch(String device, boolean begins) {
+        campus.note(DEVICE, device, "mismatch", begins);
+        campus.note(DEVICE, device, "wipe", begins);
     }
 
     private void install(String device) {

@@ -42,13 +42,15 @@ final class FinalBags {
             RecordLine.Bag line = told.get(bag.name());
             DeviceHistory device = bag.device();
             if (device != null) {
-                device.restores().forEach(restore -> check.snapshot(bag, restore));
+                device.restores().stream()
+                        .filter(restore -> !Mismatches.onlyParks(history, device, restore))
+                        .forEach(restore -> check.snapshot(bag, restore));
             }
             if (line == null) {
                 check.untold(bag);
             } else if (device == null) {
                 check.store(bag, line);
-            } else if (!device.blank()) {
+            } else if (!device.blank() && !Mismatches.endsParked(history, device)) {
                 check.commanded(bag, device, line);
                 check.sensed(device, line);
             }
@@ -97,7 +99,7 @@ final class FinalBags {
         DeviceLine last = null;
         for (DeviceLine seen : device.lines()) {
             Point.Role role = device.role(seen.tuple());
-            if (seen.event() == DeviceLine.Event.WIPE) {
+            if (seen.event() == DeviceLine.Event.WIPE || seen.event() == DeviceLine.Event.RESTORE) {
                 expected.clear();
             } else if (seen.event() == DeviceLine.Event.PUBLISH) {
                 Object key = role == Point.Role.SENSOR ? DeviceHistory.point(seen.tuple()) : Long.valueOf(seen.id());

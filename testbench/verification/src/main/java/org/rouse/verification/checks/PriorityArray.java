@@ -110,7 +110,11 @@ final class PriorityArray {
                     bootedUs = line.atUs();
                     changed = line;
                 }
-                case RESTORE -> restore(line);
+                case RESTORE -> {
+                    if (!Mismatches.onlyParks(history, device, line)) {
+                        restore(line);
+                    }
+                }
                 default -> {
                     if (DeviceHistory.point(line.tuple()).equals(point)) {
                         change(line);

@@ -66,8 +66,7 @@ final class TrueHealth {
             return true;
         }
         if (fitness == Fitness.MISMATCH) {
-            // A record tells of a device that is installed afresh as of a wipe.
-            return outages.on(device, "wipe").touches(-Spans.FOREVER_US, toUs);
+            return outages.on(device, "mismatch").touches(-Spans.FOREVER_US, toUs);
         }
         Spans cutOff = outages.of(device);
         if (cutOff.longestGapUs(
