@@ -119,7 +119,7 @@ class UpgradeTest(ClusterCase):
         self.launcher = ROUSE
         self.start_coordinators()
         self.start_gateway("gw")
-        for firmware in cell, pending, slow:
+        for firmware in cell, pending:
             kill(firmware)
         cell = self.start_devices("--elsewhere", ",".join(alone))
         pending = self.start_devices("--device", "b1/pending")
@@ -136,5 +136,13 @@ class UpgradeTest(ClusterCase):
         self.assertNotIn('b2/lamp act ("level", 7)', cell.text())
         self.rouse("txn", "--priority", "manual", 'release b2/lamp ("level")')
         cell.printed(r'b2/lamp act \("level", 7\)')
+
+        slow.process.send_signal(signal.SIGCONT)
+        until("the old firmware to be named", lambda: "b1/slow speaks version 1" in self.run_rouse("alarms").stdout)
+        self.assertRegex(self.run_rouse("status", "--devices").stdout, "b1/pending .* 2\nb1/slow .* 1\n")
+        kill(slow)
+        self.start_devices("--device", "b1/slow")
+        until("the alarm to clear", lambda: "protocol" not in self.run_rouse("alarms").stdout)
+        self.assertEqual(self.rouse("put", "b1/slow", '("level", 2)', "--wait")["outcome"], "committed")
         self.assertFalse(self.rouse("apply", "site")["warnings"])
         print(f"\nfrom 0.1.0: the first firing after {serving - stopped:.1f} s, all settled after {settled - stopped:.1f} s")

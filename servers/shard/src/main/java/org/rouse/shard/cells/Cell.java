@@ -15,6 +15,7 @@ import org.rouse.messages.proto.RadioPath;
 import org.rouse.messages.proto.Roster;
 import org.rouse.messages.proto.ShardBatch;
 import org.rouse.messages.proto.ShardItem;
+import org.rouse.messages.proto.ShardStatus;
 import org.rouse.messages.proto.ToGateway;
 import org.rouse.platform.TokenBucket;
 import org.rouse.platform.Transport;
@@ -103,6 +104,10 @@ final class Cell {
         return List.copyOf(devices.values());
     }
 
+    void describeVersions(ShardStatus.Builder status) {
+        versions.describe(status, devices);
+    }
+
     RadioPath path(DeviceSpec device) {
         return paths.getOrDefault(device.getAddress(), RadioPath.getDefaultInstance());
     }
@@ -153,7 +158,10 @@ final class Cell {
             if (device != null && item.hasPath()) {
                 paths.put(device.getAddress(), item.getPath());
             } else if (device != null && item.hasRadioVersion()) {
-                versions.deviceSpeaks(device.getAddress(), item.getRadioVersion());
+                versions.deviceSpeaks(
+                        device.getAddress(),
+                        item.getRadioVersion(),
+                        tenure.loop().wallUs());
             } else if (device != null) {
                 listener.heard(device, item);
             }

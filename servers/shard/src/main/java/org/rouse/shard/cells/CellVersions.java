@@ -1,11 +1,16 @@
 package org.rouse.shard.cells;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.rouse.messages.proto.CellSpec;
+import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.ShardStatus;
+import org.rouse.wire.GatewayLink;
 
 /** What the gateways and the devices of one cell run, as far as this leader has been told. */
 final class CellVersions {
@@ -13,6 +18,7 @@ final class CellVersions {
 
     private final Map<String, String> releases = new HashMap<>();
     private final Map<Integer, Integer> radioVersions = new HashMap<>();
+    private final Map<Integer, Long> foreignSinceUs = new LinkedHashMap<>();
 
     void gatewayRuns(String gateway, String release) {
         if (!release.isEmpty() && release.length() <= MOST_RELEASE_CHARS) {
@@ -20,8 +26,13 @@ final class CellVersions {
         }
     }
 
-    void deviceSpeaks(int address, int version) {
+    void deviceSpeaks(int address, int version, long wallUs) {
         radioVersions.put(address, version);
+        if (version == 0 || version == GatewayLink.VERSION) {
+            foreignSinceUs.remove(address);
+        } else {
+            foreignSinceUs.putIfAbsent(address, wallUs);
+        }
     }
 
     /** Zero until the device has been heard. */
@@ -32,9 +43,21 @@ final class CellVersions {
     void keepOnly(CellSpec cell, Set<Integer> addresses) {
         releases.keySet().retainAll(List.of(cell.getGateway(), cell.getBackup()));
         radioVersions.keySet().retainAll(addresses);
+        foreignSinceUs.keySet().retainAll(addresses);
     }
 
-    void describe(ShardStatus.Builder status) {
+    void describe(ShardStatus.Builder status, Map<Integer, DeviceSpec> devices) {
+        foreignSinceUs.entrySet().stream().findFirst().ifPresent(first -> {
+            DeviceSpec device = requireNonNull(devices.get(first.getKey()));
+            status.addAlarmsBuilder()
+                    .setKind("protocol")
+                    .setSubject(device.getCell())
+                    .setSinceUs(first.getValue())
+                    .setText(device.getName() + " speaks version " + radioVersion(first.getKey())
+                            + " of the radio protocol, not "
+                            + GatewayLink.VERSION + ", and takes no part until it has new firmware"
+                            + (foreignSinceUs.size() > 1 ? "; so do " + (foreignSinceUs.size() - 1) + " more" : ""));
+        });
         status.putAllGatewayReleases(releases);
         radioVersions.values().stream()
                 .filter(version -> version != 0)

@@ -115,7 +115,7 @@ public final class Cells {
     }
 
     public void describeVersions(ShardStatus.Builder status) {
-        cells.values().forEach(cell -> cell.versions.describe(status));
+        cells.values().forEach(cell -> cell.describeVersions(status));
     }
 
     /** The device knows of transactions that the log lacks. A deposed leader hears this too, but its barrier never commits. */
