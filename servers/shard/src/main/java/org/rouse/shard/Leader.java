@@ -3,7 +3,6 @@ package org.rouse.shard;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.FromGateway;
 import org.rouse.messages.proto.ShardReply;
@@ -170,7 +169,7 @@ final class Leader {
         tenure.agenda().run(() -> cells.receive(gateway, message, mender));
     }
 
-    void fromNode(@Nullable String node, PeerBatch batch) {
+    void fromNode(String node, PeerBatch batch) {
         tenure.agenda().run(() -> peers.receive(node, batch));
     }
 

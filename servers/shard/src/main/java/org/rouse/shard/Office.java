@@ -42,8 +42,8 @@ final class Office {
         this.transport = transport;
     }
 
-    /** What gateways and other shards say while there is no leader here goes to {@code astray} and {@code relay}. */
-    void listen(BiConsumer<String, FromGateway> astray, Consumer<byte[]> relay) {
+    /** What gateways say while there is no leader here goes to {@code astray}. */
+    void listen(BiConsumer<String, FromGateway> astray) {
         transport.listen(
                 Cells.mailbox(building),
                 loop,
@@ -59,14 +59,6 @@ final class Office {
             Leader leading = leader;
             if (leading != null) {
                 read(from, PeerBatch.parser(), bytes, batch -> leading.fromNode(from, batch));
-            } else {
-                relay.accept(bytes);
-            }
-        });
-        transport.listen(Peers.relayedMailbox(building), loop, (from, bytes) -> {
-            Leader leading = leader;
-            if (leading != null) {
-                read(from, PeerBatch.parser(), bytes, batch -> leading.fromNode(null, batch));
             }
         });
     }

@@ -19,7 +19,6 @@ import org.rouse.platform.Transport;
 import org.rouse.replication.Replica;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.clients.Replies;
-import org.rouse.shard.leading.Peers;
 import org.rouse.shard.mending.Overhaul;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.state.Capture;
@@ -71,9 +70,7 @@ public final class Shard implements Replica.Machine {
     /** Starts listening. */
     public void attach(Replica member) {
         replica = member;
-        office.listen(
-                (gateway, message) -> office.handBack(() -> redirect(gateway, message)),
-                batch -> office.handBack(() -> relay(batch)));
+        office.listen((gateway, message) -> office.handBack(() -> redirect(gateway, message)));
     }
 
     public boolean isLeading() {
@@ -228,13 +225,6 @@ public final class Shard implements Replica.Machine {
                                     .toByteArray());
         } else {
             order.reply().accept(office.notLeading());
-        }
-    }
-
-    private void relay(byte[] batch) {
-        String believed = requireNonNull(replica).leader();
-        if (believed != null && !believed.equals(transport.self())) {
-            transport.send(believed, Peers.relayedMailbox(building), batch);
         }
     }
 

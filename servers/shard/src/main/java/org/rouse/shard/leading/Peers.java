@@ -13,8 +13,7 @@ import org.rouse.shard.proto.PeerBatch;
 import org.rouse.shard.proto.PeerMessage;
 
 /**
- * Sends to other shards' leaders, and to this one, in ordered batches. It finds a leader by asking all the members. They
- * pass the batch on, so two leaders that are cut off only from each other still end their transactions.
+ * Sends to other shards' leaders, and to this one, in ordered batches. It finds a leader by asking all the members.
  */
 public final class Peers {
     private static final long SEEK_EVERY_US = 50_000;
@@ -35,7 +34,7 @@ public final class Peers {
         long sent;
         long received;
         boolean suspect;
-        boolean seeksUs;
+
         long nextSeekUs = Long.MIN_VALUE;
     }
 
@@ -52,11 +51,6 @@ public final class Peers {
 
     public static String mailbox(String building) {
         return "shard/" + building;
-    }
-
-    /** For what a follower passes on, which goes no further. */
-    public static String relayedMailbox(String building) {
-        return "relayed/" + building;
     }
 
     public boolean exists(String building) {
@@ -91,8 +85,7 @@ public final class Peers {
         send(building, message);
     }
 
-    /** {@code node} is null if the batch was passed on, and then the answer goes through the members too. */
-    public void receive(@Nullable String node, PeerBatch batch) {
+    public void receive(String node, PeerBatch batch) {
         Peer peer = peer(batch.getBuilding());
         if (batch.getTerm() < peer.term || (batch.getTerm() == peer.term && batch.getNumber() <= peer.received)) {
             return;
@@ -100,7 +93,7 @@ public final class Peers {
         peer.received = batch.getNumber();
         peer.term = batch.getTerm();
         peer.leader = node;
-        peer.seeksUs = batch.getSeeking();
+
         if (peer.suspect) {
             peer.suspect = false;
             tenure.wakeups().signal(batch.getBuilding());
@@ -134,7 +127,6 @@ public final class Peers {
                 .setBuilding(tenure.building())
                 .setTerm(tenure.term())
                 .setNumber(++peer.sent)
-                .setSeeking(peer.leader == null)
                 .addAllMessages(peer.outbox)
                 .build()
                 .toByteArray();
@@ -142,7 +134,7 @@ public final class Peers {
         if (peer.leader != null && (transport.isGone(peer.leader) || transport.isSilent(peer.leader))) {
             peer.leader = null;
         }
-        for (String node : peer.leader != null && !peer.seeksUs ? List.of(peer.leader) : members.apply(building)) {
+        for (String node : peer.leader != null ? List.of(peer.leader) : members.apply(building)) {
             transport.send(node, mailbox(building), batch);
         }
     }

@@ -13,7 +13,7 @@ import org.rouse.simulation.SimulatedNetwork;
  * answer that is held up for longer crosses the repeat, and the next request follows on its heels.
  */
 final class Crosstalk implements SimulatedNetwork.Meddler {
-    private static final List<String> MAILBOXES = List.of(Peers.mailbox(""), Peers.relayedMailbox(""));
+    private static final List<String> MAILBOXES = List.of(Peers.mailbox(""));
     private static final int LONGEST_MS = 440;
 
     private final Dice dice;
