@@ -97,7 +97,7 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
                 new ReplicaNode(
                         transport,
                         resources.disk(),
-                        new Aides(resources.standIn(), resources.background()),
+                        new Aides(resources.standIn(), resources.background(), peers::isReluctant),
                         random.split(),
                         listener::fatal,
                         sizes),

@@ -30,6 +30,11 @@ final class Steering {
     // A node that has only just come back may be about to fail again, and its code is not yet compiled.
     private static final long PROBATION_US = 10_000_000;
 
+    /** A node's groups go back to it a little apart, since each take-over is a burst of work. */
+    private static final long RETURN_APART_US = 900_000;
+
+    private static final int RETURN_TURNS = 4;
+
     private final Group group;
     private final Loop loop;
     private final Peers peers;
@@ -150,7 +155,7 @@ final class Steering {
                     .orElse(null);
         }
         // Going back is never urgent, and on a bad link it would leave the group without a leader for seconds.
-        return loop.nowUs() >= unfitUntilUs
+        return loop.nowUs() >= unfitUntilUs + Math.floorMod(group.name().hashCode(), RETURN_TURNS) * RETURN_APART_US
                         && transport.delays(preferred).isSteady()
                         && !says(preferred, Heartbeat::getLagging)
                 ? preferred

@@ -1,6 +1,7 @@
 package org.rouse.replication;
 
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.rouse.platform.Loop;
 
 /**
@@ -8,5 +9,10 @@ import org.rouse.platform.Loop;
  *
  * @param standIn a loop that nothing keeps busy, which speaks for the members whose own loops are
  * @param background encodes snapshots
+ * @param reluctant whether this node would rather that another won the next election; asked from any thread
  */
-public record Aides(Loop standIn, Executor background) {}
+public record Aides(Loop standIn, Executor background, BooleanSupplier reluctant) {
+    public Aides(Loop standIn, Executor background) {
+        this(standIn, background, () -> false);
+    }
+}

@@ -27,6 +27,9 @@ final class Election {
 
     private static final long JITTER_US = 100_000;
     private static final long ASK_AGAIN_US = 50_000;
+    /** How far apart two members may notice that a node is lost. With shorter turns the first would inherit all that it led. */
+    private static final long NOTICING_US = 60_000;
+
     /** How long a recovery waits for the last member, whose log may be the only one to have survived. */
     private static final long GRACE_US = 300_000;
     /** How long it waits for a last member that has a newer log, but may reach too few to win. Empty logs wait for ever. */
@@ -93,7 +96,7 @@ final class Election {
         lastLedTerm = raft.term();
         leaderHeardUs = seat.nowUs();
         gaveWay = false;
-        dueUs = leaderHeardUs + patience.silenceUs() + turnUs(JITTER_US);
+        dueUs = leaderHeardUs + patience.silenceUs() + turnUs(JITTER_US / 4);
     }
 
     Patience patience() {
@@ -222,26 +225,27 @@ final class Election {
     /** If its whole node is gone or silent, there is no more to wait out. Whoever asks first is let go first. */
     private void forsakeLeaderIfGone() {
         String leader = raft.leader();
-        if (leader == null
-                || !(seat.transport().isGone(leader) || seat.transport().isSilent(leader))) {
-            return;
+        boolean gone = leader != null && seat.transport().isGone(leader);
+        if (gone || (leader != null && seat.transport().isSilent(leader))) {
+            // A trial is refused by those who have yet to notice a silence.
+            dueUs = seat.nowUs() + (gone ? 0 : NOTICING_US) + turnUs(NOTICING_US);
+            raft.forsakeLeader();
         }
-        dueUs = seat.nowUs() + turnUs(0);
-        raft.forsakeLeader();
     }
 
     /**
      * Followers lose their leader at the same moment, so they take turns, where random waits would often split the vote.
      * Each group starts from another member, so that one node does not inherit all that the lost one led.
      */
-    private long turnUs(long leastSpanUs) {
+    private long turnUs(long leastStepUs) {
         List<String> voters = raft.voters();
         String leader = raft.leader();
         int followers = Math.max(1, voters.size() - 1);
         int behindLeader = Math.floorMod(
                 voters.indexOf(seat.self()) - (leader == null ? 0 : voters.indexOf(leader)), followers + 1);
-        return Math.floorMod(behindLeader + seat.group().hashCode(), followers)
-                * Math.max(leastSpanUs / followers, patience.headStartUs());
+        long stepUs = Math.max(leastStepUs, patience.headStartUs());
+        return Math.floorMod(behindLeader + seat.group().hashCode(), followers) * stepUs
+                + (seat.aides().reluctant().getAsBoolean() ? followers * stepUs : 0);
     }
 
     private void stand(boolean invited) {

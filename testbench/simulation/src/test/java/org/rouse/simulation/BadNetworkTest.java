@@ -16,6 +16,7 @@ import org.rouse.gateway.Protocol;
 import org.rouse.record.Attempt;
 import org.rouse.record.RunRecord;
 import org.rouse.scenario.Scenario;
+import org.rouse.simulation.play.Play;
 import org.rouse.verification.Verifier;
 import org.rouse.verification.report.Report;
 
@@ -78,6 +79,22 @@ class BadNetworkTest {
                 })
                 .servesAllWithinMs(1_000);
         assertThat(leaders.get(1)).isNotNull().isNotEqualTo(leaders.get(0)).isEqualTo(leaders.get(2));
+    }
+
+    @Test
+    void aNodeThatIsRestingInheritsNothingFromALostLeader() throws IOException {
+        for (int resting = 1; resting <= 5; resting++) {
+            String node = Play.coordinator(resting);
+            List<String> heirs = new ArrayList<>();
+            String faults =
+                    "faults: [{at: 5s, do: slow, target: coordinator %d, for: 3s}, {at: 35s, do: kill, target: leader b1}]\n";
+            play(FIVE + faults.formatted(resting), campus -> {
+                for (long atUs = 35 * SECOND_US; atUs < 36 * SECOND_US; atUs += 5_000) {
+                    campus.loop().after(atUs, () -> heirs.add(campus.leaderOf("b1")));
+                }
+            });
+            assertThat(heirs).doesNotContain(node).last().isNotNull();
+        }
     }
 
     @ParameterizedTest

@@ -34,10 +34,18 @@ final class Fitness {
     private static final double OWN_WORK_SHARE = 0.4;
 
     private static final long SHARE_OVER_US = 250_000;
+    private static final int SHARES_AVERAGED = 8;
+
+    /** A take-over is the dearest thing that a node does, so one that is this much busier than most leaves it to them. */
+    private static final double BUSIER_BY = 1.2;
+
+    private static final double NEARLY_IDLE = 0.1;
 
     private final Transport transport;
     private final LongSupplier machineUs;
     private final List<LoopWatch> loops;
+    private volatile boolean reluctant;
+    private double busy;
     private long nearUs;
     private long allStarvedUs = Long.MIN_VALUE / 2;
     private long measuredUs;
@@ -88,7 +96,19 @@ final class Fitness {
         }
         boolean far = isFar(tripUs, processor, others, nowUs);
         boolean resting = isResting(!hadOwnWork(nowUs) && processor == Processor.STARVED, others.values(), nowUs);
-        own.setRoundTripUs(tripUs).setLagging(processor != Processor.PROMPT).setSlow(far || resting);
+        own.setRoundTripUs(tripUs)
+                .setLagging(processor != Processor.PROMPT)
+                .setSlow(far || resting)
+                .setBusy(busy);
+        long idler = others.values().stream()
+                .filter(beat -> !beat.getSlow() && busy > BUSIER_BY * beat.getBusy())
+                .count();
+        reluctant = own.getSlow() || (busy > NEARLY_IDLE && 2 * idler > others.size());
+    }
+
+    /** Any thread may ask. */
+    boolean isReluctant() {
+        return reluctant;
     }
 
     /** Whether this node and most others were short of processor time within the longest stall that is waited for. */
@@ -114,6 +134,7 @@ final class Fitness {
         if (nowUs - measuredUs >= SHARE_OVER_US) {
             long usedUs = machineUs.getAsLong() - measuredMachineUs;
             ownWorkUs = usedUs > OWN_WORK_SHARE * (nowUs - measuredUs) ? nowUs : ownWorkUs;
+            busy += ((double) usedUs / (nowUs - measuredUs) - busy) / SHARES_AVERAGED;
             measuredUs = nowUs;
             measuredMachineUs += usedUs;
         }

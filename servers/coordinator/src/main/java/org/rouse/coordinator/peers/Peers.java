@@ -93,6 +93,11 @@ public final class Peers {
                 : null;
     }
 
+    /** Whether this node has so little room that another should take over from a lost leader. Any thread may ask. */
+    public boolean isReluctant() {
+        return fitness.isReluctant();
+    }
+
     private void tick() {
         beat();
         loop.after(BEAT_US, this::tick);
