@@ -37,7 +37,7 @@ final class Driver {
     private final Loop loop;
     private final Bus bus;
     private final List<Register> registers;
-    private final Survey survey;
+    private final RegisterPoll survey;
     private final Outputs outputs;
     private final Runnable onRound;
     private final ArrayDeque<Write> owed = new ArrayDeque<>();
@@ -62,7 +62,7 @@ final class Driver {
         this.loop = loop;
         this.bus = bus;
         this.registers = registers;
-        this.survey = new Survey(registers);
+        this.survey = new RegisterPoll(registers);
         this.outputs = outputs;
         this.onRound = onRound;
     }
@@ -174,7 +174,7 @@ final class Driver {
         Register register = registers.get(write.point);
         bus.write(register.spec().getTable(), register.address(), register.encode(write.value), reply -> {
             if (reply instanceof Bus.Unanswered) {
-                endRound(new Survey.Result(reply, List.of()));
+                endRound(new RegisterPoll.Result(reply, List.of()));
             } else if (!stopped) {
                 noteWrite(write, reply);
                 survey.take(bus, this::endRound);
@@ -192,7 +192,7 @@ final class Driver {
         }
     }
 
-    private void endRound(Survey.Result result) {
+    private void endRound(RegisterPoll.Result result) {
         if (stopped) {
             return;
         }

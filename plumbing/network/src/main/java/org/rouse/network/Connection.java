@@ -28,7 +28,7 @@ final class Connection extends ByteToMessageDecoder {
     private final TlsTransport transport;
     private final Owner owner;
     private final long serial;
-    private @Nullable Peer peer;
+    private @Nullable RemoteNode peer;
     private int largestBytes;
 
     Connection(TlsTransport transport, long serial, Owner owner) {
@@ -50,7 +50,7 @@ final class Connection extends ByteToMessageDecoder {
                 exceptionCaught(context, new IOException("silent for " + SILENCE_MS + " ms"));
             } else if (context.channel().isWritable()) {
                 ByteBuf signOfLife = context.alloc().ioBuffer();
-                Frames.write(signOfLife, "", new byte[0]);
+                StreamFrames.write(signOfLife, "", new byte[0]);
                 var unused = context.writeAndFlush(signOfLife);
             }
         } else {
@@ -60,11 +60,11 @@ final class Connection extends ByteToMessageDecoder {
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
-        Peer from = peer;
+        RemoteNode from = peer;
         if (from == null) {
             in.skipBytes(in.readableBytes());
         } else {
-            Frames.read(in, largestBytes, (mailbox, message) -> from.received(serial, mailbox, message));
+            StreamFrames.read(in, largestBytes, (mailbox, message) -> from.received(serial, mailbox, message));
         }
     }
 
@@ -94,6 +94,6 @@ final class Connection extends ByteToMessageDecoder {
     /** Whoever dialled or accepted. */
     interface Owner {
         /** Throws {@link IllegalArgumentException} to turn the node away. */
-        Peer admit(Identity identity, Channel channel);
+        RemoteNode admit(Identity identity, Channel channel);
     }
 }

@@ -28,7 +28,7 @@ final class Dialler {
     private final Bootstrap bootstrap;
     private final EventLoopGroup thread;
     private final InetSocketAddress address;
-    private final Outbox outbox;
+    private final SendQueue outbox;
     private final boolean keptOpen;
     private final AtomicBoolean busy = new AtomicBoolean();
     private volatile boolean closed;
@@ -36,7 +36,7 @@ final class Dialler {
     private @Nullable Channel channel;
     private long pauseMs = FIRST_PAUSE_MS;
 
-    Dialler(TlsTransport transport, Bootstrap bootstrap, Peer peer, InetSocketAddress address) {
+    Dialler(TlsTransport transport, Bootstrap bootstrap, RemoteNode peer, InetSocketAddress address) {
         this.bootstrap = bootstrap;
         this.address = address;
         thread = bootstrap.config().group();

@@ -42,7 +42,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
     private final NodeCredentials credentials;
     private final Tls dialling;
     private final Doorlist doorlist;
-    private final Map<String, Peer> peers = new ConcurrentHashMap<>();
+    private final Map<String, RemoteNode> peers = new ConcurrentHashMap<>();
     private final Map<String, Mailbox> mailboxes = new ConcurrentHashMap<>();
     private final ChannelGroup accepted = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
     private final AtomicLong serials = new AtomicLong();
@@ -66,14 +66,14 @@ public final class TlsTransport implements Transport, AutoCloseable {
 
     @Override
     public void send(String node, String mailbox, byte[] message) {
-        if (message.length > kind().largestMessageBytes || mailbox.length() > Frames.LONGEST_MAILBOX_CHARS) {
+        if (message.length > kind().largestMessageBytes || mailbox.length() > StreamFrames.LONGEST_MAILBOX_CHARS) {
             dropped.increment();
             warn("dropped a message of " + message.length + " bytes for " + mailbox + " on " + node
                     + ", which is too large");
         } else if (node.equals(self())) {
             post(node, mailbox, message);
         } else {
-            Peer peer = peers.get(node);
+            RemoteNode peer = peers.get(node);
             if (peer == null || cutOff.test(node) || !peer.send(mailbox, message)) {
                 dropped.increment();
             }
@@ -90,7 +90,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
 
     @Override
     public boolean isGone(String node) {
-        Peer peer = peers.get(node);
+        RemoteNode peer = peers.get(node);
         return peer != null && peer.isGone() && !cutOff.test(node);
     }
 
@@ -182,9 +182,9 @@ public final class TlsTransport implements Transport, AutoCloseable {
         return serials.incrementAndGet();
     }
 
-    Outbox outboxTo(Identity.Kind other) {
+    SendQueue outboxTo(Identity.Kind other) {
         boolean betweenCoordinators = kind() == Identity.Kind.COORDINATOR && other == Identity.Kind.COORDINATOR;
-        return new Outbox(betweenCoordinators ? COORDINATOR_QUEUE_BYTES : GATEWAY_QUEUE_BYTES, dropped);
+        return new SendQueue(betweenCoordinators ? COORDINATOR_QUEUE_BYTES : GATEWAY_QUEUE_BYTES, dropped);
     }
 
     void deliver(String from, String mailbox, byte[] message) {
@@ -214,17 +214,17 @@ public final class TlsTransport implements Transport, AutoCloseable {
         }
     }
 
-    private Peer admit(long serial, Identity identity, Channel channel) {
+    private RemoteNode admit(long serial, Identity identity, Channel channel) {
         if (identity.name().equals(self())) {
             throw new IllegalArgumentException("it has this node's own name; give each node its own credentials");
         }
-        Peer peer = peer(identity.name());
+        RemoteNode peer = peer(identity.name());
         peer.accept(serial, channel, outboxTo(identity.kind()));
         return peer;
     }
 
-    private Peer peer(String name) {
-        return peers.computeIfAbsent(name, absent -> new Peer(name, this));
+    private RemoteNode peer(String name) {
+        return peers.computeIfAbsent(name, absent -> new RemoteNode(name, this));
     }
 
     private void warn(String text) {

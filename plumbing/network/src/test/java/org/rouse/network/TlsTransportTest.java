@@ -149,7 +149,7 @@ class TlsTransportTest {
         };
         Bootstrap bootstrap =
                 new Bootstrap().group(network.dialler().config().group()).channelFactory(scarce);
-        Dialler dialler = new Dialler(two, bootstrap, new Peer(ONE, two), one.address());
+        Dialler dialler = new Dialler(two, bootstrap, new RemoteNode(ONE, two), one.address());
 
         do {
             dialler.send("box", bytes(1));

@@ -11,7 +11,7 @@ import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.rouse.device.firmware.Participant;
+import org.rouse.device.firmware.VotingFirmware;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Frame;
 
@@ -48,7 +48,7 @@ final class FakeBoard implements Board {
     private final Random random = new Random(1);
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::atUs).thenComparingLong(Task::order));
-    private Participant firmware;
+    private VotingFirmware firmware;
     private long order;
     private final long[] timerOrder = new long[TIMERS];
     private long bootUs;
@@ -62,11 +62,11 @@ final class FakeBoard implements Board {
 
     FakeBoard(Provisioning provisioning) {
         this.provisioning = provisioning;
-        firmware = new Participant(this);
+        firmware = new VotingFirmware(this);
         cutPower();
     }
 
-    Participant firmware() {
+    VotingFirmware firmware() {
         return firmware;
     }
 
@@ -80,7 +80,7 @@ final class FakeBoard implements Board {
         radioFreeUs = nowUs;
         flashFreeUs = nowUs;
         awakeAtBootUs = awakeUs;
-        firmware = new Participant(this);
+        firmware = new VotingFirmware(this);
         firmware.boot();
     }
 

@@ -30,8 +30,8 @@ import org.rouse.record.MemoryRecorder;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Link;
 import org.rouse.scenario.Settings;
-import org.rouse.site.Device;
 import org.rouse.site.Point;
+import org.rouse.site.SiteDevice;
 import org.rouse.tuples.Value;
 import org.rouse.wire.CellSecret;
 import org.rouse.wire.Frame;
@@ -68,7 +68,7 @@ final class TestCell {
     private final SplittableRandom random;
     private final Protocol protocol;
 
-    record Installed(Device device, Link link, List<Integer> groups) {}
+    record Installed(SiteDevice device, Link link, List<Integer> groups) {}
 
     TestCell(Protocol protocol, long seed, Settings.Radio radio, List<Installed> devices) {
         this.protocol = protocol;
@@ -102,7 +102,7 @@ final class TestCell {
         Value initial = role == Point.Role.EVENT ? null : Value.of(0);
         Point point = new Point("p", role, Point.Type.NUMBER, null, null, initial, null, new TreeMap<>());
         return new Installed(
-                new Device(name, ShardFront.CELL, period, onDemand, 6, List.of(point), new TreeMap<>()),
+                new SiteDevice(name, ShardFront.CELL, period, onDemand, 6, List.of(point), new TreeMap<>()),
                 link,
                 List.of());
     }
@@ -230,7 +230,7 @@ final class TestCell {
     }
 
     private static DeviceSpec spec(Installed installed, int address) {
-        Device device = installed.device();
+        SiteDevice device = installed.device();
         DeviceSpec.Builder spec = DeviceSpec.newBuilder()
                 .setName(device.name())
                 .setAddress(address)

@@ -11,9 +11,9 @@ public final class CellLink {
     private final Loop loop;
     private final long cell;
     private final long radio;
-    private final Peer peer;
+    private final DatagramSink peer;
 
-    public CellLink(Loop loop, String cell, long radio, Peer peer) {
+    public CellLink(Loop loop, String cell, long radio, DatagramSink peer) {
         this.loop = loop;
         this.cell = HardwareId.of(cell);
         this.radio = radio;

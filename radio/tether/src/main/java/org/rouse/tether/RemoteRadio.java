@@ -14,7 +14,7 @@ public final class RemoteRadio implements GatewayRadio {
     private @Nullable Listener listener;
     private int payloadLimitBytes = Frame.LEAST_PAYLOAD_LIMIT_BYTES;
 
-    public RemoteRadio(Loop loop, String cell, String gateway, Peer hub) {
+    public RemoteRadio(Loop loop, String cell, String gateway, DatagramSink hub) {
         this.link = new CellLink(loop, cell, HardwareId.of(gateway), hub);
     }
 

@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import org.rouse.coordinator.AppliedSite;
 import org.rouse.coordinator.Coordinator;
-import org.rouse.coordinator.Token;
+import org.rouse.coordinator.InstalledSite;
+import org.rouse.coordinator.TokenGrant;
 import org.rouse.network.Credentials;
 import org.rouse.site.SiteFiles;
 
@@ -19,7 +19,7 @@ final class Administration {
         this.coordinator = coordinator;
     }
 
-    void apply(Call call, Token token) {
+    void apply(Call call, TokenGrant token) {
         // Reading megabytes of JSON would hold up the transactions that share this thread.
         call.readBody(
                 ApiLimits.SITE_BYTES,
@@ -31,7 +31,7 @@ final class Administration {
                             json.writeNumberField("buildings", applied.buildings());
                             json.writeNumberField("devices", applied.devices());
                             json.writeNumberField("rules", applied.rules());
-                            Json.strings(json, "warnings", applied.warnings());
+                            JsonWriter.strings(json, "warnings", applied.warnings());
                         })));
     }
 
@@ -40,7 +40,7 @@ final class Administration {
                 coordinator.versions(),
                 versions -> call.reply(
                         200,
-                        json -> Json.objects(json, "versions", versions, version -> {
+                        json -> JsonWriter.objects(json, "versions", versions, version -> {
                             json.writeNumberField("version", version.version());
                             json.writeStringField("at", version.at().toString());
                             json.writeStringField("who", version.who());
@@ -49,7 +49,7 @@ final class Administration {
     }
 
     void source(Call call) {
-        long version = Fields.positive("version", call.path("version"), Long.MAX_VALUE);
+        long version = RequestFields.positive("version", call.path("version"), Long.MAX_VALUE);
         call.withRoom(ApiLimits.SITE_BYTES, () -> sendSource(call, version));
     }
 
@@ -66,14 +66,16 @@ final class Administration {
     }
 
     void tokens(Call call) {
-        call.reply(200, json -> Json.objects(json, "tokens", coordinator.tokens(), token -> Views.token(json, token)));
+        call.reply(
+                200,
+                json -> JsonWriter.objects(json, "tokens", coordinator.tokens(), token -> Views.token(json, token)));
     }
 
-    void createToken(Call call, Token by) {
+    void createToken(Call call, TokenGrant by) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
-            Fields fields = Fields.ofBody(body, List.of("name", "role", "safety"));
-            Token token =
-                    new Token(fields.text("name"), fields.choice("role", Token.Role.VIEWER), fields.truth("safety"));
+            RequestFields fields = RequestFields.ofBody(body, List.of("name", "role", "safety"));
+            TokenGrant token = new TokenGrant(
+                    fields.text("name"), fields.choice("role", TokenGrant.Role.VIEWER), fields.truth("safety"));
             String secret = Credentials.newTokenSecret();
             call.await(
                     coordinator.createToken(token, secret, by.name()),
@@ -84,42 +86,42 @@ final class Administration {
         });
     }
 
-    void revokeToken(Call call, Token by) {
+    void revokeToken(Call call, TokenGrant by) {
         confirm(call, coordinator.revokeToken(call.path("name"), by.name()));
     }
 
     void certificates(Call call) {
         call.reply(
                 200,
-                json -> Json.objects(json, "certificates", coordinator.certificates(), certificate -> {
+                json -> JsonWriter.objects(json, "certificates", coordinator.certificates(), certificate -> {
                     json.writeStringField("node", certificate.node());
                     json.writeNumberField("generation", certificate.generation());
                     json.writeBooleanField("revoked", certificate.revoked());
                 }));
     }
 
-    void revokeCertificate(Call call, Token by) {
+    void revokeCertificate(Call call, TokenGrant by) {
         confirm(call, coordinator.revokeCertificate(call.path("name"), by.name()));
     }
 
-    void addCoordinator(Call call, Token by) {
+    void addCoordinator(Call call, TokenGrant by) {
         confirm(call, coordinator.addCoordinator(call.path("name"), by.name()));
     }
 
-    void removeCoordinator(Call call, Token by) {
+    void removeCoordinator(Call call, TokenGrant by) {
         confirm(call, coordinator.removeCoordinator(call.path("name"), by.name()));
     }
 
-    void setReplicas(Call call, Token by) {
-        int replicas = (int) Fields.positive("count", call.path("count"), Integer.MAX_VALUE);
+    void setReplicas(Call call, TokenGrant by) {
+        int replicas = (int) RequestFields.positive("count", call.path("count"), Integer.MAX_VALUE);
         call.await(
                 coordinator.setReplicas(replicas, by.name()),
                 done -> call.reply(200, json -> json.writeNumberField("replicas", replicas)));
     }
 
-    private CompletableFuture<AppliedSite> apply(Buffer body, Token token) {
-        Fields fields = Fields.ofBody(body, List.of("files", "files_of", "why", "base", "abandon_holds"));
-        String why = Fields.why(Objects.requireNonNullElse(fields.optionalText("why"), ""));
+    private CompletableFuture<InstalledSite> apply(Buffer body, TokenGrant token) {
+        RequestFields fields = RequestFields.ofBody(body, List.of("files", "files_of", "why", "base", "abandon_holds"));
+        String why = RequestFields.why(Objects.requireNonNullElse(fields.optionalText("why"), ""));
         long base = fields.number("base", 0, Long.MAX_VALUE);
         boolean abandonsHolds = fields.truth("abandon_holds");
         long earlier = fields.number("files_of", 0, Long.MAX_VALUE);

@@ -15,7 +15,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.rouse.coordinator.Coordinator;
-import org.rouse.coordinator.Token;
+import org.rouse.coordinator.TokenGrant;
 import org.rouse.coordinator.mending.BackupReader;
 import org.rouse.coordinator.mending.BackupWriter;
 import org.rouse.coordinator.mending.Backups;
@@ -61,7 +61,7 @@ final class BackupFiles {
                 .onComplete(sent -> close(saved)));
     }
 
-    void restore(Call call, Token token) {
+    void restore(Call call, TokenGrant token) {
         HttpServerRequest request = call.request();
         if (request.getHeader(HttpHeaders.CONTENT_LENGTH) == null) {
             throw Rejection.invalid("a backup needs a Content-Length");

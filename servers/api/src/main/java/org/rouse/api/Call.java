@@ -60,9 +60,9 @@ final class Call {
         return Objects.requireNonNull(routing.pathParam(name), name);
     }
 
-    Fields query(List<String> known) {
+    RequestFields query(List<String> known) {
         try {
-            return Fields.ofQuery(
+            return RequestFields.ofQuery(
                     new QueryStringDecoder(request().uri(), UTF_8, true, MOST_PARAMETERS, true).parameters(), known);
         } catch (IllegalArgumentException malformed) {
             throw Rejection.invalid("the query is not percent-encoded as it should be");
@@ -162,8 +162,8 @@ final class Call {
         }
     }
 
-    void reply(int status, Json.Content content) {
-        reply(status, JSON, Json.line(new Body(), content));
+    void reply(int status, JsonWriter.Content content) {
+        reply(status, JSON, JsonWriter.line(new Body(), content));
     }
 
     void reply(int status, CharSequence type, Body body) {

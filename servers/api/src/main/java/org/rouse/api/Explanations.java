@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.rouse.coordinator.Coordinator;
-import org.rouse.coordinator.Token;
+import org.rouse.coordinator.TokenGrant;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.Explanation;
@@ -34,22 +34,22 @@ final class Explanations {
             call.reply(200, json -> {
                 json.writeStringField("name", name);
                 json.writeStringField("kind", found.getKind());
-                Json.strings(json, "facts", found.getFactsList());
-                Json.objects(json, "items", found.getItemsList(), item -> {
+                JsonWriter.strings(json, "facts", found.getFactsList());
+                JsonWriter.objects(json, "items", found.getItemsList(), item -> {
                     json.writeStringField("line", item.getLine());
-                    Json.textOrNull(json, "verdict", item.getVerdict());
-                    Json.strings(json, "tuples", item.getTuplesList());
-                    Json.textOrNull(json, "changed_by", item.getChangedBy());
+                    JsonWriter.textOrNull(json, "verdict", item.getVerdict());
+                    JsonWriter.strings(json, "tuples", item.getTuplesList());
+                    JsonWriter.textOrNull(json, "changed_by", item.getChangedBy());
                     json.writeNumberField("age_ms", item.getAgeMs());
-                    Json.strings(json, "held_by", item.getHeldByList());
+                    JsonWriter.strings(json, "held_by", item.getHeldByList());
                 });
             });
         });
     }
 
-    void disable(Call call, Token token) {
+    void disable(Call call, TokenGrant token) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
-            Fields fields = Fields.ofBody(body, List.of("rule", "for_ms"));
+            RequestFields fields = RequestFields.ofBody(body, List.of("rule", "for_ms"));
             Disable.Builder order = Disable.newBuilder()
                     .setRule(fields.text("rule"))
                     .setForMs(fields.number("for_ms", 0, LONGEST_DISABLED_MS))
@@ -62,15 +62,15 @@ final class Explanations {
                         || replies.stream().anyMatch(reply -> !reply.hasExplanation() && !reply.hasNotFound())) {
                     throw worst(replies);
                 }
-                call.reply(200, json -> Json.strings(json, "rules", rules));
+                call.reply(200, json -> JsonWriter.strings(json, "rules", rules));
             });
         });
     }
 
-    void acknowledge(Call call, Token token) {
+    void acknowledge(Call call, TokenGrant token) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
-            Fields fields = Fields.ofBody(body, List.of("building", "id"));
-            long id = Fields.positive("id", fields.text("id"), Long.MAX_VALUE);
+            RequestFields fields = RequestFields.ofBody(body, List.of("building", "id"));
+            long id = RequestFields.positive("id", fields.text("id"), Long.MAX_VALUE);
             ShardRequest request = ShardRequest.newBuilder()
                     .setAcknowledge(Acknowledge.newBuilder().setAlarm(id).setBy(token.name()))
                     .build();

@@ -64,7 +64,7 @@ final class Inspections {
 
     /** A page has all the holds of its devices, so that the last one's name can begin the next. */
     void holds(Call call) {
-        Fields query = call.query(List.of("search", "building", "limit", "after"));
+        RequestFields query = call.query(List.of("search", "building", "limit", "after"));
         int limit = (int) query.number("limit", DEFAULT_ROWS, MOST_ROWS);
         gather(call, query, request(View.HOLDS, query, limit), gathered -> {
             Collection<List<HoldRow>> byDevice = gathered.all.getHoldsList().stream()
@@ -108,7 +108,7 @@ final class Inspections {
                                         Kind.UNAVAILABLE,
                                         "no leader answered for " + String.join(", ", gathered.missing));
                     }
-                    reply(call, gathered, json -> Rows.write(json, whole(txn, gathered)));
+                    reply(call, gathered, json -> RowWriter.write(json, whole(txn, gathered)));
                 });
     }
 
@@ -163,7 +163,7 @@ final class Inspections {
 
     private <T extends Message> void list(
             Call call, View view, Function<Inspection, List<T>> rows, Comparator<T> order, String... extras) {
-        Fields query = call.query(Stream.concat(Stream.of("search", "building", "limit"), Stream.of(extras))
+        RequestFields query = call.query(Stream.concat(Stream.of("search", "building", "limit"), Stream.of(extras))
                 .toList());
         int limit = (int) query.number("limit", DEFAULT_ROWS, MOST_ROWS);
         gather(call, query, request(view, query, limit), gathered -> {
@@ -177,7 +177,7 @@ final class Inspections {
         });
     }
 
-    private static Inspect.Builder request(View view, Fields query, int limit) {
+    private static Inspect.Builder request(View view, RequestFields query, int limit) {
         return Inspect.newBuilder()
                 .setView(view)
                 .setSearch(bounded("search", query.optionalText("search")))
@@ -191,11 +191,11 @@ final class Inspections {
         reply(call, gathered, json -> {
             json.writeNumberField("total", total);
             json.writeBooleanField("more", more);
-            Json.objects(json, "rows", rows, row -> Rows.write(json, row));
+            JsonWriter.objects(json, "rows", rows, row -> RowWriter.write(json, row));
         });
     }
 
-    private void gather(Call call, Fields query, Inspect.Builder inspect, Consumer<Gathered> then) {
+    private void gather(Call call, RequestFields query, Inspect.Builder inspect, Consumer<Gathered> then) {
         List<String> buildings = Buildings.chosen(coordinator, query.optionalText("building"));
         int firstBytes = FIRST_BYTES + inspect.getLimit() * USUAL_ROW_BYTES;
         new Poll(coordinator, call, buildings, ShardRequest.newBuilder().setInspect(inspect), firstBytes)
@@ -219,10 +219,10 @@ final class Inspections {
                 });
     }
 
-    private static void reply(Call call, Gathered gathered, Json.Content content) {
+    private static void reply(Call call, Gathered gathered, JsonWriter.Content content) {
         call.reply(200, json -> {
             json.writeNumberField("now_us", gathered.all.getNowUs());
-            Json.strings(json, "missing", gathered.missing);
+            JsonWriter.strings(json, "missing", gathered.missing);
             content.write(json);
         });
     }

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.rouse.coordinator.Coordinator;
-import org.rouse.coordinator.Token;
+import org.rouse.coordinator.TokenGrant;
 import org.rouse.coordinator.mending.Repairs;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Mended;
@@ -22,25 +22,28 @@ final class Mending {
         repairs = new Repairs(coordinator);
     }
 
-    void pause(Call call, Token token) {
+    void pause(Call call, TokenGrant token) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
-            Fields fields = Fields.ofBody(body, List.of("building", "why"));
-            answer(call, repairs.pause(List.of(fields.text("building")), token.name(), Fields.why(fields.text("why"))));
+            RequestFields fields = RequestFields.ofBody(body, List.of("building", "why"));
+            answer(
+                    call,
+                    repairs.pause(
+                            List.of(fields.text("building")), token.name(), RequestFields.why(fields.text("why"))));
         });
     }
 
     void compare(Call call) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
-            Fields fields = Fields.ofBody(body, List.of("building", "afresh"));
+            RequestFields fields = RequestFields.ofBody(body, List.of("building", "afresh"));
             String building = fields.optionalText("building");
             List<String> buildings = building == null ? Buildings.all(coordinator) : List.of(building);
             answer(call, repairs.compare(buildings, fields.truth("afresh")));
         });
     }
 
-    void resume(Call call, Token token) {
+    void resume(Call call, TokenGrant token) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
-            Fields fields = Fields.ofBody(body, List.of("building", "epoch"));
+            RequestFields fields = RequestFields.ofBody(body, List.of("building", "epoch"));
             int epoch = (int) fields.number("epoch", 0, Integer.MAX_VALUE);
             if (epoch == 0) {
                 throw Rejection.invalid("epoch is needed; a comparison gives it");
@@ -55,9 +58,9 @@ final class Mending {
                 unit -> call.reply(200, json -> json.writeNumberField("unit", unit)));
     }
 
-    void replace(Call call, Token token) {
+    void replace(Call call, TokenGrant token) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
-            Fields fields = Fields.ofBody(body, List.of("device", "unit"));
+            RequestFields fields = RequestFields.ofBody(body, List.of("device", "unit"));
             int unit = (int) fields.number("unit", 0, MOST_UNITS);
             if (unit < 2) {
                 throw Rejection.invalid("unit is needed: 2 for a device's first replacement, and so on");
@@ -68,8 +71,8 @@ final class Mending {
         });
     }
 
-    private static String device(Fields fields) {
-        return Fields.name(fields.text("device"));
+    private static String device(RequestFields fields) {
+        return RequestFields.name(fields.text("device"));
     }
 
     /** Lists the buildings that are paused. */
@@ -80,7 +83,7 @@ final class Mending {
                     .toList();
             call.reply(
                     200,
-                    json -> Json.objects(json, "paused", paused, answer -> {
+                    json -> JsonWriter.objects(json, "paused", paused, answer -> {
                         Pause pause = answer.getValue().getPause();
                         json.writeStringField("building", answer.getKey());
                         json.writeNumberField("epoch", pause.getEpoch());
@@ -89,11 +92,11 @@ final class Mending {
                         Views.time(json, "since", pause.getSinceWallUs());
                         json.writeNumberField("agreeing", answer.getValue().getAgreeing());
                         json.writeNumberField("waiting", answer.getValue().getWaiting());
-                        Json.objects(json, "findings", answer.getValue().getFindingsList(), finding -> {
+                        JsonWriter.objects(json, "findings", answer.getValue().getFindingsList(), finding -> {
                             json.writeStringField("device", finding.getDevice());
                             json.writeStringField("kind", Protos.word(finding.getKind()));
-                            Json.textOrNull(json, "point", finding.getPoint());
-                            Json.textOrNull(
+                            JsonWriter.textOrNull(json, "point", finding.getPoint());
+                            JsonWriter.textOrNull(
                                     json,
                                     "stored",
                                     finding.hasStored()

@@ -44,7 +44,7 @@ final class OutcomeStream {
     private static final Watch FROM_THE_FIRST = Watch.newBuilder().setCursor(0).build();
 
     private final Coordinator coordinator;
-    private final Gate gate;
+    private final RequestGate gate;
     private final Call call;
     private final HttpServerResponse response;
     private final @Nullable String only;
@@ -61,7 +61,7 @@ final class OutcomeStream {
 
     private OutcomeStream(
             Coordinator coordinator,
-            Gate gate,
+            RequestGate gate,
             ResponseRoom room,
             Call call,
             @Nullable String only,
@@ -77,7 +77,7 @@ final class OutcomeStream {
         response = call.begin(200, "text/event-stream").setChunked(true);
     }
 
-    static void open(Coordinator coordinator, Gate gate, Semaphore streams, ResponseRoom room, Call call) {
+    static void open(Coordinator coordinator, RequestGate gate, Semaphore streams, ResponseRoom room, Call call) {
         String only = call.query(List.of("building")).optionalText("building");
         List<String> buildings = Buildings.chosen(coordinator, only);
         Map<String, Watch> cursors = cursors(call.request().getHeader("last-event-id"));
@@ -203,10 +203,11 @@ final class OutcomeStream {
                 + (next.getEpoch() == 0 ? "" : "@" + next.getEpoch());
     }
 
-    private Body event(Body events, String name, Json.Content content) {
+    private Body event(Body events, String name, JsonWriter.Content content) {
         String id = cursors.entrySet().stream()
                 .map(cursor -> place(cursor.getKey(), cursor.getValue()))
                 .collect(Collectors.joining(","));
-        return Json.line(events.add("event: " + name + "\ndata: "), content).add("id: " + id + "\n\n");
+        return JsonWriter.line(events.add("event: " + name + "\ndata: "), content)
+                .add("id: " + id + "\n\n");
     }
 }

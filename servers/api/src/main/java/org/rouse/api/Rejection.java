@@ -64,12 +64,12 @@ final class Rejection extends RuntimeException {
         return kind;
     }
 
-    Json.Content content() {
+    JsonWriter.Content content() {
         return json -> {
             json.writeStringField("error", Protos.word(kind));
             json.writeStringField("message", getMessage());
             if (!mistakes.isEmpty()) {
-                Json.strings(json, "mistakes", mistakes);
+                JsonWriter.strings(json, "mistakes", mistakes);
             }
         };
     }

@@ -1,8 +1,8 @@
 package org.rouse.api;
 
-import static org.rouse.coordinator.Token.Role.ADMIN;
-import static org.rouse.coordinator.Token.Role.OPERATOR;
-import static org.rouse.coordinator.Token.Role.VIEWER;
+import static org.rouse.coordinator.TokenGrant.Role.ADMIN;
+import static org.rouse.coordinator.TokenGrant.Role.OPERATOR;
+import static org.rouse.coordinator.TokenGrant.Role.VIEWER;
 
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.rouse.api.Rejection.Kind;
 import org.rouse.coordinator.Coordinator;
-import org.rouse.coordinator.Token;
+import org.rouse.coordinator.TokenGrant;
 
 /** Every path of the API, and the role that it needs. */
 final class Routes {
@@ -25,8 +25,8 @@ final class Routes {
     private final ResponseRoom responses;
     private final Metrics metrics;
     private final Console console = new Console();
-    private final Gate gate;
-    private final Health health;
+    private final RequestGate gate;
+    private final HealthRoutes health;
     private final RequestRoom requests;
     private final Semaphore streams;
 
@@ -34,10 +34,10 @@ final class Routes {
 
     Routes(Coordinator coordinator, ApiLimits limits) throws IOException {
         this.coordinator = coordinator;
-        gate = new Gate(coordinator, limits.requestsPerSecond());
+        gate = new RequestGate(coordinator, limits.requestsPerSecond());
         responses = new ResponseRoom(limits.responseBytes(), System::nanoTime);
         metrics = new Metrics(responses);
-        health = new Health(coordinator, metrics);
+        health = new HealthRoutes(coordinator, metrics);
         requests = new RequestRoom(limits.waitingRequests());
         streams = new Semaphore(limits.streams());
         try (InputStream text = Objects.requireNonNull(Routes.class.getResourceAsStream("openapi.yaml"))) {
@@ -51,16 +51,16 @@ final class Routes {
 
     Router router(Vertx vertx) {
         Transactions transactions = new Transactions(coordinator, metrics);
-        Bags bags = new Bags(coordinator);
+        BagRoutes bags = new BagRoutes(coordinator);
         Administration admin = new Administration(coordinator);
         Explanations explanations = new Explanations(coordinator);
-        History history = new History(coordinator);
+        HistoryRoutes history = new HistoryRoutes(coordinator);
         Inspections inspections = new Inspections(coordinator);
         Mending mending = new Mending(coordinator);
         BackupFiles backups = new BackupFiles(coordinator);
         Router router = Router.router(vertx);
 
-        router.post("/v1/transactions").handler(forRole(OPERATOR, Token::safety, transactions::submit));
+        router.post("/v1/transactions").handler(forRole(OPERATOR, TokenGrant::safety, transactions::submit));
         router.get("/v1/transactions").handler(forRole(VIEWER, (call, token) -> transactions.lookUp(call)));
         router.getWithRegex("/v1/bags/(?<bag>.+)").handler(forRole(VIEWER, (call, token) -> bags.read(call)));
         router.get("/v1/bags").handler(forRole(ADMIN, (call, token) -> bags.dump(call)));
@@ -118,14 +118,14 @@ final class Routes {
         router.errorHandler(kind.status, forAnyone(call -> call.reject(new Rejection(kind, message))));
     }
 
-    private Handler<RoutingContext> forRole(Token.Role role, BiConsumer<Call, Token> endpoint) {
+    private Handler<RoutingContext> forRole(TokenGrant.Role role, BiConsumer<Call, TokenGrant> endpoint) {
         return forRole(role, token -> false, endpoint);
     }
 
     private Handler<RoutingContext> forRole(
-            Token.Role role, Predicate<Token> mayUseSpare, BiConsumer<Call, Token> endpoint) {
+            TokenGrant.Role role, Predicate<TokenGrant> mayUseSpare, BiConsumer<Call, TokenGrant> endpoint) {
         return forAnyone(call -> {
-            Token token = gate.admit(call.request(), role);
+            TokenGrant token = gate.admit(call.request(), role);
             call.occupy(requests.enter(mayUseSpare.test(token)));
             endpoint.accept(call, token);
         });

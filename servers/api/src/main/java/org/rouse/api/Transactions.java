@@ -10,7 +10,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.rouse.api.Rejection.Kind;
 import org.rouse.coordinator.Coordinator;
-import org.rouse.coordinator.Token;
+import org.rouse.coordinator.TokenGrant;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
@@ -35,10 +35,10 @@ final class Transactions {
     }
 
     /** With a query, the body is the bare lines, which spares a shell user the quoting. */
-    void submit(Call call, Token token) {
+    void submit(Call call, TokenGrant token) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
             if (call.request().query() == null) {
-                Fields fields = Fields.ofBody(body, BODY);
+                RequestFields fields = RequestFields.ofBody(body, BODY);
                 submit(call, token, fields, fields.text("lines"));
             } else {
                 submit(call, token, call.query(QUERY), text(body));
@@ -47,7 +47,7 @@ final class Transactions {
     }
 
     void lookUp(Call call) {
-        Fields query = call.query(List.of("key", "building"));
+        RequestFields query = call.query(List.of("key", "building"));
         String key = key(query);
         String named = query.optionalText("building");
         List<String> buildings = Buildings.all(coordinator);
@@ -56,7 +56,7 @@ final class Transactions {
                 .then(replies -> answerFromAny(call, key, new TreeMap<>(replies)));
     }
 
-    private void submit(Call call, Token token, Fields fields, String lines) {
+    private void submit(Call call, TokenGrant token, RequestFields fields, String lines) {
         long receivedNs = System.nanoTime();
         Priority priority = fields.choice("priority", Priority.NORMAL);
         if (priority == Priority.SAFETY && !token.safety()) {
@@ -114,7 +114,7 @@ final class Transactions {
         call.reply(running ? 202 : 200, json -> Views.answer(json, building, reply.getAnswer()));
     }
 
-    private static String key(Fields fields) {
+    private static String key(RequestFields fields) {
         String key = fields.text("key");
         if (key.isEmpty() || key.length() > Limits.KEY_CHARS || key.chars().anyMatch(Character::isISOControl)) {
             throw Rejection.invalid("a key has 1 to " + Limits.KEY_CHARS + " characters, and no control characters");

@@ -6,7 +6,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import org.rouse.coordinator.ClusterStatus;
-import org.rouse.coordinator.Token;
+import org.rouse.coordinator.TokenGrant;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Answer;
 import org.rouse.messages.proto.BagContents;
@@ -24,7 +24,7 @@ final class Views {
 
     static void answer(JsonGenerator json, String building, Answer answer) throws IOException {
         decision(json, building, answer.getDecision());
-        Json.objects(json, "parts", answer.getPartsList(), part -> {
+        JsonWriter.objects(json, "parts", answer.getPartsList(), part -> {
             json.writeStringField("device", part.getDevice());
             json.writeStringField("state", Protos.word(part.getState()));
         });
@@ -47,11 +47,11 @@ final class Views {
         json.writeStringField("txn", decision.hasTxn() ? Protos.text(decision.getTxn()) : null);
         Reason reason = decision.getReason();
         json.writeStringField("reason", reason == Reason.NO_REASON ? null : Protos.word(reason));
-        Json.textOrNull(json, "bag", decision.getBag());
-        Json.textOrNull(json, "detail", decision.getDetail());
+        JsonWriter.textOrNull(json, "bag", decision.getBag());
+        JsonWriter.textOrNull(json, "detail", decision.getDetail());
         time(json, "begun", decision.getBegunUs());
         time(json, "decided", decision.getProposedUs());
-        Json.objects(json, "ops", decision.getOpsList(), op -> {
+        JsonWriter.objects(json, "ops", decision.getOpsList(), op -> {
             json.writeStringField("op", Protos.word(op.getVerb()));
             json.writeStringField("bag", op.getBag());
             if (op.getStage() > 0) {
@@ -66,13 +66,13 @@ final class Views {
     static void bag(JsonGenerator json, BagContents.Bag bag) throws IOException {
         json.writeStringField("bag", bag.getName());
         json.writeNumberField("size", bag.getSize());
-        Json.objects(json, "entries", bag.getEntriesList(), entry -> entry(json, entry));
+        JsonWriter.objects(json, "entries", bag.getEntriesList(), entry -> entry(json, entry));
         if (bag.getHoldsCount() > 0) {
-            Json.objects(json, "holds", bag.getHoldsList(), hold -> Rows.write(json, hold));
+            JsonWriter.objects(json, "holds", bag.getHoldsList(), hold -> RowWriter.write(json, hold));
         }
     }
 
-    static void token(JsonGenerator json, Token token) throws IOException {
+    static void token(JsonGenerator json, TokenGrant token) throws IOException {
         json.writeStringField("name", token.name());
         json.writeStringField("role", Protos.word(token.role()));
         json.writeBooleanField("safety", token.safety());
@@ -84,7 +84,7 @@ final class Views {
         json.writeStringField("catalog_leader", status.catalogLeader());
         json.writeNumberField("replicas", status.margin().replicas());
         json.writeNumberField("failures_to_spare", status.margin().failuresToSpare());
-        Json.objects(json, "coordinators", status.coordinators(), node -> {
+        JsonWriter.objects(json, "coordinators", status.coordinators(), node -> {
             json.writeStringField("name", node.name());
             json.writeBooleanField("up", node.up());
             json.writeBooleanField("leaving", node.leaving());
@@ -92,12 +92,12 @@ final class Views {
             json.writeNumberField("leads", node.leads());
             json.writeBooleanField(
                     "safe_to_restart", status.margin().safeToRestart().contains(node.name()));
-            Json.textOrNull(json, "url", node.apiUrl());
-            Json.textOrNull(json, "release", node.release());
+            JsonWriter.textOrNull(json, "url", node.apiUrl());
+            JsonWriter.textOrNull(json, "release", node.release());
         });
-        Json.objects(json, "buildings", status.buildings(), building -> {
+        JsonWriter.objects(json, "buildings", status.buildings(), building -> {
             json.writeStringField("name", building.name());
-            Json.strings(json, "members", building.members());
+            JsonWriter.strings(json, "members", building.members());
             ShardStatus shard = building.status();
             if (shard == null) {
                 json.writeNullField("leader");
@@ -125,7 +125,7 @@ final class Views {
         map(json, "gateway_releases", shard.getGatewayReleasesMap());
         map(json, "radio_versions", shard.getRadioVersionsMap());
         map(json, "health", shard.getHealthMap());
-        Json.objects(json, "alarms", shard.getAlarmsList(), alarm -> {
+        JsonWriter.objects(json, "alarms", shard.getAlarmsList(), alarm -> {
             json.writeStringField("kind", alarm.getKind());
             json.writeStringField("subject", alarm.getSubject());
             json.writeStringField("text", alarm.getText());

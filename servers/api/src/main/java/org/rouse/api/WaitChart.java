@@ -33,7 +33,7 @@ final class WaitChart {
             }
         }
         whole.write(json);
-        Json.objects(json, "intervals", intervals.entrySet(), interval -> {
+        JsonWriter.objects(json, "intervals", intervals.entrySet(), interval -> {
             json.writeNumberField("start_us", interval.getKey());
             interval.getValue().write(json);
         });

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.rouse.client.NoAnswerException;
 import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
-import org.rouse.coordinator.Token;
+import org.rouse.coordinator.TokenGrant;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.network.Credentials;
 
@@ -166,7 +166,7 @@ class AccessTest extends ApiFixture {
     @Test
     void tlsServesOnlyClientsThatTrustThisCluster() throws Exception {
         URI url = start(cluster, true, ApiLimits.DEFAULT).url();
-        Credentials.create(scratch.resolve("other"), Token::hash);
+        Credentials.create(scratch.resolve("other"), TokenGrant::hash);
         assertThat(trusting("cluster", url).status().siteVersion()).isEqualTo(1);
         assertThatThrownBy(trusting("other", url)::status)
                 .isInstanceOf(NoAnswerException.class)

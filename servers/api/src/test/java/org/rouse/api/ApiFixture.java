@@ -17,7 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.rouse.client.RouseClient;
-import org.rouse.coordinator.Token;
+import org.rouse.coordinator.TokenGrant;
 import org.rouse.network.Credentials;
 import org.rouse.network.NodeCredentials;
 
@@ -39,7 +39,7 @@ abstract class ApiFixture {
     void startServer(@TempDir Path folder) throws IOException {
         scratch = folder;
         credentials = NodeCredentials.load(
-                Credentials.create(folder.resolve("cluster"), Token::hash).issueCoordinator(1, List.of()));
+                Credentials.create(folder.resolve("cluster"), TokenGrant::hash).issueCoordinator(1, List.of()));
         server = start(cluster, false, ApiLimits.DEFAULT);
     }
 

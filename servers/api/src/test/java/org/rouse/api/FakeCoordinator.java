@@ -12,13 +12,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
-import org.rouse.coordinator.AppliedSite;
 import org.rouse.coordinator.ClusterStatus;
 import org.rouse.coordinator.Coordinator;
+import org.rouse.coordinator.InstalledSite;
 import org.rouse.coordinator.MistakeException;
-import org.rouse.coordinator.NodeCertificate;
-import org.rouse.coordinator.SiteVersion;
-import org.rouse.coordinator.Token;
+import org.rouse.coordinator.SeenCertificate;
+import org.rouse.coordinator.SiteRevision;
+import org.rouse.coordinator.TokenGrant;
 import org.rouse.coordinator.UnavailableException;
 import org.rouse.messages.proto.Actions;
 import org.rouse.messages.proto.Alarm;
@@ -35,10 +35,10 @@ import org.rouse.site.SiteFiles;
 /** A cluster whose shards are played by the test: it takes each request from {@link #asked}, and answers it. */
 final class FakeCoordinator implements Coordinator {
     final BlockingQueue<Asked> asked = new LinkedBlockingQueue<>();
-    final Map<String, Token> tokens = new ConcurrentHashMap<>(Map.of(
-            "admin-secret", Token.FIRST,
-            "operator-secret", new Token("doors", Token.Role.OPERATOR, false),
-            "viewer-secret", new Token("wall", Token.Role.VIEWER, false)));
+    final Map<String, TokenGrant> tokens = new ConcurrentHashMap<>(Map.of(
+            "admin-secret", TokenGrant.FIRST,
+            "operator-secret", new TokenGrant("doors", TokenGrant.Role.OPERATOR, false),
+            "viewer-secret", new TokenGrant("wall", TokenGrant.Role.VIEWER, false)));
     volatile List<String> buildings = List.of("b1", "b2");
     volatile SiteFiles site = SiteFiles.of(Map.of());
 
@@ -72,18 +72,18 @@ final class FakeCoordinator implements Coordinator {
     }
 
     @Override
-    public CompletableFuture<AppliedSite> apply(
+    public CompletableFuture<InstalledSite> apply(
             SiteFiles files, String who, String why, long base, List<Unit> units, boolean abandonsHolds) {
         if (files.files().isEmpty()) {
             return failedFuture(new MistakeException(List.of("devices.csv: missing", "points.csv: missing")));
         }
         site = files;
-        return completedFuture(new AppliedSite(2, true, 1, 1, 0, List.of(who + ": " + why)));
+        return completedFuture(new InstalledSite(2, true, 1, 1, 0, List.of(who + ": " + why)));
     }
 
     @Override
-    public CompletableFuture<List<SiteVersion>> versions() {
-        return completedFuture(List.of(new SiteVersion(1, Instant.EPOCH, "admin", "")));
+    public CompletableFuture<List<SiteRevision>> versions() {
+        return completedFuture(List.of(new SiteRevision(1, Instant.EPOCH, "admin", "")));
     }
 
     @Override
@@ -121,17 +121,17 @@ final class FakeCoordinator implements Coordinator {
     }
 
     @Override
-    public Optional<Token> token(String secret) {
+    public Optional<TokenGrant> token(String secret) {
         return Optional.ofNullable(tokens.get(secret));
     }
 
     @Override
-    public List<Token> tokens() {
+    public List<TokenGrant> tokens() {
         return List.copyOf(tokens.values());
     }
 
     @Override
-    public CompletableFuture<Void> createToken(Token token, String secret, String by) {
+    public CompletableFuture<Void> createToken(TokenGrant token, String secret, String by) {
         tokens.put(secret, token);
         return CompletableFuture.allOf();
     }
@@ -163,8 +163,8 @@ final class FakeCoordinator implements Coordinator {
     }
 
     @Override
-    public List<NodeCertificate> certificates() {
-        return List.of(new NodeCertificate("b1/gw", 1, false));
+    public List<SeenCertificate> certificates() {
+        return List.of(new SeenCertificate("b1/gw", 1, false));
     }
 
     @Override

@@ -30,12 +30,12 @@ public interface Coordinator {
     void request(String building, ShardRequest request, Consumer<ShardReply> reply);
 
     /** Makes these files the site. It completes when every shard has installed its share. */
-    default CompletableFuture<AppliedSite> apply(SiteFiles files, String who, String why) {
+    default CompletableFuture<InstalledSite> apply(SiteFiles files, String who, String why) {
         return apply(files, who, why, 0);
     }
 
     /** The same, but a mistake if {@code base} is not zero and another version is in force. */
-    default CompletableFuture<AppliedSite> apply(SiteFiles files, String who, String why, long base) {
+    default CompletableFuture<InstalledSite> apply(SiteFiles files, String who, String why, long base) {
         return apply(files, who, why, base, List.of(), false);
     }
 
@@ -43,11 +43,11 @@ public interface Coordinator {
      * The same, and each of these units becomes its device unless the cluster knows that one or a later. A change that would
      * leave a hold with no rule to end it is a mistake, unless it {@code abandonsHolds}.
      */
-    CompletableFuture<AppliedSite> apply(
+    CompletableFuture<InstalledSite> apply(
             SiteFiles files, String who, String why, long base, List<Unit> units, boolean abandonsHolds);
 
     /** The versions of the site that the catalog still keeps, oldest first. */
-    CompletableFuture<List<SiteVersion>> versions();
+    CompletableFuture<List<SiteRevision>> versions();
 
     /** The files of a version that the catalog still keeps. */
     CompletableFuture<SiteFiles> source(long version);
@@ -65,18 +65,18 @@ public interface Coordinator {
      * The token with this secret, from this node's copy. It is quick enough to call for each request. Throws {@link
      * UnavailableException} rather than deny a token that a newer copy may have.
      */
-    Optional<Token> token(String secret);
+    Optional<TokenGrant> token(String secret);
 
     /** Every token, in order of name, from this node's copy. */
-    List<Token> tokens();
+    List<TokenGrant> tokens();
 
     /** Adds a token. The caller draws the secret, of which only the hash is kept or sent anywhere. */
-    CompletableFuture<Void> createToken(Token token, String secret, String by);
+    CompletableFuture<Void> createToken(TokenGrant token, String secret, String by);
 
     CompletableFuture<Void> revokeToken(String name, String by);
 
     /** Of every coordinator and gateway, from this node's copy. */
-    List<NodeCertificate> certificates();
+    List<SeenCertificate> certificates();
 
     /** Shuts out every certificate that the node has been seen with. It completes when each coordinator that is up has done so. */
     CompletableFuture<Void> revokeCertificate(String node, String by);

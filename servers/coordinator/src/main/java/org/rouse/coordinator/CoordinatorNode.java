@@ -54,7 +54,7 @@ public final class CoordinatorNode implements Coordinator {
 
     /** Reads the disk, which blocks, and starts the node on its loops. Its name is its transport's. */
     public static CoordinatorNode start(NodeSettings settings, NodeResources resources, NodeListener listener) {
-        StoredToken first = stored(Token.FIRST, settings.firstTokenHash());
+        StoredToken first = stored(TokenGrant.FIRST, settings.firstTokenHash());
         Hosting hosting = new Hosting(
                 Directories.founding(settings.founders(), settings.replicas(), first),
                 settings.sizes(),
@@ -125,13 +125,13 @@ public final class CoordinatorNode implements Coordinator {
     }
 
     @Override
-    public CompletableFuture<AppliedSite> apply(
+    public CompletableFuture<InstalledSite> apply(
             SiteFiles files, String who, String why, long base, List<Unit> units, boolean abandonsHolds) {
         if (who.length() > MOST_NOTE_CHARS || why.length() > MOST_NOTE_CHARS) {
             return CompletableFuture.failedFuture(
                     new MistakeException("who and why have at most " + MOST_NOTE_CHARS + " characters each"));
         }
-        CompletableFuture<AppliedSite> done = new CompletableFuture<>();
+        CompletableFuture<InstalledSite> done = new CompletableFuture<>();
         background.execute(() -> {
             StoredSite.Builder site = StoredSite.newBuilder()
                     .setWho(who)
@@ -146,9 +146,9 @@ public final class CoordinatorNode implements Coordinator {
     }
 
     @Override
-    public CompletableFuture<List<SiteVersion>> versions() {
+    public CompletableFuture<List<SiteRevision>> versions() {
         return ask(CatalogRequest.newBuilder().setVersions(true), reply -> reply.getSitesList().stream()
-                .map(site -> new SiteVersion(
+                .map(site -> new SiteRevision(
                         site.getVersion(),
                         Instant.EPOCH.plus(site.getAtUs(), ChronoUnit.MICROS),
                         site.getWho(),
@@ -178,8 +178,8 @@ public final class CoordinatorNode implements Coordinator {
     }
 
     @Override
-    public Optional<Token> token(String secret) {
-        String hash = Token.hash(secret);
+    public Optional<TokenGrant> token(String secret) {
+        String hash = TokenGrant.hash(secret);
         StoredToken known = hosting.token(hash);
         if (known == null) {
             if (hosting.mayBeBehind()) {
@@ -192,15 +192,15 @@ public final class CoordinatorNode implements Coordinator {
     }
 
     @Override
-    public List<Token> tokens() {
+    public List<TokenGrant> tokens() {
         return hosting.directory().getTokensList().stream()
                 .map(CoordinatorNode::token)
                 .toList();
     }
 
     @Override
-    public CompletableFuture<Void> createToken(Token token, String secret, String by) {
-        return change(CatalogRequest.newBuilder().setBy(by).setCreateToken(stored(token, Token.hash(secret))));
+    public CompletableFuture<Void> createToken(TokenGrant token, String secret, String by) {
+        return change(CatalogRequest.newBuilder().setBy(by).setCreateToken(stored(token, TokenGrant.hash(secret))));
     }
 
     @Override
@@ -209,12 +209,12 @@ public final class CoordinatorNode implements Coordinator {
     }
 
     @Override
-    public List<NodeCertificate> certificates() {
+    public List<SeenCertificate> certificates() {
         Directory directory = hosting.directory();
         return Certificates.nodes(directory).stream()
                 .map(node -> {
                     CertificateStanding standing = Certificates.standing(directory, node);
-                    return new NodeCertificate(node, standing.getGeneration(), standing.getRevoked());
+                    return new SeenCertificate(node, standing.getGeneration(), standing.getRevoked());
                 })
                 .toList();
     }
@@ -346,8 +346,8 @@ public final class CoordinatorNode implements Coordinator {
         });
     }
 
-    private static AppliedSite applied(SiteSummary site) {
-        return new AppliedSite(
+    private static InstalledSite applied(SiteSummary site) {
+        return new InstalledSite(
                 site.getVersion(),
                 site.getChanged(),
                 site.getBuildings(),
@@ -356,7 +356,7 @@ public final class CoordinatorNode implements Coordinator {
                 site.getWarningsList());
     }
 
-    private static StoredToken stored(Token token, String hash) {
+    private static StoredToken stored(TokenGrant token, String hash) {
         return StoredToken.newBuilder()
                 .setName(token.name())
                 .setHash(hash)
@@ -365,7 +365,7 @@ public final class CoordinatorNode implements Coordinator {
                 .build();
     }
 
-    private static Token token(StoredToken stored) {
-        return new Token(stored.getName(), Token.Role.valueOf(stored.getRole()), stored.getSafety());
+    private static TokenGrant token(StoredToken stored) {
+        return new TokenGrant(stored.getName(), TokenGrant.Role.valueOf(stored.getRole()), stored.getSafety());
     }
 }

@@ -10,7 +10,7 @@ import org.rouse.replication.Sizes;
  * @param founders the coordinators that the cluster began with, in the same order on every node and at every start; a
  *     node that is not among them waits to be added
  * @param replicas the members of each group: 3 or 5, or 1 for a lone node
- * @param firstTokenHash {@link Token#hash} of the secret of {@link Token#FIRST}
+ * @param firstTokenHash {@link TokenGrant#hash} of the secret of {@link TokenGrant#FIRST}
  */
 public record NodeSettings(List<String> founders, int replicas, String firstTokenHash, Sizes sizes, Release release) {
     public NodeSettings(List<String> founders, int replicas, String firstTokenHash, Sizes sizes) {

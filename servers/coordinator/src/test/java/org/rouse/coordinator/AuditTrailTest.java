@@ -54,7 +54,8 @@ class AuditTrailTest {
 
     @Test
     void changesToTheCatalogNameTheirTokensAndNoSecret() {
-        cluster.await(cluster.node(2).createToken(new Token("door", Token.Role.OPERATOR, true), "its secret", "bo"));
+        cluster.await(cluster.node(2)
+                .createToken(new TokenGrant("door", TokenGrant.Role.OPERATOR, true), "its secret", "bo"));
         cluster.await(cluster.node(2).revokeToken("door", "cy"));
         replaceDisk(1);
 

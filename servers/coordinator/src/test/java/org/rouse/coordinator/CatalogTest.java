@@ -25,7 +25,7 @@ class CatalogTest {
 
     @Test
     void anAppliedSiteIsInstalledEverywhereAndOnlyChangedBuildingsAreTouchedAgain() {
-        assertThat(apply(2, Sites.of(3, ""))).isEqualTo(new AppliedSite(1, true, 3, 3, 0, List.of()));
+        assertThat(apply(2, Sites.of(3, ""))).isEqualTo(new InstalledSite(1, true, 3, 3, 0, List.of()));
         assertThat(apply(3, Sites.of(3, "")).changed()).isFalse();
         assertThat(apply(1, Sites.of(3, RULE)).version()).isEqualTo(2);
 
@@ -40,7 +40,7 @@ class CatalogTest {
     void aSiteWithMistakesReportsThemAllAndChangesNothing() {
         apply(1, Sites.of(2, ""));
 
-        CompletableFuture<AppliedSite> wrong = cluster.node(2)
+        CompletableFuture<InstalledSite> wrong = cluster.node(2)
                 .apply(Sites.of(2, RULE.replace("notes", "nots").replace("lamp", "lam")), "ann", "typos");
 
         assertThatThrownBy(() -> cluster.await(wrong))
@@ -56,7 +56,7 @@ class CatalogTest {
             apply(1, Sites.of(1, "# " + version));
         }
 
-        List<SiteVersion> kept = cluster.await(cluster.node(1).versions());
+        List<SiteRevision> kept = cluster.await(cluster.node(1).versions());
 
         assertThat(kept).hasSize(50);
         assertThat(kept.get(0).version()).isEqualTo(4);
@@ -72,12 +72,12 @@ class CatalogTest {
                 .collect(Collectors.joining());
         cluster.loses = mailbox -> !mailbox.startsWith("raft/") && random.nextInt(10) == 0;
 
-        CompletableFuture<AppliedSite> applying = cluster.node(2).apply(Sites.of(3, noise), "ann", "large");
+        CompletableFuture<InstalledSite> applying = cluster.node(2).apply(Sites.of(3, noise), "ann", "large");
         cluster.runUntil(() -> !cluster.node(1).buildings().isEmpty(), 10);
         cluster.kill(1);
         cluster.start(1);
 
-        assertThat(cluster.await(applying)).isEqualTo(new AppliedSite(1, true, 3, 3, 0, List.of()));
+        assertThat(cluster.await(applying)).isEqualTo(new InstalledSite(1, true, 3, 3, 0, List.of()));
         assertThat(cluster.await(cluster.node(3).versions())).hasSize(1);
     }
 
@@ -96,7 +96,7 @@ class CatalogTest {
 
     @Test
     void aTokenWorksOnEveryNodeOnceCreatedAndOnNoneOnceRevoked() throws IOException {
-        Token nurse = new Token("nurse", Token.Role.OPERATOR, false);
+        TokenGrant nurse = new TokenGrant("nurse", TokenGrant.Role.OPERATOR, false);
 
         cluster.await(cluster.node(2).createToken(nurse, "her secret", "admin"));
         for (int node = 1; node <= 3; node++) {
@@ -110,7 +110,7 @@ class CatalogTest {
 
         for (int node = 1; node <= 3; node++) {
             assertThat(cluster.node(node).token("her secret")).isEmpty();
-            assertThat(cluster.node(node).tokens()).containsExactly(Token.FIRST);
+            assertThat(cluster.node(node).tokens()).containsExactly(TokenGrant.FIRST);
         }
     }
 
@@ -120,16 +120,18 @@ class CatalogTest {
 
         assertRefused(node.revokeToken("admin", "admin"), "last admin token");
         assertRefused(node.revokeToken("admim", "admin"), "did you mean admin");
-        assertRefused(node.createToken(Token.FIRST, "another", "admin"), "revoke it first");
+        assertRefused(node.createToken(TokenGrant.FIRST, "another", "admin"), "revoke it first");
         assertRefused(
-                node.createToken(new Token("a b", Token.Role.VIEWER, false), "x", "admin"), "cannot name a token");
+                node.createToken(new TokenGrant("a b", TokenGrant.Role.VIEWER, false), "x", "admin"),
+                "cannot name a token");
         assertRefused(node.removeCoordinator("coordinator-1", "admin"), "add another coordinator");
         assertRefused(node.addCoordinator("b1/gw", "admin"), "cannot name a coordinator");
     }
 
     @Test
     void aWipedNodeDoesNothingForARevokedFirstToken() {
-        cluster.await(cluster.node(1).createToken(new Token("root", Token.Role.ADMIN, true), "new secret", "admin"));
+        cluster.await(cluster.node(1)
+                .createToken(new TokenGrant("root", TokenGrant.Role.ADMIN, true), "new secret", "admin"));
         cluster.await(cluster.node(1).revokeToken("admin", "admin"));
         cluster.kill(3);
         cluster.disk(3).wipe();
@@ -137,7 +139,7 @@ class CatalogTest {
         cluster.clock.advance(0);
 
         CompletableFuture<Void> early =
-                cluster.node(3).createToken(new Token("x", Token.Role.ADMIN, true), "x", "admin");
+                cluster.node(3).createToken(new TokenGrant("x", TokenGrant.Role.ADMIN, true), "x", "admin");
 
         assertThatThrownBy(() -> cluster.await(early)).hasCauseInstanceOf(UnavailableException.class);
         cluster.clock.advance(SECOND_US);
@@ -146,7 +148,7 @@ class CatalogTest {
 
     @Test
     void aNodeThatIsCatchingUpDoesNotDenyAToken() {
-        Token nurse = new Token("nurse", Token.Role.OPERATOR, false);
+        TokenGrant nurse = new TokenGrant("nurse", TokenGrant.Role.OPERATOR, false);
         cluster.kill(3);
         cluster.await(cluster.node(1).createToken(nurse, "her secret", "admin"));
         cluster.loses = mailbox -> true;
@@ -197,7 +199,7 @@ class CatalogTest {
         assertThat(cluster.node(1).droppedMessages()).isEqualTo(2L * mailboxes.size() + 2);
     }
 
-    private AppliedSite apply(int via, SiteFiles files) {
+    private InstalledSite apply(int via, SiteFiles files) {
         return cluster.await(cluster.node(via).apply(files, "ann", "a test"));
     }
 

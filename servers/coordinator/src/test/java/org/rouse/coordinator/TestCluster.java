@@ -54,7 +54,7 @@ final class TestCluster {
         this.hasSpareLoops = hasSpareLoops;
         List<String> names =
                 IntStream.rangeClosed(1, founders).mapToObj(TestCluster::name).toList();
-        settings = new NodeSettings(names, replicas, Token.hash(ADMIN_SECRET));
+        settings = new NodeSettings(names, replicas, TokenGrant.hash(ADMIN_SECRET));
         IntStream.rangeClosed(1, founders).forEach(this::start);
         clock.advance(2 * SECOND_US);
     }

@@ -30,6 +30,7 @@ import org.rouse.network.UdpPort;
 import org.rouse.platform.Loop;
 import org.rouse.platform.mesh.Mesh;
 import org.rouse.site.Site;
+import org.rouse.site.SiteGateway;
 import org.rouse.tether.RemoteRadio;
 import org.rouse.wire.CellSecret;
 import org.slf4j.LoggerFactory;
@@ -103,7 +104,7 @@ public final class GatewayShell {
     /** The cells that each gateway serves or backs up, whose secrets its credentials must hold. */
     public static Map<String, Set<String>> cellsByGateway(Site site) {
         Map<String, Set<String>> cells = new TreeMap<>();
-        for (org.rouse.site.Gateway gateway : site.gateways()) {
+        for (SiteGateway gateway : site.gateways()) {
             Stream.of(gateway.name(), gateway.backup())
                     .filter(Objects::nonNull)
                     .forEach(server -> cells.computeIfAbsent(server, first -> new TreeSet<>())

@@ -9,7 +9,7 @@ import org.rouse.replication.store.GroupStore;
 import org.rouse.replication.store.Halt;
 import org.rouse.replication.store.NodeLog;
 import org.rouse.replication.store.Snapshot;
-import org.rouse.replication.store.Stored;
+import org.rouse.replication.store.StoredLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,7 +52,7 @@ final class GroupMember implements Member {
         standIn = new StandIn(seat);
         store = new GroupStore(seat.group(), log, this::later, seat::nowUs);
         boot = new Boot(seat);
-        Stored stored = store.open();
+        StoredLog stored = store.open();
         roles = newRoles(stored);
         status = roles.status();
         later(() -> {
@@ -257,7 +257,7 @@ final class GroupMember implements Member {
         store.save(snapshot, file -> restart(store.replace(standing, snapshot, file)));
     }
 
-    private void installed(Stored stored) {
+    private void installed(StoredLog stored) {
         String from = leader();
         restart(stored);
         if (from != null) {
@@ -265,13 +265,13 @@ final class GroupMember implements Member {
         }
     }
 
-    private void restart(Stored stored) {
+    private void restart(StoredLog stored) {
         roles.close();
         roles = newRoles(stored);
         roles.resume(0);
     }
 
-    private Roles newRoles(Stored stored) {
+    private Roles newRoles(StoredLog stored) {
         return new Roles(seat, boot, machine, store, stored, standIn, this::installed);
     }
 }

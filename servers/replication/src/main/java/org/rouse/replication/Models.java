@@ -17,7 +17,7 @@ import org.rouse.replication.proto.Members;
 import org.rouse.replication.proto.Position;
 import org.rouse.replication.proto.SnapshotHeader;
 import org.rouse.replication.store.Snapshot;
-import org.rouse.replication.store.Stored;
+import org.rouse.replication.store.StoredLog;
 
 /** Converts between our records and MicroRaft's. */
 final class Models {
@@ -106,7 +106,7 @@ final class Models {
                 .build();
     }
 
-    static RestoredRaftState restored(String self, Members initial, Stored stored) {
+    static RestoredRaftState restored(String self, Members initial, StoredLog stored) {
         Snapshot snapshot = stored.snapshot();
         String votedFor = stored.standing().getVotedFor();
         return new RestoredRaftState(

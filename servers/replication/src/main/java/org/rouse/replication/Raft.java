@@ -30,7 +30,7 @@ import org.rouse.replication.proto.Standing;
 import org.rouse.replication.proto.VoteAsk;
 import org.rouse.replication.store.GroupStore;
 import org.rouse.replication.store.Snapshot;
-import org.rouse.replication.store.Stored;
+import org.rouse.replication.store.StoredLog;
 
 /**
  * MicroRaft's node, as plain calls. It keeps the term, the role, the log and the members, decides whether to grant a
@@ -54,7 +54,7 @@ final class Raft {
     private @Nullable RaftGroupMembers membersSeen;
     private Members members = Members.getDefaultInstance();
 
-    Raft(Seat seat, GroupStore store, Stored stored, LongConsumer committed) {
+    Raft(Seat seat, GroupStore store, StoredLog stored, LongConsumer committed) {
         group = seat.group();
         epoch = stored.standing().getEpoch();
         snapshot = stored.snapshot();

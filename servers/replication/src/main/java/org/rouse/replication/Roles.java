@@ -9,7 +9,7 @@ import org.rouse.replication.proto.Progress;
 import org.rouse.replication.proto.SnapshotHeader;
 import org.rouse.replication.store.GroupStore;
 import org.rouse.replication.store.Snapshot;
-import org.rouse.replication.store.Stored;
+import org.rouse.replication.store.StoredLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +32,7 @@ final class Roles {
     private final Outbox outbox;
     private final Election election;
     private final StandIn standIn;
-    private final Consumer<Stored> replace;
+    private final Consumer<StoredLog> replace;
     private @Nullable Leader leader;
     private @Nullable Follower follower;
     private boolean serving;
@@ -43,9 +43,9 @@ final class Roles {
             Boot boot,
             Replica.Machine machine,
             GroupStore store,
-            Stored stored,
+            StoredLog stored,
             StandIn standIn,
-            Consumer<Stored> replace) {
+            Consumer<StoredLog> replace) {
         this.standIn = standIn;
         this.seat = seat;
         this.boot = boot;

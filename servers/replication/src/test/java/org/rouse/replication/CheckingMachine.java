@@ -10,7 +10,7 @@ final class CheckingMachine implements Replica.Machine {
     private static final int HEAD_BYTES = 16;
 
     private final String node;
-    private final History history;
+    private final AppliedHistory history;
     private final int snapshotBytes;
     long leadingTerm;
     int count;
@@ -20,7 +20,7 @@ final class CheckingMachine implements Replica.Machine {
     private long lastTerm;
     private long lastNumber;
 
-    CheckingMachine(String node, History history, int snapshotBytes) {
+    CheckingMachine(String node, AppliedHistory history, int snapshotBytes) {
         this.node = node;
         this.history = history;
         this.snapshotBytes = snapshotBytes;
@@ -48,7 +48,7 @@ final class CheckingMachine implements Replica.Machine {
         lastTerm = term;
         lastNumber = number;
         digest = digest * 31 + Arrays.hashCode(entry);
-        history.applied(node, count++, new History.Applied(index, term, digest));
+        history.applied(node, count++, new AppliedHistory.Applied(index, term, digest));
     }
 
     @Override

@@ -1,7 +1,7 @@
 package org.rouse.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.rouse.replication.Cluster.MS;
+import static org.rouse.replication.SimulatedGroup.MS;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -10,7 +10,7 @@ import org.rouse.replication.MemberStatus.Role;
 class DiskFaultsTest {
     @Test
     void aFullDiskStopsOnlyThatNodeAndItHealsOnceThereIsRoom() {
-        Cluster cluster = Cluster.running(3, 1, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(3, 1, SimulatedGroup.SMALL);
         Host full = cluster.leader();
         full.disk.setCapacityBytes(full.disk.usedBytes() + 2_000);
         cluster.load(1_500 * MS, 5 * MS, 100);
@@ -25,7 +25,7 @@ class DiskFaultsTest {
 
     @Test
     void nothingIsAppliedOnTheStrengthOfAFailedSync() {
-        Cluster cluster = Cluster.running(1, 2, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(1, 2, SimulatedGroup.SMALL);
         Host host = cluster.leader();
         int applied = cluster.history().size();
         host.disk.failNextSync();
@@ -37,7 +37,7 @@ class DiskFaultsTest {
 
     @Test
     void aLoneMemberLosesNothingWhereverThePowerFails() {
-        Cluster cluster = Cluster.running(1, 3, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(1, 3, SimulatedGroup.SMALL);
         Host host = cluster.leader();
         for (int crash = 0; crash < 300; crash++) {
             cluster.run(250 * MS);
@@ -53,7 +53,7 @@ class DiskFaultsTest {
     void aFlippedBitStopsOrHealsThatNodeAndNeverReachesTheMachine() {
         int stopped = 0;
         for (int seed = 0; seed < 100; seed++) {
-            Cluster cluster = Cluster.running(3, seed, Cluster.SMALL);
+            SimulatedGroup cluster = SimulatedGroup.running(3, seed, SimulatedGroup.SMALL);
             cluster.load(cluster.random.nextLong(200 * MS), MS, 100);
             Host host = cluster.followers().get(0);
             host.kill();
@@ -72,8 +72,8 @@ class DiskFaultsTest {
 
     @Test
     void theDiskLevelsOffBesideAnIdleGroupAndAStoppedOne() {
-        Cluster cluster = new Cluster(3, 4, Cluster.SMALL);
-        List.of("idle", "stopped").forEach(group -> cluster.histories.put(group, new History()));
+        SimulatedGroup cluster = new SimulatedGroup(3, 4, SimulatedGroup.SMALL);
+        List.of("idle", "stopped").forEach(group -> cluster.histories.put(group, new AppliedHistory()));
         cluster.hosts.forEach(Host::start);
         cluster.settle();
         cluster.hosts.forEach(host -> host.member("stopped").stop());
@@ -87,20 +87,20 @@ class DiskFaultsTest {
 
     @Test
     void aRemovedGroupLeavesTheDiskAndAStoppedOneCanStartAgain() {
-        Cluster cluster = new Cluster(1, 5, Cluster.SMALL);
-        cluster.histories.put("gone", new History());
+        SimulatedGroup cluster = new SimulatedGroup(1, 5, SimulatedGroup.SMALL);
+        cluster.histories.put("gone", new AppliedHistory());
         Host host = cluster.hosts.get(0);
         host.start();
         cluster.settle();
         cluster.load(200 * MS, MS, 200);
         host.member().stop();
-        host.startGroup(Cluster.GROUP);
+        host.startGroup(SimulatedGroup.GROUP);
         cluster.settle();
-        assertThat(host.node().groupsOnDisk()).containsExactly(Cluster.GROUP, "gone");
+        assertThat(host.node().groupsOnDisk()).containsExactly(SimulatedGroup.GROUP, "gone");
         host.member("gone").remove();
         cluster.histories.remove("gone");
         cluster.run(10 * MS);
         host.restart();
-        assertThat(host.node().groupsOnDisk()).containsExactly(Cluster.GROUP);
+        assertThat(host.node().groupsOnDisk()).containsExactly(SimulatedGroup.GROUP);
     }
 }

@@ -1,8 +1,8 @@
 package org.rouse.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.rouse.replication.Cluster.GROUP;
-import static org.rouse.replication.Cluster.MS;
+import static org.rouse.replication.SimulatedGroup.GROUP;
+import static org.rouse.replication.SimulatedGroup.MS;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,7 +15,7 @@ import org.rouse.replication.proto.Members;
 class FeedTest {
     @Test
     void oneSlowDiskOrLinkDoesNotSlowTheGroupEvenIfTheDiskIsTheLeaders() {
-        Cluster cluster = Cluster.running(5, 1, Sizes.DEFAULT);
+        SimulatedGroup cluster = SimulatedGroup.running(5, 1, Sizes.DEFAULT);
         cluster.leader().disk.setSyncUs(450 * MS);
         cluster.extraDelayUs.put(cluster.followers().get(0).name, 200 * MS);
         for (int entry = 0; entry < 500; entry++) {
@@ -25,7 +25,7 @@ class FeedTest {
 
     @Test
     void anEntryDoesNotWaitForTheAnswerToTheOneBefore() {
-        Cluster cluster = Cluster.running(3, 2, Sizes.DEFAULT);
+        SimulatedGroup cluster = SimulatedGroup.running(3, 2, Sizes.DEFAULT);
         cluster.hosts.forEach(host -> cluster.extraDelayUs.put(host.name, 10 * MS));
         int before = cluster.history().size();
         cluster.load(5 * MS, MS, 50);
@@ -35,7 +35,7 @@ class FeedTest {
 
     @Test
     void anEntryCostsTwoMessagesForEachFollowerAndAnIdleGroupTwentyASecond() {
-        Cluster cluster = Cluster.running(3, 3, Sizes.DEFAULT);
+        SimulatedGroup cluster = SimulatedGroup.running(3, 3, Sizes.DEFAULT);
         long before = cluster.messages;
         cluster.load(1_000 * MS, 5 * MS, 50);
         assertThat(cluster.messages - before).isLessThanOrEqualTo(2 * 2 * 200 + 4);
@@ -46,7 +46,7 @@ class FeedTest {
 
     @Test
     void aBurstIsNeverRefused() {
-        Cluster cluster = Cluster.running(3, 4, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(3, 4, SimulatedGroup.SMALL);
         int expected = cluster.history().size() + 5_000;
         for (int entry = 0; entry < 5_000; entry++) {
             cluster.propose(GROUP, 20);
@@ -57,7 +57,7 @@ class FeedTest {
 
     @Test
     void largeEntriesAndSnapshotsTravelInSmallMessages() {
-        Cluster cluster = new Cluster(3, 5, Sizes.DEFAULT);
+        SimulatedGroup cluster = new SimulatedGroup(3, 5, Sizes.DEFAULT);
         cluster.snapshotBytes = 5 << 20;
         cluster.hosts.forEach(Host::start);
         cluster.settle();
@@ -74,7 +74,7 @@ class FeedTest {
 
     @Test
     void aLogThatShrankIsRepairedByTheSameLeaderInAFewRoundTrips() {
-        Cluster cluster = Cluster.running(3, 6, Sizes.DEFAULT);
+        SimulatedGroup cluster = SimulatedGroup.running(3, 6, Sizes.DEFAULT);
         Host follower = cluster.followers().get(0);
         SimulatedDisk old = follower.disk.copy();
         cluster.load(1_000 * MS, 200, 50);
@@ -93,7 +93,7 @@ class FeedTest {
 
     @Test
     void badMessagesChangeNothing() {
-        Cluster cluster = Cluster.running(3, 7, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(3, 7, SimulatedGroup.SMALL);
         Host target = cluster.leader();
         Append noVoters = Append.newBuilder()
                 .addEntries(Entry.newBuilder().setMembers(Members.getDefaultInstance()))
@@ -116,7 +116,7 @@ class FeedTest {
         assertThat(target.member().term()).isEqualTo(1);
     }
 
-    private static long commitOne(Cluster cluster) {
+    private static long commitOne(SimulatedGroup cluster) {
         int before = cluster.history().size();
         cluster.propose(GROUP, 100);
         return cluster.await("a commit", 1_000 * MS, () -> cluster.history().size() > before);

@@ -19,11 +19,11 @@ final class Host {
     final List<String> fatals = new ArrayList<>();
     SimulatedDisk disk;
     long wallSkewUs;
-    private final Cluster cluster;
+    private final SimulatedGroup cluster;
     private @Nullable Life life;
     private boolean busy;
 
-    Host(String name, Cluster cluster) {
+    Host(String name, SimulatedGroup cluster) {
         this.name = name;
         this.cluster = cluster;
         disk = new SimulatedDisk(cluster.clock, cluster.random);
@@ -38,7 +38,7 @@ final class Host {
     }
 
     Member member() {
-        return member(Cluster.GROUP);
+        return member(SimulatedGroup.GROUP);
     }
 
     Member member(String group) {
@@ -46,7 +46,7 @@ final class Host {
     }
 
     CheckingMachine machine() {
-        return Objects.requireNonNull(machines.get(Cluster.GROUP));
+        return Objects.requireNonNull(machines.get(SimulatedGroup.GROUP));
     }
 
     ReplicaNode node() {

@@ -1,7 +1,7 @@
 package org.rouse.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.rouse.replication.Cluster.MS;
+import static org.rouse.replication.SimulatedGroup.MS;
 
 import java.util.Arrays;
 import java.util.List;
@@ -16,7 +16,7 @@ class LeadershipTest {
     void aLostLeaderIsReplacedPromptly(int members, String fault) {
         long[] tookUs = new long[Integer.getInteger("failovers", 60)];
         for (int seed = 0; seed < tookUs.length; seed++) {
-            Cluster cluster = Cluster.running(members, seed, Cluster.SMALL);
+            SimulatedGroup cluster = SimulatedGroup.running(members, seed, SimulatedGroup.SMALL);
             cluster.load(cluster.random.nextLong(100 * MS), 2 * MS, 50);
             Host old = cluster.leader();
             switch (fault) {
@@ -43,7 +43,7 @@ class LeadershipTest {
 
     @Test
     void aLeaderThatHearsNobodyStepsDownWithinASecond() {
-        Cluster cluster = Cluster.running(5, 1, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(5, 1, SimulatedGroup.SMALL);
         Host deaf = cluster.leader();
         cluster.hosts.forEach(other -> cluster.cut(other, deaf));
         cluster.run(1_000 * MS);
@@ -54,7 +54,7 @@ class LeadershipTest {
 
     @Test
     void longTasksOnAnyMembersCauseNoElection() {
-        Cluster cluster = Cluster.running(3, 1, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(3, 1, SimulatedGroup.SMALL);
         Host leader = cluster.leader();
         long term = leader.member().term();
         for (List<Host> busy : List.of(List.of(leader), cluster.followers(), cluster.hosts)) {
@@ -68,14 +68,14 @@ class LeadershipTest {
 
     @Test
     void aLeaderWhoseLoopHangsIsReplaced() {
-        Cluster cluster = Cluster.running(3, 1, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(3, 1, SimulatedGroup.SMALL);
         cluster.leader().holdUp();
         cluster.await("another leader", 6_000 * MS, () -> cluster.findLeader().isPresent());
     }
 
     @Test
     void shortPausesClockJumpsSnapshotsAndACutOffFollowerCauseNoElection() {
-        Cluster cluster = Cluster.running(5, 2, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(5, 2, SimulatedGroup.SMALL);
         long term = cluster.leader().member().term();
         cluster.isolate(cluster.followers().get(0));
         for (int round = 0; round < 100; round++) {
@@ -93,7 +93,7 @@ class LeadershipTest {
 
     @Test
     void theNewestLogWinsEvenIfItsTermIsBehind() {
-        Cluster cluster = Cluster.running(3, 3, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(3, 3, SimulatedGroup.SMALL);
         Host leader = cluster.leader();
         Host newest = cluster.followers().get(0);
         Host stale = cluster.followers().get(1);
@@ -111,7 +111,7 @@ class LeadershipTest {
 
     @Test
     void aGroupWhoseDisksAreAllSlowStillElectsALeader() {
-        Cluster cluster = Cluster.running(5, 4, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(5, 4, SimulatedGroup.SMALL);
         cluster.hosts.forEach(host -> host.disk.setSyncUs(450 * MS));
         cluster.leader().kill();
         cluster.settle();
@@ -122,7 +122,7 @@ class LeadershipTest {
 
     @Test
     void leadershipIsHandedOverUnderLoadInMilliseconds() {
-        Cluster cluster = Cluster.running(5, 5, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(5, 5, SimulatedGroup.SMALL);
         Host next = cluster.followers().get(2);
         cluster.load(20 * MS, 200, 50);
         cluster.leader().member().transferLeadership(next.name);
@@ -132,7 +132,7 @@ class LeadershipTest {
 
     @Test
     void aLeaderThatReadsNoAcknowledgementsCanStillAbdicateAndLosesNoEntry() {
-        Cluster cluster = Cluster.running(5, 5, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(5, 5, SimulatedGroup.SMALL);
         Host deaf = cluster.leader();
         Host next = cluster.followers().get(2);
         int applied = cluster.history().size();
@@ -146,7 +146,7 @@ class LeadershipTest {
 
     @Test
     void aProposalForAnEarlierTermIsIgnored() {
-        Cluster cluster = Cluster.running(3, 6, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(3, 6, SimulatedGroup.SMALL);
         int applied = cluster.history().size();
         Member leader = cluster.leader().member();
         leader.propose(leader.term() - 1, new byte[16]);
@@ -156,7 +156,7 @@ class LeadershipTest {
 
     @Test
     void aGroupMovesToOtherMembersAndBack() {
-        Cluster cluster = Cluster.running(3, 7, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(3, 7, SimulatedGroup.SMALL);
         List<Host> added = List.of(cluster.addHost(), cluster.addHost(), cluster.addHost());
         added.forEach(Host::start);
         move(cluster, added.stream().map(host -> host.name).toList());
@@ -172,7 +172,7 @@ class LeadershipTest {
 
     @Test
     void fourVotersCommitNothingOnTwoDisks() {
-        Cluster cluster = Cluster.running(3, 8, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(3, 8, SimulatedGroup.SMALL);
         cluster.addHost().start();
         move(cluster, cluster.hosts.stream().map(host -> host.name).toList());
         cluster.followers().subList(0, 2).forEach(Host::kill);
@@ -183,7 +183,7 @@ class LeadershipTest {
 
     @Test
     void aFenceNeverFallsAndOutlivesSnapshotsAndRestarts() {
-        Cluster cluster = Cluster.running(3, 9, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(3, 9, SimulatedGroup.SMALL);
         cluster.leader().member().raiseFence(7);
         cluster.leader().member().raiseFence(5);
         cluster.load(3_000 * MS, MS, 200);
@@ -195,7 +195,7 @@ class LeadershipTest {
 
     @Test
     void aNewcomerThatIsDownNeverBecomesAVoter() {
-        Cluster cluster = Cluster.running(1, 9, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(1, 9, SimulatedGroup.SMALL);
         cluster.leader().member().changeMembers(List.of("coordinator-1", "coordinator-2"));
         cluster.run(2_000 * MS);
         cluster.settle();
@@ -205,7 +205,7 @@ class LeadershipTest {
     @Test
     void aRecoveryEndsSoonThoughThreeMessagesInTenAreLost() {
         for (int seed = 0; seed < 60; seed++) {
-            Cluster cluster = Cluster.running(3, seed, Cluster.SMALL);
+            SimulatedGroup cluster = SimulatedGroup.running(3, seed, SimulatedGroup.SMALL);
             cluster.hosts.forEach(Host::kill);
             cluster.loss = 0.3;
             cluster.hosts.forEach(Host::start);
@@ -217,7 +217,7 @@ class LeadershipTest {
         }
     }
 
-    private static void move(Cluster cluster, List<String> voters) {
+    private static void move(SimulatedGroup cluster, List<String> voters) {
         for (int round = 0; round < 30; round++) {
             cluster.findLeader().ifPresent(leader -> leader.member().changeMembers(voters));
             cluster.load(100 * MS, 2 * MS, 50);

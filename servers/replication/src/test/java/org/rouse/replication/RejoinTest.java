@@ -1,7 +1,7 @@
 package org.rouse.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.rouse.replication.Cluster.MS;
+import static org.rouse.replication.SimulatedGroup.MS;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,7 +14,7 @@ class RejoinTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 5})
     void aNewGroupStartsQuicklyUnderItsFirstFounder(int members) {
-        Cluster cluster = new Cluster(members, 1, Cluster.SMALL);
+        SimulatedGroup cluster = new SimulatedGroup(members, 1, SimulatedGroup.SMALL);
         cluster.hosts.forEach(Host::start);
         cluster.await("a leader", 400 * MS, () -> cluster.findLeader().isPresent());
         assertThat(cluster.leader().name).isEqualTo("coordinator-1");
@@ -23,7 +23,7 @@ class RejoinTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 5})
     void whenAllLosePowerTheyGoOnByThemselves(int members) {
-        Cluster cluster = Cluster.running(members, 2, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(members, 2, SimulatedGroup.SMALL);
         cluster.load(500 * MS, MS, 50);
         int applied = cluster.history().size();
         cluster.hosts.forEach(Host::restart);
@@ -34,7 +34,7 @@ class RejoinTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aMemberThatForgotDoesNotHelpAPausedDeposedLeader(boolean wiped) {
-        Cluster cluster = Cluster.running(3, 3, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(3, 3, SimulatedGroup.SMALL);
         Host deposed = cluster.leader();
         List<Host> others = cluster.followers();
         Host forgetful = others.get(0);
@@ -65,7 +65,7 @@ class RejoinTest {
 
     @Test
     void aWipedMemberAndALaggardDoNotElectEachOther() {
-        Cluster cluster = Cluster.running(3, 4, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(3, 4, SimulatedGroup.SMALL);
         Host leader = cluster.leader();
         Host laggard = cluster.followers().get(0);
         Host wiped = cluster.followers().get(1);
@@ -85,7 +85,7 @@ class RejoinTest {
 
     @Test
     void threeOfFiveWaitAndSayWhyAndFourGoOn() {
-        Cluster cluster = Cluster.running(5, 5, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(5, 5, SimulatedGroup.SMALL);
         cluster.load(100 * MS, MS, 50);
         cluster.hosts.forEach(Host::kill);
         cluster.hosts.get(1).wipe();
@@ -102,7 +102,7 @@ class RejoinTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void wipedFoundersDoNotFoundAgainWhileOneMemberRemembers(int members) {
-        Cluster cluster = Cluster.running(members, 6, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(members, 6, SimulatedGroup.SMALL);
         cluster.load(500 * MS, MS, 50);
         Host survivor = cluster.hosts.get(members - 1);
         cluster.extraDelayUs.put(survivor.name, 20 * MS);
@@ -114,7 +114,7 @@ class RejoinTest {
 
     @Test
     void aWipedLoneFounderDoesNotFoundAgainAGroupThatHasGrown() {
-        Cluster cluster = Cluster.running(1, 7, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(1, 7, SimulatedGroup.SMALL);
         Host founder = cluster.leader();
         cluster.addHost().start();
         cluster.addHost().start();
@@ -129,7 +129,7 @@ class RejoinTest {
 
     @Test
     void anOverrideGoesOnAloneAndOutranksTheMembersThatReturn() {
-        Cluster cluster = Cluster.running(3, 8, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(3, 8, SimulatedGroup.SMALL);
         cluster.load(500 * MS, MS, 50);
         cluster.settle();
         Host survivor = cluster.followers().get(0);
@@ -154,7 +154,7 @@ class RejoinTest {
 
     @Test
     void fourOfFiveRecoverThoughTheFifthHasANewerLogAndReachesTooFew() {
-        Cluster cluster = Cluster.running(5, 1, Cluster.SMALL);
+        SimulatedGroup cluster = SimulatedGroup.running(5, 1, SimulatedGroup.SMALL);
         Host newest = cluster.leader();
         List<Host> others = cluster.followers();
         others.subList(0, 3).forEach(other -> cluster.cut(newest, other));

@@ -1,7 +1,7 @@
 package org.rouse.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.rouse.replication.Cluster.MS;
+import static org.rouse.replication.SimulatedGroup.MS;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -27,7 +27,7 @@ class ScriptedPeersTest {
     private static final int TERM = 5;
     private static final int COMMAND_INDEX = 3;
 
-    private final Cluster cluster = new Cluster(3, 1, Cluster.SMALL);
+    private final SimulatedGroup cluster = new SimulatedGroup(3, 1, SimulatedGroup.SMALL);
     private final Host host = cluster.hosts.get(0);
     private final List<Envelope> sent = new ArrayList<>();
 
@@ -161,7 +161,7 @@ class ScriptedPeersTest {
     }
 
     private void say(String from, Envelope.Builder message) {
-        host.deliver(from, "raft/" + Cluster.GROUP, message.build().toByteArray());
+        host.deliver(from, "raft/" + SimulatedGroup.GROUP, message.build().toByteArray());
         cluster.run(5 * MS);
     }
 

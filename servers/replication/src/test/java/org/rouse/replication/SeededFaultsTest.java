@@ -1,7 +1,7 @@
 package org.rouse.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.rouse.replication.Cluster.MS;
+import static org.rouse.replication.SimulatedGroup.MS;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,8 +29,8 @@ class SeededFaultsTest {
 
     @Test
     void oneSeedGivesOneRun() {
-        Cluster once = new Run(7).play();
-        Cluster again = new Run(7).play();
+        SimulatedGroup once = new Run(7).play();
+        SimulatedGroup again = new Run(7).play();
         assertThat(again.messages).isEqualTo(once.messages);
         assertThat(again.history().digest()).isEqualTo(once.history().digest());
         assertThat(again.history().leaders).isEqualTo(once.history().leaders);
@@ -47,15 +47,15 @@ class SeededFaultsTest {
 
     /** Three storms. In each, one host's disk may be wiped or rolled back any number of times. */
     private static final class Run {
-        private final Cluster cluster;
+        private final SimulatedGroup cluster;
         private final SplittableRandom random;
         private final boolean changesMembers;
         private List<String> wanted;
 
         Run(long seed) {
-            cluster = new Cluster(seed % 2 == 0 ? 3 : 5, seed, Cluster.SMALL);
+            cluster = new SimulatedGroup(seed % 2 == 0 ? 3 : 5, seed, SimulatedGroup.SMALL);
             random = cluster.random;
-            cluster.histories.put("b02", new History());
+            cluster.histories.put("b02", new AppliedHistory());
             wanted = cluster.founders;
             changesMembers = random.nextInt(3) == 0;
             if (changesMembers) {
@@ -64,7 +64,7 @@ class SeededFaultsTest {
             }
         }
 
-        Cluster play() {
+        SimulatedGroup play() {
             cluster.hosts.forEach(Host::start);
             for (int storm = 0; storm < 3; storm++) {
                 storm(anyHost());
@@ -115,7 +115,8 @@ class SeededFaultsTest {
 
         private void load(long spanUs) {
             for (long endUs = cluster.clock.nowUs() + spanUs; cluster.clock.nowUs() < endUs; ) {
-                cluster.propose(random.nextInt(8) == 0 ? "b02" : Cluster.GROUP, random.nextInt(20) == 0 ? 3_000 : 40);
+                cluster.propose(
+                        random.nextInt(8) == 0 ? "b02" : SimulatedGroup.GROUP, random.nextInt(20) == 0 ? 3_000 : 40);
                 cluster.findLeader().ifPresent(leader -> leader.member().changeMembers(wanted));
                 cluster.run(random.nextLong(random.nextBoolean() ? MS : 10 * MS));
             }

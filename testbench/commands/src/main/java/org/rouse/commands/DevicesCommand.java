@@ -29,7 +29,7 @@ import org.rouse.node.GatewayShell;
 import org.rouse.node.Threads;
 import org.rouse.record.DeviceLine;
 import org.rouse.scenario.Scenario;
-import org.rouse.site.Gateway;
+import org.rouse.site.SiteGateway;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -134,7 +134,7 @@ public final class DevicesCommand implements Callable<Integer> {
             return DevicesShell.attachDevice(settings, device, address, threads);
         }
         List<String> hosted = cells.isEmpty()
-                ? scenario.site().gateways().stream().map(Gateway::name).toList()
+                ? scenario.site().gateways().stream().map(SiteGateway::name).toList()
                 : cells.stream().distinct().toList();
         Set<String> absent = new HashSet<>(elsewhere);
         scenario.site().devices().stream()

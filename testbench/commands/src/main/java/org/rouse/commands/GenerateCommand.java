@@ -17,7 +17,7 @@ import org.rouse.scenario.generation.Recipe;
 import org.rouse.scenario.generation.RoughRecipe;
 import org.rouse.scenario.generation.RoughWorkload;
 import org.rouse.scenario.generation.Workload;
-import org.rouse.site.Durations;
+import org.rouse.site.WrittenDurations;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -154,8 +154,8 @@ public final class GenerateCommand implements Callable<Integer> {
 
     private Settings.Radio radio() {
         return new Settings.Radio(
-                Durations.ofOption(burst),
-                wakeCall == null ? Settings.Radio.DEFAULT.wakeCall() : Durations.ofOption(wakeCall),
+                WrittenDurations.ofOption(burst),
+                wakeCall == null ? Settings.Radio.DEFAULT.wakeCall() : WrittenDurations.ofOption(wakeCall),
                 0,
                 0,
                 access,

@@ -8,7 +8,7 @@ import org.rouse.cli.nodes.ProtocolOption;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.launch.hosts.Hosts;
-import org.rouse.launch.hosts.Share;
+import org.rouse.launch.hosts.MachineShare;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -56,7 +56,7 @@ public final class HostCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Hosts all = Hosts.read(hosts);
-        new Share(scenario, all, all.named(machine), credentials, data, out, !unsyncedFlash)
+        new MachineShare(scenario, all, all.named(machine), credentials, data, out, !unsyncedFlash)
                 .play(protocol.protocol(), output::progress);
         output.result(Map.of("record", out.toString()), () -> "This machine's part of the record is in " + out + ".");
         return Exit.FINE;

@@ -10,7 +10,7 @@ import org.rouse.device.Provisioning;
 import org.rouse.device.Reading;
 import org.rouse.scenario.Link;
 import org.rouse.scenario.Scenario;
-import org.rouse.site.Device;
+import org.rouse.site.SiteDevice;
 import org.rouse.wire.CellSecret;
 import org.rouse.wire.HardwareId;
 
@@ -20,7 +20,7 @@ public record DeviceSetup(Provisioning provisioning, Link link, List<Reading> fi
     public static Map<String, List<DeviceSetup>> byCell(Scenario scenario, Function<String, CellSecret> secrets) {
         Map<String, List<DeviceSetup>> cells = new LinkedHashMap<>();
         scenario.site().gateways().forEach(gateway -> cells.put(gateway.name(), new ArrayList<>()));
-        for (Device device : scenario.site().devices()) {
+        for (SiteDevice device : scenario.site().devices()) {
             cells.computeIfAbsent(device.cell(), cell -> new ArrayList<>())
                     .add(of(device, scenario.link(device.name()), secrets.apply(device.cell())));
         }
@@ -28,12 +28,12 @@ public record DeviceSetup(Provisioning provisioning, Link link, List<Reading> fi
     }
 
     /** Does an installer's job. */
-    public static DeviceSetup of(Device device, Link link, CellSecret secret) {
+    public static DeviceSetup of(SiteDevice device, Link link, CellSecret secret) {
         return of(device, 1, link, secret);
     }
 
     /** The same for a later unit, which replaces the device's first. */
-    public static DeviceSetup of(Device device, int unit, Link link, CellSecret secret) {
+    public static DeviceSetup of(SiteDevice device, int unit, Link link, CellSecret secret) {
         List<Point> points = new ArrayList<>();
         List<Reading> firstSamples = new ArrayList<>();
         for (org.rouse.site.Point point : device.points()) {

@@ -4,7 +4,7 @@ import java.util.List;
 import org.rouse.device.Board;
 import org.rouse.device.Firmware;
 import org.rouse.device.Provisioning;
-import org.rouse.device.firmware.Participant;
+import org.rouse.device.firmware.VotingFirmware;
 import org.rouse.device.flash.FlashImage;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
@@ -15,7 +15,7 @@ public interface FirmwareImage {
     FirmwareImage ROUSE = new FirmwareImage() {
         @Override
         public Firmware load(Board board) {
-            return new Participant(board);
+            return new VotingFirmware(board);
         }
 
         @Override

@@ -3,7 +3,7 @@ package org.rouse.hardware;
 /** A data channel on which all radios stand in one queue, so that nothing collides. */
 final class QueuedChannel implements DataChannel {
     private final Agenda agenda;
-    private final Channel queue = new Channel();
+    private final SerialChannel queue = new SerialChannel();
 
     QueuedChannel(Agenda agenda) {
         this.agenda = agenda;
@@ -26,7 +26,7 @@ final class QueuedChannel implements DataChannel {
 
     private void transmit(long airtimeUs, long patienceUs, Hop hop) {
         long waitUs = queue.book(agenda.nowUs(), airtimeUs, patienceUs);
-        if (waitUs == Channel.TOO_LONG) {
+        if (waitUs == SerialChannel.TOO_LONG) {
             agenda.after(patienceUs, hop::dropped);
         } else {
             agenda.after(waitUs + airtimeUs, () -> hop.over(waitUs, false));

@@ -28,11 +28,11 @@ public final class SimulatedCell {
     private final String name;
     private final Recorder recorder;
     private final Agenda agenda;
-    private final Air air;
+    private final SimulatedAir air;
     private final FrameFormat format;
     private final DeviceRack devices;
     private final List<Port> ports = new ArrayList<>();
-    private final Map<Long, Air.Place> vacancies = new HashMap<>();
+    private final Map<Long, SimulatedAir.Place> vacancies = new HashMap<>();
     private final Map<Long, Link> linksByName = new HashMap<>();
     private final Set<Long> units = new HashSet<>();
     private BiConsumer<Frame, List<Long>> overhearer = (frame, hardwareIds) -> {};
@@ -59,11 +59,11 @@ public final class SimulatedCell {
         this.name = name;
         this.recorder = bench.recorder();
         this.agenda = new Agenda(loop);
-        this.air = new Air(agenda, radio, seed, bench.random(), this::deliver);
+        this.air = new SimulatedAir(agenda, radio, seed, bench.random(), this::deliver);
         this.format = FrameFormat.of(radio);
         this.devices = new DeviceRack(agenda, format, bench);
         for (DeviceSetup setup : setups) {
-            Air.Place place = air.addPlace(setup.provisioning().hardwareId(), setup.link());
+            SimulatedAir.Place place = air.addPlace(setup.provisioning().hardwareId(), setup.link());
             units.add(setup.provisioning().hardwareId());
             linksByName.put(HardwareId.of(setup.provisioning().name()), setup.link());
             if (runsElsewhere.test(setup.provisioning().name())) {
@@ -89,7 +89,7 @@ public final class SimulatedCell {
     /** Puts up a new unit of a device, with its power on. The old one runs on, but stimuli and faults go to the new. */
     public void replace(DeviceSetup setup) {
         units.add(setup.provisioning().hardwareId());
-        Air.Place place = air.addPlace(setup.provisioning().hardwareId(), setup.link());
+        SimulatedAir.Place place = air.addPlace(setup.provisioning().hardwareId(), setup.link());
         place.occupy(devices.installPowered(setup, place));
     }
 
@@ -109,7 +109,7 @@ public final class SimulatedCell {
         if (link != null && units.size() < linksByName.size() + MOST_NEW_UNITS && units.add(hardwareId)) {
             vacancies.put(hardwareId, air.addPlace(hardwareId, link));
         }
-        Air.Place place = vacancies.get(hardwareId);
+        SimulatedAir.Place place = vacancies.get(hardwareId);
         if (place == null) {
             return Optional.empty();
         }

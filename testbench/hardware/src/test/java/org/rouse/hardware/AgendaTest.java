@@ -1,7 +1,7 @@
 package org.rouse.hardware;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.rouse.hardware.Rig.SECOND_US;
+import static org.rouse.hardware.ProbedCell.SECOND_US;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -3,9 +3,9 @@ package org.rouse.hardware;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
-import static org.rouse.hardware.Rig.SECOND_US;
-import static org.rouse.hardware.Rig.frame;
-import static org.rouse.hardware.Rig.stimulus;
+import static org.rouse.hardware.ProbedCell.SECOND_US;
+import static org.rouse.hardware.ProbedCell.frame;
+import static org.rouse.hardware.ProbedCell.stimulus;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,18 +29,18 @@ import org.rouse.wire.WakeAddress;
 class BoardTest {
     private static final Link NEAR = new Link(1, 0);
 
-    private static Rig withPeriod(long periodUs, int devices) {
-        return new Rig(
+    private static ProbedCell withPeriod(long periodUs, int devices) {
+        return new ProbedCell(
                 1,
                 Settings.Radio.DEFAULT,
                 IntStream.range(0, devices)
-                        .mapToObj(index -> Rig.setup(index, NEAR, periodUs, true))
+                        .mapToObj(index -> ProbedCell.setup(index, NEAR, periodUs, true))
                         .toList());
     }
 
     @Test
     void windowsAreOnePercentOfThePeriodAtPhasesOfTheirOwnAndCostNothingExtra() {
-        Rig rig = withPeriod(10 * SECOND_US, 20);
+        ProbedCell rig = withPeriod(10 * SECOND_US, 20);
         IntStream.range(0, 20).forEach(index -> rig.tell(index, board -> board.watchWindows(true)));
         rig.clock.advance(10_000 * SECOND_US);
         rig.cell.devices().finish();
@@ -64,7 +64,7 @@ class BoardTest {
 
     @Test
     void aSleepingDeviceHearsOnlyTheFramesThatFitInsideAWindow() {
-        Rig rig = withPeriod(SECOND_US, 1);
+        ProbedCell rig = withPeriod(SECOND_US, 1);
         for (int i = 0; i < 300_000; i++) {
             rig.send(23, 0);
             rig.clock.advance(3_001);
@@ -74,7 +74,7 @@ class BoardTest {
 
     @Test
     void anHourOfListeningSpendsFortyTwoDaysOfAllowanceLessItsWindows() {
-        Rig rig = withPeriod(10 * SECOND_US, 1);
+        ProbedCell rig = withPeriod(10 * SECOND_US, 1);
         rig.tell(0, Board::listen);
         rig.clock.advance(3_600 * SECOND_US);
         rig.cell.devices().finish();
@@ -89,7 +89,7 @@ class BoardTest {
 
     @Test
     void wakingWritingSendingAndListeningAreAllChargedOnce() {
-        Rig rig = new Rig(new Link(3, 0));
+        ProbedCell rig = new ProbedCell(new Link(3, 0));
         rig.probe(0).onCall = board -> {
             board.writeFlash(0, new byte[33]);
             board.writeFlash(64, new byte[96]);
@@ -108,7 +108,7 @@ class BoardTest {
 
     @Test
     void aTimerTakes2MsToWakeASleeperAndNoneIfItIsAwake() {
-        Rig rig = new Rig(NEAR, NEAR);
+        ProbedCell rig = new ProbedCell(NEAR, NEAR);
         long asleepUs = rig.tell(0, board -> {
             board.setTimer(0, board.uptimeUs() + 5_000);
             board.setTimer(0, board.uptimeUs() + 10_000);
@@ -132,7 +132,8 @@ class BoardTest {
         Arrays.fill(ones, (byte) 1);
         Set<String> secondChunks = new HashSet<>();
         for (long seed = 0; seed < 40; seed++) {
-            Rig rig = new Rig(seed, Settings.Radio.DEFAULT, List.of(Rig.setup(0, NEAR, Rig.RARELY_US, true)));
+            ProbedCell rig = new ProbedCell(
+                    seed, Settings.Radio.DEFAULT, List.of(ProbedCell.setup(0, NEAR, ProbedCell.RARELY_US, true)));
             Probe before = rig.probe(0);
             rig.tell(0, board -> {
                 board.writeFlash(500, ones);
@@ -152,10 +153,10 @@ class BoardTest {
 
     @Test
     void outputsSurviveAWipeAndFlashOnlyAPowerCut() {
-        Rig rig = new Rig(NEAR);
+        ProbedCell rig = new ProbedCell(NEAR);
         rig.tell(0, board -> {
             board.writeFlash(0, new byte[] {5});
-            board.drive(Rig.ACTUATOR, Value.of(80));
+            board.drive(ProbedCell.ACTUATOR, Value.of(80));
         });
         rig.clock.advance(SECOND_US);
         restart(rig, Fault.Action.KILL);
@@ -163,7 +164,7 @@ class BoardTest {
         assertThat(rig.probe(0).board.uptimeUs()).isLessThan(3_000);
 
         restart(rig, Fault.Action.WIPE);
-        assertThat(rig.probe(0).board.position(Rig.ACTUATOR)).contains(Value.of(80));
+        assertThat(rig.probe(0).board.position(ProbedCell.ACTUATOR)).contains(Value.of(80));
         rig.cell.devices().finish();
         assertThat(rig.lines(RecordLine.Bag.class).get(0).tuples())
                 .containsExactly(Tuple.point("first byte", Value.of(0)));
@@ -171,7 +172,7 @@ class BoardTest {
 
     @Test
     void withoutPowerAnEventIsLostAndASensorsChangeIsSeenAtBoot() {
-        Rig rig = new Rig(NEAR);
+        ProbedCell rig = new ProbedCell(NEAR);
         rig.cell.devices().fault("d0", Fault.Action.KILL, true);
         rig.cell
                 .devices()
@@ -183,14 +184,15 @@ class BoardTest {
         rig.clock.advance(SECOND_US);
 
         assertThat(rig.probe(0).readings).isEmpty();
-        assertThat(rig.probe(0).board.sense(Rig.SENSOR).orElseThrow().value()).isEqualTo(Value.of(900));
+        assertThat(rig.probe(0).board.sense(ProbedCell.SENSOR).orElseThrow().value())
+                .isEqualTo(Value.of(900));
         assertThat(rig.lines(DeviceLine.class).stream().map(line -> line.event() + " " + line.row()))
                 .containsExactly("BOOT 0", "SAMPLE 0", "OFF 0", "BOOT 0", "SAMPLE 2");
     }
 
     @Test
     void aSampleHeldOverAPowerCutIsPublishedWithItsRowAndOnlyOnce() {
-        Rig rig = new Rig(NEAR);
+        ProbedCell rig = new ProbedCell(NEAR);
         rig.probe(0).onSample =
                 board -> board.log().numbered(rig.probe(0).readings.get(0), -77);
         rig.cell.devices().stimulate(stimulus(41, 0, "d0", "ppm", 900));
@@ -199,7 +201,7 @@ class BoardTest {
             restart(rig, Fault.Action.KILL);
             rig.tell(0, board -> {
                 board.log().batch(3, true);
-                board.log().publish(Rig.SENSOR, Value.of(900), -77);
+                board.log().publish(ProbedCell.SENSOR, Value.of(900), -77);
             });
         }
         assertThat(events(rig, DeviceLine.Event.PUBLISH))
@@ -209,19 +211,19 @@ class BoardTest {
 
     @Test
     void anUnclaimedMoveIsRecordedAndAClaimWithoutAMoveIsRefused() {
-        Rig rig = new Rig(NEAR);
-        rig.tell(0, board -> board.drive(Rig.ACTUATOR, Value.of(80)));
+        ProbedCell rig = new ProbedCell(NEAR);
+        rig.tell(0, board -> board.drive(ProbedCell.ACTUATOR, Value.of(80)));
         assertThat(events(rig, DeviceLine.Event.ACT))
                 .extracting(DeviceLine::number)
                 .containsExactly(0L);
 
-        assertThatThrownBy(() -> rig.tell(0, board -> board.log().act(5, Rig.ACTUATOR, Value.of(30), 1)))
+        assertThatThrownBy(() -> rig.tell(0, board -> board.log().act(5, ProbedCell.ACTUATOR, Value.of(30), 1)))
                 .hasMessageContaining("drove no output");
     }
 
     @Test
     void anOverrideMakesTheDeviceUnfitWhileItLasts() {
-        Rig rig = new Rig(NEAR);
+        ProbedCell rig = new ProbedCell(NEAR);
         rig.cell.devices().fault("d0", Fault.Action.OVERRIDE, true);
         rig.clock.advance(SECOND_US);
         assertThat(rig.probe(0).board.isFit()).isFalse();
@@ -231,13 +233,13 @@ class BoardTest {
         assertThat(rig.probe(0).fitnessChanges).isEqualTo(2);
     }
 
-    private static List<DeviceLine> events(Rig rig, DeviceLine.Event event) {
+    private static List<DeviceLine> events(ProbedCell rig, DeviceLine.Event event) {
         return rig.lines(DeviceLine.class).stream()
                 .filter(line -> line.event() == event)
                 .toList();
     }
 
-    private static void restart(Rig rig, Fault.Action action) {
+    private static void restart(ProbedCell rig, Fault.Action action) {
         rig.cell.devices().fault("d0", action, true);
         rig.cell.devices().fault("d0", action, false);
         rig.clock.advance(2_000);

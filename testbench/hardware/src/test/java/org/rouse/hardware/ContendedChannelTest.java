@@ -3,8 +3,8 @@ package org.rouse.hardware;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
-import static org.rouse.hardware.Rig.SECOND_US;
-import static org.rouse.hardware.Rig.frame;
+import static org.rouse.hardware.ProbedCell.SECOND_US;
+import static org.rouse.hardware.ProbedCell.frame;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +33,7 @@ class ContendedChannelTest {
 
     @Test
     void aLoneFrameWaitsZeroToSevenPeriodsThenChecksTurnsAndTakesItsAirtime() {
-        Rig rig = new Rig(CSMA, NEAR);
+        ProbedCell rig = new ProbedCell(CSMA, NEAR);
         Set<Long> backoffsUs = new TreeSet<>();
         for (int i = 0; i < 200; i++) {
             long startUs = rig.tell(0, board -> board.send(frame(14)));
@@ -45,7 +45,7 @@ class ContendedChannelTest {
 
     @Test
     void bothEndsAreToldThePayloadLimitAndHeldToIt() {
-        Rig rig = new Rig(CSMA, NEAR);
+        ProbedCell rig = new ProbedCell(CSMA, NEAR);
         assertThat(rig.radio.payloadLimitBytes()).isEqualTo(97);
         assertThat(rig.probe(0).board.payloadLimitBytes()).isEqualTo(97);
         assertThatThrownBy(() -> rig.send(98, 0)).hasMessageContaining("at most 97");
@@ -100,8 +100,8 @@ class ContendedChannelTest {
         int unlikeNextSeed = 0;
         for (int a = 0; a < 100; a++) {
             for (int b = 100; b < 200; b++) {
-                OnPath one = new OnPath(Rig.id(a / 2), a % 2);
-                OnPath other = new OnPath(Rig.id(b / 2), b % 2);
+                OnPath one = new OnPath(ProbedCell.id(a / 2), a % 2);
+                OnPath other = new OnPath(ProbedCell.id(b / 2), b % 2);
                 boolean sense = earshot.sense(one, other);
                 assertThat(new Earshot(7, 0.3).sense(other, one)).isEqualTo(sense);
                 hidden += sense ? 0 : 1;
@@ -126,7 +126,7 @@ class ContendedChannelTest {
 
     @Test
     void aFrameToManyGoesOnceOverEachHopOfTheFarthestPath() {
-        Rig rig = new Rig(CSMA, NEAR, new Link(3, 0), new Link(2, 0));
+        ProbedCell rig = new ProbedCell(CSMA, NEAR, new Link(3, 0), new Link(2, 0));
         IntStream.range(0, 3).forEach(device -> rig.tell(device, Board::listen));
         rig.send(14, 0, 1, 2);
         rig.clock.advance(SECOND_US);
@@ -143,7 +143,7 @@ class ContendedChannelTest {
 
     @Test
     void twoDevicesThatAnswerOneCallCollideOneTimeInEightAndAreNotTold() {
-        Rig rig = new Rig(CSMA, NEAR, NEAR);
+        ProbedCell rig = new ProbedCell(CSMA, NEAR, NEAR);
         answerCalls(rig, 2, 2_000);
 
         assertThat(rig.cell.use().collidedHops() / 2.0).isCloseTo(250, within(45.0));
@@ -153,7 +153,7 @@ class ContendedChannelTest {
 
     @Test
     void onlyAHopsOwnSenderLearnsThatItWasDropped() {
-        Rig rig = new Rig(
+        ProbedCell rig = new ProbedCell(
                 CSMA, IntStream.range(0, 30).mapToObj(i -> new Link(2, 0)).toArray(Link[]::new));
         answerCalls(rig, 30, 20);
 
@@ -167,7 +167,7 @@ class ContendedChannelTest {
                 .isEqualTo(600);
     }
 
-    private static void answerCalls(Rig rig, int devices, int calls) {
+    private static void answerCalls(ProbedCell rig, int devices, int calls) {
         IntStream.range(0, devices).forEach(i -> rig.probe(i).onCall = board -> board.send(frame(14)));
         for (int call = 0; call < calls; call++) {
             rig.radio.wake(0, List.of(WakeAddress.CELL));

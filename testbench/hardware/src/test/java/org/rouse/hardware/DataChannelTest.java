@@ -2,8 +2,8 @@ package org.rouse.hardware;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
-import static org.rouse.hardware.Rig.SECOND_US;
-import static org.rouse.hardware.Rig.frame;
+import static org.rouse.hardware.ProbedCell.SECOND_US;
+import static org.rouse.hardware.ProbedCell.frame;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ class DataChannelTest {
 
     @Test
     void aFrameTakesItsAirtimeForEachHopAndTheChannelUpToItsFarthestDevice() {
-        Rig rig = new Rig(NEAR, FAR, NEAR);
+        ProbedCell rig = new ProbedCell(NEAR, FAR, NEAR);
         rig.tell(0, Board::listen);
         rig.tell(2, Board::listen);
         long startUs = rig.tell(1, Board::listen);
@@ -45,7 +45,7 @@ class DataChannelTest {
 
     @Test
     void bothDirectionsShareOneQueueAndBothGatewaysHear() {
-        Rig rig = new Rig(new Link(2, 0), NEAR);
+        ProbedCell rig = new ProbedCell(new Link(2, 0), NEAR);
         Ear backup = new Ear(rig.clock);
         rig.cell.attach().listen(backup);
         long startUs = rig.tell(0, board -> board.send(frame(23)));
@@ -60,7 +60,7 @@ class DataChannelTest {
 
     @Test
     void aFrameThatWouldWaitOver250MsIsDroppedAndItsSenderStaysAwakeThatLong() {
-        Rig rig = new Rig(NEAR);
+        ProbedCell rig = new ProbedCell(NEAR);
         long startUs = rig.tell(0, board -> IntStream.range(0, 100).forEach(i -> board.send(frame(23))));
         rig.clock.advance(SECOND_US);
         rig.cell.devices().finish();
@@ -74,7 +74,7 @@ class DataChannelTest {
 
     @Test
     void theLimitCountsTheWaitsOfAllHops() {
-        Rig rig = new Rig(NEAR, new Link(2, 0));
+        ProbedCell rig = new ProbedCell(NEAR, new Link(2, 0));
         rig.tell(1, Board::listen);
         IntStream.range(0, 50).forEach(i -> rig.send(23, 0));
         rig.send(23, 1);
@@ -92,7 +92,7 @@ class DataChannelTest {
         assertThat(framesHeardListeningFrom(2 * HOP_OF_23_BYTES_US)).isEqualTo(1);
         assertThat(framesHeardListeningFrom(2 * HOP_OF_23_BYTES_US + 1)).isZero();
 
-        Rig rig = new Rig(NEAR);
+        ProbedCell rig = new ProbedCell(NEAR);
         rig.tell(0, Board::listen);
         rig.send(23, 0);
         rig.clock.advance(HOP_OF_23_BYTES_US - 1);
@@ -102,7 +102,7 @@ class DataChannelTest {
     }
 
     private static int framesHeardListeningFrom(long delayUs) {
-        Rig rig = new Rig(FAR);
+        ProbedCell rig = new ProbedCell(FAR);
         rig.send(23, 0);
         rig.clock.advance(delayUs - 2_000);
         rig.tell(0, Board::listen);
@@ -112,7 +112,7 @@ class DataChannelTest {
 
     @Test
     void eachHopLosesItsShareAndEachDeviceLosesAlone() {
-        Rig rig = new Rig(new Link(1, 0.2), new Link(3, 0.2), new Link(1, 0.2));
+        ProbedCell rig = new ProbedCell(new Link(1, 0.2), new Link(3, 0.2), new Link(1, 0.2));
         IntStream.range(0, 3).forEach(index -> rig.tell(index, Board::listen));
         int frames = 20_000;
         for (int i = 0; i < frames; i++) {
@@ -166,7 +166,7 @@ class DataChannelTest {
 
     @Test
     void theirSharesOfFramesArriveTwiceOrUpToFiveSecondsLate() {
-        Rig rig = new Rig(new Settings.Radio(Duration.ZERO, Duration.ofMillis(12), 0.1, 0.3), NEAR);
+        ProbedCell rig = new ProbedCell(new Settings.Radio(Duration.ZERO, Duration.ofMillis(12), 0.1, 0.3), NEAR);
         List<Long> lateUs = new ArrayList<>();
         for (int i = 0; i < 10_000; i++) {
             long dueUs = rig.tell(0, board -> board.send(frame(23))) + HOP_OF_23_BYTES_US;
@@ -182,7 +182,7 @@ class DataChannelTest {
 
     @Test
     void nothingCrossesAJamUntilItEnds() {
-        Rig rig = new Rig(NEAR, NEAR);
+        ProbedCell rig = new ProbedCell(NEAR, NEAR);
         rig.tell(0, Board::listen);
         rig.tell(1, Board::listen);
         rig.cell.jam(true);
@@ -201,7 +201,7 @@ class DataChannelTest {
         assertThat(rig.probe(1).calls).hasSize(1);
     }
 
-    private static void exchange(Rig rig) {
+    private static void exchange(ProbedCell rig) {
         rig.send(1, 0, 1);
         rig.radio.wake(0, List.of(WakeAddress.CELL));
         rig.tell(0, board -> board.send(frame(1)));
@@ -211,7 +211,7 @@ class DataChannelTest {
 
     @Test
     void framesDieWithTheRadioThatHadNotSentThemYet() {
-        Rig rig = new Rig(NEAR, NEAR);
+        ProbedCell rig = new ProbedCell(NEAR, NEAR);
         rig.tell(0, Board::listen);
         Ear backup = new Ear(rig.clock);
         rig.cell.attach().listen(backup);

@@ -65,7 +65,7 @@ class Ns3ComparisonTest {
     })
     void byNoTimeHasOursDeliveredMoreThanNs3(int hops, int payloadBytes, int atOnce, double load, @TempDir Path folder)
             throws IOException, InterruptedException {
-        double meanGapUs = FrameFormat.CSMA.airtimeUs(Rig.frame(payloadBytes)) * atOnce * hops / load;
+        double meanGapUs = FrameFormat.CSMA.airtimeUs(ProbedCell.frame(payloadBytes)) * atOnce * hops / load;
         List<Sending> traffic = traffic(atOnce, meanGapUs);
         long[] ours = ourDelaysUs(traffic, hops, payloadBytes);
         long[] theirs = ns3DelaysUs(traffic, hops, payloadBytes, folder);
@@ -93,7 +93,7 @@ class Ns3ComparisonTest {
     private static List<Sending> traffic(int atOnce, double meanGapUs) {
         SplittableRandom random = new SplittableRandom(1);
         List<Sending> traffic = new ArrayList<>();
-        long atUs = Rig.SECOND_US;
+        long atUs = ProbedCell.SECOND_US;
         while (traffic.size() < FRAMES) {
             atUs += (long) (meanGapUs * random.nextExponential());
             int first = random.nextInt(DEVICES);
@@ -108,11 +108,12 @@ class Ns3ComparisonTest {
         long[] delaysUs = noneDelivered();
         VirtualClock clock = new VirtualClock(0);
         Agenda agenda = new Agenda(clock);
-        Air air = new Air(agenda, Settings.Radio.DEFAULT.contended(0), 1, new SplittableRandom(2), (frame, hop) -> {
-            int index = (int) frame.counter();
-            delaysUs[index] = clock.nowUs() - traffic.get(index).atUs();
-        });
-        List<Air.Place> places = IntStream.range(0, DEVICES)
+        SimulatedAir air = new SimulatedAir(
+                agenda, Settings.Radio.DEFAULT.contended(0), 1, new SplittableRandom(2), (frame, hop) -> {
+                    int index = (int) frame.counter();
+                    delaysUs[index] = clock.nowUs() - traffic.get(index).atUs();
+                });
+        List<SimulatedAir.Place> places = IntStream.range(0, DEVICES)
                 .mapToObj(device -> air.addPlace(device, new Link(hops, 0)))
                 .toList();
         for (int index = 0; index < FRAMES; index++) {
@@ -120,7 +121,7 @@ class Ns3ComparisonTest {
             Frame frame = new Frame(sending.device(), index, 0, new byte[payloadBytes]);
             agenda.at(sending.atUs(), () -> places.get(sending.device()).send(frame, POWERED));
         }
-        clock.advance(traffic.get(FRAMES - 1).atUs() + Rig.SECOND_US);
+        clock.advance(traffic.get(FRAMES - 1).atUs() + ProbedCell.SECOND_US);
         return delaysUs;
     }
 

@@ -1,10 +1,10 @@
 package org.rouse.hardware;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.rouse.hardware.Rig.SECOND_US;
-import static org.rouse.hardware.Rig.frame;
-import static org.rouse.hardware.Rig.id;
-import static org.rouse.hardware.Rig.stimulus;
+import static org.rouse.hardware.ProbedCell.SECOND_US;
+import static org.rouse.hardware.ProbedCell.frame;
+import static org.rouse.hardware.ProbedCell.id;
+import static org.rouse.hardware.ProbedCell.stimulus;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,15 +15,15 @@ import org.rouse.hardware.datagram.CellHub;
 import org.rouse.hardware.datagram.RemoteDevice;
 import org.rouse.scenario.Link;
 import org.rouse.scenario.Settings;
-import org.rouse.tether.Peer;
+import org.rouse.tether.DatagramSink;
 import org.rouse.tether.RemoteRadio;
 import org.rouse.wire.WakeAddress;
 
 class RemoteRadiosTest {
     private static final long SOCKET_US = 100;
 
-    private final DeviceSetup lone = Rig.setup(0, new Link(2, 0), Rig.RARELY_US, true);
-    private final Rig rig = new Rig(1, Settings.Radio.DEFAULT, List.of(lone), "d0");
+    private final DeviceSetup lone = ProbedCell.setup(0, new Link(2, 0), ProbedCell.RARELY_US, true);
+    private final ProbedCell rig = new ProbedCell(1, Settings.Radio.DEFAULT, List.of(lone), "d0");
     private final CellHub hub = new CellHub();
     private final Ear ear = new Ear(rig.clock);
     private final List<byte[]> carried = new ArrayList<>();
@@ -62,7 +62,7 @@ class RemoteRadiosTest {
 
     @Test
     void aContendedCellTellsItsPayloadLimitAndTakesNoLargerFrame() {
-        Rig contended = new Rig(Settings.Radio.DEFAULT.contended(0), new Link(1, 0));
+        ProbedCell contended = new ProbedCell(Settings.Radio.DEFAULT.contended(0), new Link(1, 0));
         hub.host(contended.cell, List.of("backup"));
         rig.clock.advance(SECOND_US);
         long droppedBefore = hub.dropped();
@@ -106,7 +106,7 @@ class RemoteRadiosTest {
         assertThat(hub.dropped()).isGreaterThan(10_000);
     }
 
-    private Peer toHub(Peer back) {
+    private DatagramSink toHub(DatagramSink back) {
         return bytes -> {
             carried.add(bytes);
             rig.clock.after(

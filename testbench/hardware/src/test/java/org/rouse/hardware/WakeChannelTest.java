@@ -3,9 +3,9 @@ package org.rouse.hardware;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
-import static org.rouse.hardware.Rig.SECOND_US;
-import static org.rouse.hardware.Rig.frame;
-import static org.rouse.hardware.Rig.id;
+import static org.rouse.hardware.ProbedCell.SECOND_US;
+import static org.rouse.hardware.ProbedCell.frame;
+import static org.rouse.hardware.ProbedCell.id;
 
 import java.time.Duration;
 import java.util.Collections;
@@ -22,7 +22,7 @@ class WakeChannelTest {
 
     @Test
     void aCallTakes12MsAnd2AnAddressAndWakingTakes2More() {
-        Rig rig = new Rig(NEAR, new Link(3, 0), NEAR);
+        ProbedCell rig = new ProbedCell(NEAR, new Link(3, 0), NEAR);
         long startUs = rig.clock.nowUs();
         rig.radio.wake(0, List.of(new WakeAddress.Device(id(0)), new WakeAddress.Device(id(1))));
         rig.clock.advance(SECOND_US);
@@ -36,7 +36,7 @@ class WakeChannelTest {
 
     @Test
     void callsOfTheScenariosLengthQueueUpTo250Ms() {
-        Rig rig = new Rig(new Settings.Radio(Duration.ZERO, Duration.ofMillis(48), 0, 0), NEAR);
+        ProbedCell rig = new ProbedCell(new Settings.Radio(Duration.ZERO, Duration.ofMillis(48), 0, 0), NEAR);
         IntStream.range(0, 8).forEach(i -> rig.radio.wake(i, List.of(WakeAddress.CELL)));
         rig.clock.advance(SECOND_US);
 
@@ -47,7 +47,7 @@ class WakeChannelTest {
 
     @Test
     void aGroupWakesItsMembersUntilTheyLosePower() {
-        Rig rig = new Rig(NEAR, NEAR);
+        ProbedCell rig = new ProbedCell(NEAR, NEAR);
         rig.tell(0, board -> board.setWakeGroups(List.of(7, 9)));
         rig.tell(1, board -> board.setWakeGroups(List.of(8)));
         rig.radio.wake(0, List.of(new WakeAddress.Group(7), new WakeAddress.Group(9)));
@@ -64,10 +64,12 @@ class WakeChannelTest {
 
     @Test
     void aCallIsMissedAsOftenAsAFrameOverTheWholePathAndAlwaysWithoutAReceiver() {
-        Rig rig = new Rig(
+        ProbedCell rig = new ProbedCell(
                 1,
                 Settings.Radio.DEFAULT,
-                List.of(Rig.setup(0, new Link(3, 0.2), Rig.RARELY_US, true), Rig.setup(1, NEAR, Rig.RARELY_US, false)));
+                List.of(
+                        ProbedCell.setup(0, new Link(3, 0.2), ProbedCell.RARELY_US, true),
+                        ProbedCell.setup(1, NEAR, ProbedCell.RARELY_US, false)));
         for (int i = 0; i < 20_000; i++) {
             rig.radio.wake(0, List.of(WakeAddress.CELL));
             rig.clock.advance(20_000);
@@ -78,7 +80,7 @@ class WakeChannelTest {
 
     @Test
     void nineAddressesFiveGroupsAndALongFrameAreRefused() {
-        Rig rig = new Rig(NEAR);
+        ProbedCell rig = new ProbedCell(NEAR);
         assertThatThrownBy(() -> rig.radio.wake(0, Collections.nCopies(9, WakeAddress.CELL)))
                 .hasMessageContaining("one to eight");
         assertThatThrownBy(() -> rig.probe(0).board.setWakeGroups(List.of(1, 2, 3, 4, 5)))

@@ -5,7 +5,7 @@ enum LineKind {
     DEVICE(DeviceLine.class),
     ATTEMPT(Attempt.class),
     NUMBERED(RecordLine.Numbered.class),
-    ANSWER(Answer.class),
+    ANSWER(ClientAnswer.class),
     BAG(RecordLine.Bag.class),
     ENERGY(Energy.class),
     FAULT(FaultLine.class),

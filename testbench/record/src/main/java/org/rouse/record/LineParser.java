@@ -121,8 +121,8 @@ final class LineParser {
                 line.has("follows") ? new Attempt.Stage(name(line, "follows"), (int) whole(line, "stage")) : null);
     }
 
-    private Answer answer(JsonNode line) {
-        return new Answer(
+    private ClientAnswer answer(JsonNode line) {
+        return new ClientAnswer(
                 name(line, "key"),
                 time(line, "sent"),
                 time(line, "answered"),

@@ -54,7 +54,7 @@ public final class LineWriter implements Closeable {
             case DEVICE -> device((DeviceLine) line);
             case ATTEMPT -> attempt((Attempt) line);
             case NUMBERED -> numbered((RecordLine.Numbered) line);
-            case ANSWER -> answer((Answer) line);
+            case ANSWER -> answer((ClientAnswer) line);
             case BAG -> bag((RecordLine.Bag) line);
             case ENERGY -> energy((Energy) line);
             case FAULT -> fault((FaultLine) line);
@@ -150,7 +150,7 @@ public final class LineWriter implements Closeable {
         }
     }
 
-    private void answer(Answer answer) throws IOException {
+    private void answer(ClientAnswer answer) throws IOException {
         json.writeStringField("key", answer.key());
         time("sent", answer.sentUs());
         time("answered", answer.answeredUs());

@@ -1,6 +1,6 @@
 package org.rouse.record;
 
-/** How an attempt ended. Only a client's {@link Answer} can be one of the last two. */
+/** How an attempt ended. Only a client's {@link ClientAnswer} can be one of the last two. */
 public enum Outcome {
     COMMITTED,
     ABORTED,

@@ -131,7 +131,7 @@ public final class RecordFolder {
                 inOrder(
                         new LineFile(folder.resolve(TRANSACTIONS), parser).read(LineKind.ATTEMPT, Attempt.class),
                         Attempt::decidedUs),
-                new LineFile(folder.resolve(ANSWERS), parser).read(LineKind.ANSWER, Answer.class),
+                new LineFile(folder.resolve(ANSWERS), parser).read(LineKind.ANSWER, ClientAnswer.class),
                 new LineFile(folder.resolve(BAGS), parser).read(LineKind.BAG, RecordLine.Bag.class),
                 inOrder(energy, Energy::atUs),
                 inOrder(

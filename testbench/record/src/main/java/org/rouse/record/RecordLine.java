@@ -11,7 +11,7 @@ import org.rouse.tuples.Tuple;
 public sealed interface RecordLine
         permits DeviceLine,
                 Attempt,
-                Answer,
+                ClientAnswer,
                 Energy,
                 FaultLine,
                 RecordLine.Run,

@@ -89,7 +89,7 @@ public final class RecordMerge {
                         .map(attempt -> shifted(attempt, shiftUs))
                         .sorted(comparingLong(Attempt::decidedUs))
                         .toList(),
-                sorted(Answer.class, Answer::sentUs),
+                sorted(ClientAnswer.class, ClientAnswer::sentUs),
                 List.copyOf(bags.values()),
                 sorted(Energy.class, Energy::atUs),
                 sorted(FaultLine.class, FaultLine::atUs),
@@ -176,8 +176,8 @@ public final class RecordMerge {
     }
 
     private static RecordLine shifted(RecordLine line, long us) {
-        if (line instanceof Answer a) {
-            return new Answer(a.key(), a.sentUs() + us, a.answeredUs() + us, a.outcome(), a.reason(), a.txn());
+        if (line instanceof ClientAnswer a) {
+            return new ClientAnswer(a.key(), a.sentUs() + us, a.answeredUs() + us, a.outcome(), a.reason(), a.txn());
         }
         if (line instanceof FaultLine f) {
             return new FaultLine(f.atUs() + us, f.healed(), f.action(), f.target(), f.name());

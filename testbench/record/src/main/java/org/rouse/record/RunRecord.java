@@ -14,7 +14,7 @@ public record RunRecord(
         long uncertaintyUs,
         List<DeviceLine> devices,
         List<Attempt> transactions,
-        List<Answer> answers,
+        List<ClientAnswer> answers,
         List<RecordLine.Bag> bags,
         List<Energy> energy,
         List<FaultLine> faults,

@@ -62,7 +62,7 @@ class RecordTest {
                 DeviceLine.restore(1_000_003, "d", 9, List.of(new Entry(0, TUPLE))),
                 new RecordLine.Numbered("b.1.1", "d", 4),
                 commit(2_000_000),
-                new Answer("k", 1, 2, Outcome.REFUSED, "overload", null),
+                new ClientAnswer("k", 1, 2, Outcome.REFUSED, "overload", null),
                 new RecordLine.Bag("b/x", List.of(TUPLE, Tuple.of(Value.of(true)))),
                 new Energy(2_000_000, "d", 1, 6, 518_400, 1, 2, 3, 0.5, 96),
                 new Energy(9_000_000, "d", 2.5, 15, 518_400, 1, 2, 3, 0.5, 96),

@@ -19,18 +19,18 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 import org.rouse.site.BadCell;
-import org.rouse.site.Device;
-import org.rouse.site.Durations;
-import org.rouse.site.Gateway;
 import org.rouse.site.Site;
+import org.rouse.site.SiteDevice;
+import org.rouse.site.SiteGateway;
+import org.rouse.site.WrittenDurations;
 
 /** Reads and writes one item of the {@code faults} list. */
 final class FaultEntry {
-    private final Fields fields;
+    private final FileMapping fields;
     private final @Nullable Site site;
     private final int coordinators;
 
-    FaultEntry(Fields fields, @Nullable Site site, int coordinators) {
+    FaultEntry(FileMapping fields, @Nullable Site site, int coordinators) {
         this.fields = fields;
         this.site = site;
         this.coordinators = coordinators;
@@ -43,7 +43,7 @@ final class FaultEntry {
         Fault.Target target = fields.required("target", this::target);
         List<Fault.Action> allowed = target == null ? List.of(Fault.Action.values()) : actionsOn(target);
         Fault.Action action = fields.required("do", text -> action(text, allowed));
-        Duration lasts = fields.has("for") ? fields.required("for", Durations::ofField) : null;
+        Duration lasts = fields.has("for") ? fields.required("for", WrittenDurations::ofField) : null;
         return trigger == null || target == null || action == null ? null : new Fault(trigger, action, target, lasts);
     }
 
@@ -87,9 +87,9 @@ final class FaultEntry {
             if (fields.has("after")) {
                 fields.complain("after", "goes only with when; remove it");
             }
-            return fields.required("at", text -> new Fault.At(Durations.ofField(text)));
+            return fields.required("at", text -> new Fault.At(WrittenDurations.ofField(text)));
         }
-        Duration after = fields.optional("after", Durations::ofField, Duration.ZERO);
+        Duration after = fields.optional("after", WrittenDurations::ofField, Duration.ZERO);
         return fields.required("when", text -> condition(text, after));
     }
 
@@ -109,12 +109,12 @@ final class FaultEntry {
             return new Fault.AllCoordinators();
         }
         return switch (words.length == 2 ? words[0] : "") {
-            case "coordinator" -> new Fault.Coordinator((int) Fields.whole(words[1], 1, coordinators));
+            case "coordinator" -> new Fault.Coordinator((int) FileMapping.whole(words[1], 1, coordinators));
             case "leader" -> new Fault.Leader(known("building", words[1], Site::buildings));
             case "follower" -> new Fault.Follower(known("building", words[1], Site::buildings));
             case "gateway" ->
                 new Fault.Gateway(known("gateway", words[1], of -> of.gateways().stream()
-                        .map(Gateway::name)
+                        .map(SiteGateway::name)
                         .toList()));
             case "device" -> devices(words[1]);
             default ->
@@ -125,7 +125,7 @@ final class FaultEntry {
 
     private Fault.Devices devices(String glob) {
         if (site != null && Scenario.matching(site, glob).isEmpty()) {
-            List<String> names = site.devices().stream().map(Device::name).toList();
+            List<String> names = site.devices().stream().map(SiteDevice::name).toList();
             throw new BadCell("matches no device" + Names.suggestion(glob, names));
         }
         return new Fault.Devices(glob);

@@ -13,8 +13,8 @@ import java.util.function.Consumer;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Priority;
 import org.rouse.site.BadCell;
-import org.rouse.site.Durations;
 import org.rouse.site.Mistake;
+import org.rouse.site.WrittenDurations;
 
 /** Reads and writes requests.jsonl. The lines in {@code ops} are not checked: a scenario may send bad ones. */
 final class RequestsFile {
@@ -29,7 +29,7 @@ final class RequestsFile {
         for (int index = 0; index < lines.size(); index++) {
             try (JsonParser parser = JSON.createParser(lines.get(index))) {
                 if (parser.nextToken() != null) {
-                    read(new Fields(parser, NAME, index, mistakes), requests::add);
+                    read(new FileMapping(parser, NAME, index, mistakes), requests::add);
                 }
                 if (parser.nextToken() != null) {
                     mistakes.accept(new Mistake(NAME, index + 1L, "a line holds one request; start a new line"));
@@ -52,7 +52,7 @@ final class RequestsFile {
                 .toString();
     }
 
-    private static void read(Fields fields, Consumer<Request> requests) {
+    private static void read(FileMapping fields, Consumer<Request> requests) {
         fields.allowOnly(List.of("at_ms", "key", "deadline_ms", "priority", "ops"));
         Duration at = fields.required("at_ms", RequestsFile::milliseconds);
         String key = fields.required("key", text -> text);
@@ -60,12 +60,12 @@ final class RequestsFile {
         Duration deadline = fields.optional("deadline_ms", RequestsFile::milliseconds, Limits.DEFAULT_DEADLINE);
         Priority priority = fields.optional("priority", RequestsFile::priority, Priority.NORMAL);
         if (at != null && key != null && ops != null) {
-            requests.accept(new Request(Fields.toMicros(at), key, deadline, priority, ops));
+            requests.accept(new Request(FileMapping.toMicros(at), key, deadline, priority, ops));
         }
     }
 
     private static Duration milliseconds(String text) {
-        return Durations.ofMilliseconds(Fields.number(text));
+        return WrittenDurations.ofMilliseconds(FileMapping.number(text));
     }
 
     private static Priority priority(String text) {

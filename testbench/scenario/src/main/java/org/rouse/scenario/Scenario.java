@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Map;
 import org.rouse.rules.Glob;
 import org.rouse.rules.Names;
-import org.rouse.site.Device;
 import org.rouse.site.Site;
+import org.rouse.site.SiteDevice;
 import org.rouse.site.SiteFiles;
 
 /**
@@ -33,7 +33,7 @@ public record Scenario(
     }
 
     /** The devices that a name or glob matches, in the site's order. */
-    public List<Device> devices(String glob) {
+    public List<SiteDevice> devices(String glob) {
         return matching(site, glob);
     }
 
@@ -49,7 +49,7 @@ public record Scenario(
         return new Scenario(siteFiles, site, newSettings, links, stimuli, requests);
     }
 
-    static List<Device> matching(Site site, String glob) {
+    static List<SiteDevice> matching(Site site, String glob) {
         Glob pattern = new Glob(glob);
         return site.devices().stream()
                 .filter(device -> pattern.matches(device.name()))

@@ -17,13 +17,13 @@ import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.rouse.rules.Names;
 import org.rouse.site.BadCell;
-import org.rouse.site.Device;
-import org.rouse.site.Durations;
 import org.rouse.site.Mistake;
 import org.rouse.site.Point;
 import org.rouse.site.Row;
 import org.rouse.site.Site;
+import org.rouse.site.SiteDevice;
 import org.rouse.site.Table;
+import org.rouse.site.WrittenDurations;
 import org.rouse.tuples.Value;
 
 /** Reads and writes links.csv and stimuli.csv. */
@@ -50,7 +50,7 @@ final class ScenarioTables {
         Map<String, Link> links = new LinkedHashMap<>();
         Set<String> named = new HashSet<>();
         Consumer<Row> reader = row -> {
-            Device device = device(row);
+            SiteDevice device = device(row);
             if (!named.add(device.name())) {
                 throw row.bad("device", "has a row already; remove one");
             }
@@ -77,7 +77,7 @@ final class ScenarioTables {
 
     static void write(Scenario scenario, Path folder) throws IOException {
         try (CSVPrinter table = printer(folder.resolve(LINKS), "device", "hops", "loss")) {
-            for (Device device : scenario.site().devices()) {
+            for (SiteDevice device : scenario.site().devices()) {
                 Link link = scenario.link(device.name());
                 table.printRecord(
                         device.name(),
@@ -125,7 +125,7 @@ final class ScenarioTables {
     }
 
     private Stimulus stimulus(Row row) {
-        Device device = device(row);
+        SiteDevice device = device(row);
         Point point = device.point(row.required("point"));
         if (point == null) {
             List<String> names = device.points().stream().map(Point::name).toList();
@@ -149,7 +149,7 @@ final class ScenarioTables {
     private static long atUs(Row row) {
         BigDecimal ms = row.decimal("at_ms");
         try {
-            return Fields.toMicros(Durations.ofMilliseconds(ms));
+            return FileMapping.toMicros(WrittenDurations.ofMilliseconds(ms));
         } catch (BadCell outOfRange) {
             throw row.bad("at_ms", String.valueOf(outOfRange.getMessage()));
         }
@@ -168,11 +168,11 @@ final class ScenarioTables {
         return List.copyOf(rules);
     }
 
-    private Device device(Row row) {
-        Device device = site.device(row.required("device"));
+    private SiteDevice device(Row row) {
+        SiteDevice device = site.device(row.required("device"));
         if (device == null) {
             Iterable<String> names =
-                    () -> site.devices().stream().map(Device::name).iterator();
+                    () -> site.devices().stream().map(SiteDevice::name).iterator();
             throw row.bad("device", "is not in the site" + suggestion(row.text("device"), names));
         }
         return device;

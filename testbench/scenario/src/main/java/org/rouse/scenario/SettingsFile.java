@@ -17,9 +17,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.site.BadCell;
-import org.rouse.site.Durations;
 import org.rouse.site.Mistake;
 import org.rouse.site.Site;
+import org.rouse.site.WrittenDurations;
 
 /** Reads and writes scenario.yaml. */
 final class SettingsFile {
@@ -48,7 +48,7 @@ final class SettingsFile {
     static @Nullable Settings parse(String text, @Nullable Site site, Consumer<Mistake> mistakes) throws IOException {
         try (JsonParser parser = new YAMLFactory().createParser(text)) {
             parser.nextToken();
-            return read(new Fields(parser, NAME, 0, mistakes), site);
+            return read(new FileMapping(parser, NAME, 0, mistakes), site);
         } catch (JsonProcessingException e) {
             long line = e.getLocation() == null ? 0 : e.getLocation().getLineNr();
             String cause = e.getOriginalMessage().strip().replaceAll("\\s+", " ");
@@ -86,29 +86,29 @@ final class SettingsFile {
     }
 
     static String print(Duration duration) {
-        long us = Fields.toMicros(duration);
+        long us = FileMapping.toMicros(duration);
         return us % 1_000_000 == 0 ? us / 1_000_000 + "s" : ScenarioTables.millis(us) + "ms";
     }
 
-    private static @Nullable Settings read(Fields fields, @Nullable Site site) {
+    private static @Nullable Settings read(FileMapping fields, @Nullable Site site) {
         fields.allowOnly(KEYS);
-        long seed = fields.optional("seed", text -> Fields.whole(text, Long.MIN_VALUE, Long.MAX_VALUE), 1L);
-        Duration warmup = fields.optional("warmup", Durations::ofField, Duration.ZERO);
-        Duration duration = fields.required("duration", Durations::ofField);
+        long seed = fields.optional("seed", text -> FileMapping.whole(text, Long.MIN_VALUE, Long.MAX_VALUE), 1L);
+        Duration warmup = fields.optional("warmup", WrittenDurations::ofField, Duration.ZERO);
+        Duration duration = fields.required("duration", WrittenDurations::ofField);
         if (duration != null && duration.compareTo(warmup) < 0) {
             fields.complain("duration", "is shorter than the warm-up, which it includes");
         }
         int replicas = fields.optional("replicas", SettingsFile::replicas, 3);
         int coordinators =
-                fields.optional("coordinators", text -> (int) Fields.whole(text, 3, MOST_COORDINATORS), replicas);
+                fields.optional("coordinators", text -> (int) FileMapping.whole(text, 3, MOST_COORDINATORS), replicas);
         if (coordinators < replicas) {
             fields.complain("replicas", "is more than the " + coordinators + " coordinators; add coordinators");
         }
         ZoneId zone = site == null ? ZoneOffset.UTC : site.timeZone();
         Instant start = fields.optional("start", text -> instant(text, zone), Settings.DEFAULT_START);
         Settings.Radio radio = new Settings.Radio(
-                fields.optional("burst", Durations::ofField, Duration.ZERO),
-                fields.optional("wake_call", Durations::ofField, Settings.Radio.DEFAULT.wakeCall()),
+                fields.optional("burst", WrittenDurations::ofField, Duration.ZERO),
+                fields.optional("wake_call", WrittenDurations::ofField, Settings.Radio.DEFAULT.wakeCall()),
                 fields.optional("duplicate", SettingsFile::share, 0.0),
                 fields.optional("reorder", SettingsFile::share, 0.0),
                 fields.optional("radio", SettingsFile::access, Settings.Access.QUEUE),
@@ -117,10 +117,10 @@ final class SettingsFile {
             fields.complain("hidden", "has a meaning only where frames can collide; add radio: csma");
         }
         Settings.Wire wire = new Settings.Wire(
-                fields.optional("wire_delay", Durations::ofField, Duration.ZERO),
+                fields.optional("wire_delay", WrittenDurations::ofField, Duration.ZERO),
                 fields.optional("wire_loss", SettingsFile::share, 0.0));
         List<Fault> faults = new ArrayList<>();
-        for (Fields entry : fields.items("faults")) {
+        for (FileMapping entry : fields.items("faults")) {
             Fault fault = new FaultEntry(entry, site, coordinators).read();
             if (fault != null) {
                 faults.add(fault);
@@ -147,7 +147,7 @@ final class SettingsFile {
     }
 
     private static double share(String text) {
-        double share = Fields.number(text).doubleValue();
+        double share = FileMapping.number(text).doubleValue();
         if (share < 0 || share > 1) {
             throw new BadCell("is not a share from 0 to 1");
         }

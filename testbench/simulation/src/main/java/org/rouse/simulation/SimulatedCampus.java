@@ -16,11 +16,11 @@ import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.rouse.coordinator.AppliedSite;
 import org.rouse.coordinator.ClusterStatus;
 import org.rouse.coordinator.CoordinatorNode;
+import org.rouse.coordinator.InstalledSite;
 import org.rouse.coordinator.NodeSettings;
-import org.rouse.coordinator.Token;
+import org.rouse.coordinator.TokenGrant;
 import org.rouse.gateway.Gateway;
 import org.rouse.gateway.Protocol;
 import org.rouse.gateway.scheduler.Tuning;
@@ -51,8 +51,9 @@ import org.rouse.simulation.play.Cluster;
 import org.rouse.simulation.play.Play;
 import org.rouse.simulation.play.RecordingListener;
 import org.rouse.simulation.play.Survey;
-import org.rouse.site.Device;
+import org.rouse.site.SiteDevice;
 import org.rouse.site.SiteFiles;
+import org.rouse.site.SiteGateway;
 import org.rouse.wire.CellSecret;
 
 /**
@@ -136,7 +137,7 @@ public final class SimulatedCampus implements Cluster {
                 .mapToObj(Play::coordinator)
                 .toList();
         NodeSettings settings =
-                new NodeSettings(names, scenario.settings().replicas(), Token.hash("never used"), sizes);
+                new NodeSettings(names, scenario.settings().replicas(), TokenGrant.hash("never used"), sizes);
         for (String name : names) {
             coordinators.put(
                     name,
@@ -156,7 +157,7 @@ public final class SimulatedCampus implements Cluster {
 
     private void buildGateways(SplittableRandom random, Protocol protocol) {
         Map<String, List<SimulatedCell>> served = new LinkedHashMap<>();
-        for (org.rouse.site.Gateway row : scenario.site().gateways()) {
+        for (SiteGateway row : scenario.site().gateways()) {
             served.computeIfAbsent(row.name(), name -> new ArrayList<>()).add(cell(row.name()));
             if (row.backup() != null) {
                 served.computeIfAbsent(row.backup(), name -> new ArrayList<>()).add(cell(row.name()));
@@ -211,12 +212,12 @@ public final class SimulatedCampus implements Cluster {
     }
 
     /** Asks some coordinator to change the site. The answer may never come. */
-    public CompletableFuture<AppliedSite> apply(SiteFiles files) {
+    public CompletableFuture<InstalledSite> apply(SiteFiles files) {
         return client.apply(files);
     }
 
     /** The same, but only on top of this version, so that a request that comes late changes nothing. */
-    public CompletableFuture<AppliedSite> apply(SiteFiles files, long base) {
+    public CompletableFuture<InstalledSite> apply(SiteFiles files, long base) {
         return client.apply(files, base);
     }
 
@@ -233,12 +234,12 @@ public final class SimulatedCampus implements Cluster {
 
     /** Does the fitter's part of replacing a device. */
     public void fitUnit(String name, int unit) {
-        Device device = Objects.requireNonNull(scenario.site().device(name), name);
+        SiteDevice device = Objects.requireNonNull(scenario.site().device(name), name);
         cellOf(name).replace(DeviceSetup.of(device, unit, scenario.link(name), secret(device.cell())));
     }
 
     /** Installs a device again, as some version of the site describes it. It keeps its flash. */
-    public void reinstall(Device device) {
+    public void reinstall(SiteDevice device) {
         cellOf(device.name())
                 .devices()
                 .reinstall(DeviceSetup.of(device, scenario.link(device.name()), secret(device.cell())));

@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.rouse.coordinator.AppliedSite;
 import org.rouse.coordinator.ClusterStatus;
 import org.rouse.coordinator.Coordinator;
+import org.rouse.coordinator.InstalledSite;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
@@ -40,11 +40,11 @@ final class SimulatedClient {
         this.site = site;
     }
 
-    CompletableFuture<AppliedSite> apply(SiteFiles files) {
+    CompletableFuture<InstalledSite> apply(SiteFiles files) {
         return apply(files, 0);
     }
 
-    CompletableFuture<AppliedSite> apply(SiteFiles files, long base) {
+    CompletableFuture<InstalledSite> apply(SiteFiles files, long base) {
         return ask(healthy(), node -> node.apply(files, "simulation", "the scenario's site", base, List.of(), true));
     }
 

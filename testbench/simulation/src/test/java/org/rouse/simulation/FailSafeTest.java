@@ -28,7 +28,7 @@ class FailSafeTest {
     Path scratch;
 
     /** One run. {@code lost} is the device's name within the zone. */
-    private record Loss(String lost, Plant plant, List<Alarm> alarms) {
+    private record Loss(String lost, OutputTrace plant, List<Alarm> alarms) {
         /** Unless it is the lost device, or one that it needs is, the output stands there. */
         void stands(String device, int level, int second, String... needs) {
             if (!device.equals(lost) && !List.of(needs).contains(lost)) {
@@ -131,7 +131,7 @@ class FailSafeTest {
     }
 
     private Stream<DynamicTest> losses(String example, String zone, Consumer<Loss> safe) {
-        Scenario shipped = ScenarioFolder.load(Plant.folder(example));
+        Scenario shipped = ScenarioFolder.load(OutputTrace.folder(example));
         return shipped.site().devices().stream().flatMap(device -> Stream.of("kill", "override")
                 .map(fault -> DynamicTest.dynamicTest(
                         fault + " " + device.name(),
@@ -141,7 +141,7 @@ class FailSafeTest {
     private Loss play(String example, Scenario shipped, String zone, String device, String fault) throws IOException {
         Path folder = Files.createTempDirectory(scratch, example);
         ScenarioFolder.write(shipped, folder);
-        String start = Files.readAllLines(Plant.folder(example).resolve("scenario.yaml")).stream()
+        String start = Files.readAllLines(OutputTrace.folder(example).resolve("scenario.yaml")).stream()
                 .filter(line -> line.startsWith("start:"))
                 .collect(Collectors.joining());
         Files.writeString(
@@ -155,6 +155,6 @@ class FailSafeTest {
                         .thenAccept(shards -> shards.forEach(shard -> alarms.addAll(shard.getAlarmsList())))
                         .isDone()));
         assertThat(Verifier.verify(scenario, record).violations()).isEmpty();
-        return new Loss(device.substring(zone.length() + 1), new Plant(scenario.site(), zone, record), alarms);
+        return new Loss(device.substring(zone.length() + 1), new OutputTrace(scenario.site(), zone, record), alarms);
     }
 }

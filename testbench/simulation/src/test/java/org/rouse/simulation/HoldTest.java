@@ -9,8 +9,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.record.Answer;
 import org.rouse.record.Attempt;
+import org.rouse.record.ClientAnswer;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.Op;
 import org.rouse.record.Outcome;
@@ -248,7 +248,7 @@ class HoldTest {
 
         assertThat(ward.violations()).isEmpty();
         assertThat(ward.record.answers())
-                .extracting(Answer::outcome)
+                .extracting(ClientAnswer::outcome)
                 .containsExactly(Outcome.COMMITTED, Outcome.COMMITTED, Outcome.COMMITTED, Outcome.REFUSED);
         assertThat(ward.moves(FAN)).containsExactly("70 at 1", "0 at 7");
         assertThat(ward.moves("b1/ward/fan-2")).containsExactly("70 at 1");

@@ -18,7 +18,7 @@ class HospitalTest {
 
     @RepeatedTest(SEEDS)
     void aPurgeNeverOpensTheDampersWithoutTheFan(RepetitionInfo run) {
-        Plant plant = Plant.of("lab-purge", "h/lab-1", run.getCurrentRepetition(), out);
+        OutputTrace plant = OutputTrace.of("lab-purge", "h/lab-1", run.getCurrentRepetition(), out);
 
         plant.always(
                 "the fan runs while a damper is wide open",
@@ -29,7 +29,7 @@ class HospitalTest {
 
     @RepeatedTest(SEEDS)
     void anIsolationRoomStaysNegativeAndOnlyALastingLossCallsAPerson(RepetitionInfo run) {
-        Plant plant = Plant.of("isolation-room", "h/room-1", run.getCurrentRepetition(), out);
+        OutputTrace plant = OutputTrace.of("isolation-room", "h/room-1", run.getCurrentRepetition(), out);
 
         plant.always("the exhaust exceeds the supply", now -> now.of("exhaust") > now.of("supply"));
         assertThat(levels(plant, "supply", 4, 14, 99, 109)).containsExactly(40, 70, 70, 40);
@@ -38,7 +38,7 @@ class HospitalTest {
 
     @RepeatedTest(SEEDS)
     void smokeControlRunsNoFanAgainstAShutDamperAndLastsUntilAProperReset(RepetitionInfo run) {
-        Plant plant = Plant.of("smoke-control", "h/floor-3", run.getCurrentRepetition(), out);
+        OutputTrace plant = OutputTrace.of("smoke-control", "h/floor-3", run.getCurrentRepetition(), out);
 
         plant.always(
                 "the supply fan has a way out",
@@ -50,7 +50,7 @@ class HospitalTest {
 
     @RepeatedTest(SEEDS)
     void theLagFanRunsUntilTheLeadHasBeenWellForAWhile(RepetitionInfo run) {
-        Plant plant = Plant.of("lead-lag", "h/plant-1", run.getCurrentRepetition(), out);
+        OutputTrace plant = OutputTrace.of("lead-lag", "h/plant-1", run.getCurrentRepetition(), out);
 
         plant.always("a fan is commanded on", now -> now.of("lead") + now.of("lag") >= 80);
         assertThat(levels(plant, "lag", 9, 15, 39, 89, 100)).containsExactly(0, 80, 80, 80, 0);
@@ -58,7 +58,7 @@ class HospitalTest {
 
     @RepeatedTest(SEEDS)
     void anAirlockNeverUnlocksBothDoors(RepetitionInfo run) {
-        Plant plant = Plant.of("airlock", "h/airlock", run.getCurrentRepetition(), out);
+        OutputTrace plant = OutputTrace.of("airlock", "h/airlock", run.getCurrentRepetition(), out);
 
         plant.always("a door is locked", now -> now.of("inner/latch") + now.of("outer/latch") < 2);
         assertThat(levels(plant, "outer/latch", 4, 32, 49)).containsExactly(1, 1, 0);
@@ -68,10 +68,10 @@ class HospitalTest {
 
     @RepeatedTest(SEEDS)
     void onlyOneOfTwoDoorsAdmitsTheLastVisitor(RepetitionInfo run) {
-        Plant plant = Plant.of("occupancy", "h/icu", run.getCurrentRepetition(), out);
+        OutputTrace plant = OutputTrace.of("occupancy", "h/icu", run.getCurrentRepetition(), out);
 
         plant.always("one door opens at a time", now -> now.of("door-1/latch") + now.of("door-2/latch") < 2);
-        Plant.Outputs race = plant.at(12);
+        OutputTrace.Outputs race = plant.at(12);
         assertThat(race.of("door-1/latch") + race.of("door-2/latch")).isEqualTo(1);
         assertThat(race.of("door-1/sign")).isEqualTo(race.of("door-2/latch"));
         assertThat(levels(plant, "door-2/latch", 19, 27, 34)).containsExactly(0, 1, 0);
@@ -79,19 +79,19 @@ class HospitalTest {
 
     @RepeatedTest(SEEDS)
     void theNightLevelOutlastsTheDaylightLoopANurseCallAndAFailover(RepetitionInfo run) {
-        Plant plant = Plant.of("night-schedule", "h/ward-1", run.getCurrentRepetition(), out);
+        OutputTrace plant = OutputTrace.of("night-schedule", "h/ward-1", run.getCurrentRepetition(), out);
 
         assertThat(levels(plant, "lights", 59, 65, 119, 125, 179, 185)).containsExactly(70, 10, 10, 60, 60, 10);
     }
 
     @RepeatedTest(SEEDS)
     void aBoostYieldsToFrostAndEndsOnTimeWithoutAGateway(RepetitionInfo run) {
-        Plant plant = Plant.of("timed-override", "h/theatre-1", run.getCurrentRepetition(), out);
+        OutputTrace plant = OutputTrace.of("timed-override", "h/theatre-1", run.getCurrentRepetition(), out);
 
         assertThat(levels(plant, "fan", 4, 14, 24, 34, 64, 68)).containsExactly(40, 100, 0, 100, 100, 40);
     }
 
-    private static List<Integer> levels(Plant plant, String device, int... seconds) {
+    private static List<Integer> levels(OutputTrace plant, String device, int... seconds) {
         return IntStream.of(seconds)
                 .mapToObj(second -> plant.at(second).of(device))
                 .toList();

@@ -11,8 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rouse.coordinator.SiteVersion;
-import org.rouse.coordinator.Token;
+import org.rouse.coordinator.SiteRevision;
+import org.rouse.coordinator.TokenGrant;
 import org.rouse.coordinator.mending.BackupReader;
 import org.rouse.coordinator.mending.Backups;
 import org.rouse.coordinator.mending.Repairs;
@@ -60,15 +60,15 @@ class ReleasedDataTest {
         startCoordinators();
 
         assertThat(stored.await(stored.node().versions()))
-                .extracting(SiteVersion::why)
+                .extracting(SiteRevision::why)
                 .hasSize(3)
                 .startsWith("the first", "the second");
         assertThat(stored.await(stored.node().source(3))).isEqualTo(SiteFiles.read(stored.folder.resolve("site")));
         String porter =
                 Files.readString(stored.folder.resolve("porter.json")).replaceAll("(?s).*(rouse_[\\w-]+).*", "$1");
-        assertThat(stored.node().token(porter)).map(Token::role).contains(Token.Role.OPERATOR);
+        assertThat(stored.node().token(porter)).map(TokenGrant::role).contains(TokenGrant.Role.OPERATOR);
         assertThat(stored.node().token(Credentials.readToken(stored.folder.resolve("credentials/client"))))
-                .contains(Token.FIRST);
+                .contains(TokenGrant.FIRST);
         assertThat(stored.await(new Repairs(stored.node()).unit("b2/hall/sign")))
                 .isEqualTo(2);
     }
@@ -167,7 +167,7 @@ class ReleasedDataTest {
         assertThat(gateway.cellSecrets()).containsOnlyKeys("b1/gw", "b2/gw").allSatisfy((cell, secret) -> assertThat(
                         secret.toBytes())
                 .isEqualTo(credentials.cellSecret(cell).toBytes()));
-        assertThat(first.firstTokenHash()).isEqualTo(Token.hash(credentials.adminToken()));
+        assertThat(first.firstTokenHash()).isEqualTo(TokenGrant.hash(credentials.adminToken()));
         assertThat(NodeCredentials.load(credentials.issueCoordinator(4, List.of()))
                         .authority())
                 .isEqualTo(first.authority());

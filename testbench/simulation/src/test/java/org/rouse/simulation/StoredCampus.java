@@ -21,7 +21,7 @@ import org.rouse.hardware.FlashFile;
 import org.rouse.network.Credentials;
 import org.rouse.replication.disk.Disk;
 import org.rouse.simulation.play.Play;
-import org.rouse.site.Device;
+import org.rouse.site.SiteDevice;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
 import org.rouse.tuples.Value;
@@ -48,7 +48,7 @@ final class StoredCampus extends OperatedCampus {
         Credentials credentials = Credentials.open(folder.resolve("credentials"));
         Map<String, CellSecret> secrets = new HashMap<>();
         Map<Long, Flash> flash = new HashMap<>();
-        for (Device device : SiteLoader.loadStored(files).devices()) {
+        for (SiteDevice device : SiteLoader.loadStored(files).devices()) {
             secrets.put(device.cell(), credentials.cellSecret(device.cell()));
             Path file = folder.resolve("data/flash/" + URLEncoder.encode(device.cell(), UTF_8) + ".flash");
             for (long id : List.of(HardwareId.of(device.name(), 1), HardwareId.of(device.name(), 2))) {

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rouse.record.Answer;
 import org.rouse.record.Attempt;
+import org.rouse.record.ClientAnswer;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.Outcome;
 
@@ -123,7 +123,7 @@ class ThenTest {
 
         assertThat(ward.violations()).isEmpty();
         assertThat(ward.record.answers())
-                .extracting(Answer::outcome)
+                .extracting(ClientAnswer::outcome)
                 .containsExactly(Outcome.ABORTED, Outcome.COMMITTED, Outcome.COMMITTED);
         assertThat(ward.moves(SIGN)).singleElement().asString().matches("2 at 2[67]");
         assertThat(ward.moves(SUPPLY)).containsExactly("3 at 12");

@@ -7,8 +7,8 @@ import static org.rouse.verification.Story.us;
 
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.rouse.record.Answer;
 import org.rouse.record.Attempt;
+import org.rouse.record.ClientAnswer;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.record.Outcome;
@@ -21,7 +21,7 @@ class ResultsTest {
     @Test
     void everyRequestIsAnsweredUnlessItsShardIsGone() {
         story.breaks(Check.ONE_RESULT, "never answered");
-        story.line(new Answer("k", us(1000), us(205_000), Outcome.UNANSWERED, null, null));
+        story.line(new ClientAnswer("k", us(1000), us(205_000), Outcome.UNANSWERED, null, null));
         story.breaks(Check.ONE_RESULT, "no outcome");
         story.fault(0, 1e9, "kill", Target.COORDINATOR, "coordinator-1");
         story.fault(0, 1e9, "kill", Target.COORDINATOR, "coordinator-2").passes(Check.ONE_RESULT);
@@ -86,6 +86,6 @@ class ResultsTest {
     }
 
     private Story told(double ms, Outcome outcome, @Nullable String txn) {
-        return story.line(new Answer("k", us(1000), us(ms), outcome, null, txn));
+        return story.line(new ClientAnswer("k", us(1000), us(ms), outcome, null, txn));
     }
 }

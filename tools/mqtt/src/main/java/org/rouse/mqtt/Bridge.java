@@ -32,7 +32,7 @@ public final class Bridge implements RouseClient.Watcher {
 
     private final RouseClient cluster;
     private final Broker broker;
-    private final @Nullable Orders orders;
+    private final @Nullable PublishedTransactions orders;
     private final Consumer<String> log;
     private final Map<String, Readings> readings = new HashMap<>();
     private @Nullable Map<String, String> alarmTexts;
@@ -44,7 +44,7 @@ public final class Bridge implements RouseClient.Watcher {
         this.cluster = cluster;
         this.log = log;
         broker = new Broker(settings, log);
-        orders = acceptsTransactions ? new Orders(cluster, broker, log) : null;
+        orders = acceptsTransactions ? new PublishedTransactions(cluster, broker, log) : null;
     }
 
     /** Fails at once if it cannot start. After that it ends only if the cluster turns its token away. */
@@ -98,7 +98,7 @@ public final class Bridge implements RouseClient.Watcher {
     private void connect() throws IOException, InterruptedException {
         broker.connect();
         if (orders != null) {
-            broker.subscribe(Orders.TOPIC, orders::receive);
+            broker.subscribe(PublishedTransactions.TOPIC, orders::receive);
         }
         readings.values().forEach(Readings::startAgain);
         alarmTexts = null;

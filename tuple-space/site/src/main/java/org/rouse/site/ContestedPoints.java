@@ -8,7 +8,7 @@ import org.rouse.rules.Priority;
 /** Finds the actuators that rules of different priorities {@code put}. There the last commit wins, however urgent the other. */
 final class ContestedPoints {
     private final Inventory inventory;
-    private final Findings warnings;
+    private final SiteFindings warnings;
     private final Map<Output, Writer> firstWriters = new HashMap<>();
 
     private record Output(String device, String point) {}
@@ -20,7 +20,7 @@ final class ContestedPoints {
         }
     }
 
-    ContestedPoints(Inventory inventory, Findings warnings) {
+    ContestedPoints(Inventory inventory, SiteFindings warnings) {
         this.inventory = inventory;
         this.warnings = warnings;
     }
@@ -29,7 +29,7 @@ final class ContestedPoints {
         if (!(line instanceof Line.Put put) || put.write() != Line.Write.PUT) {
             return;
         }
-        Device device = inventory.device(put.bag());
+        SiteDevice device = inventory.device(put.bag());
         String name = RuleCheck.pointNamedBy(put);
         Point point = device == null || name == null ? null : device.point(name);
         if (point == null || point.role() != Point.Role.ACTUATOR) {

@@ -15,12 +15,12 @@ import org.rouse.rules.RuleText;
 final class DeadRules {
     private final Inventory inventory;
     private final boolean hasTimeZone;
-    private final Findings mistakes;
-    private final Findings warnings;
+    private final SiteFindings mistakes;
+    private final SiteFindings warnings;
     private final ClockWindow windows = new ClockWindow();
     private final EventRivals rivals;
 
-    DeadRules(Inventory inventory, boolean hasTimeZone, Findings mistakes, Findings warnings) {
+    DeadRules(Inventory inventory, boolean hasTimeZone, SiteFindings mistakes, SiteFindings warnings) {
         this.inventory = inventory;
         this.hasTimeZone = hasTimeZone;
         this.mistakes = mistakes.stricter();

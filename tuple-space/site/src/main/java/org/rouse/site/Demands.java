@@ -100,7 +100,7 @@ final class Demands {
             return new Point(
                     name, Point.Role.SENSOR, Point.Type.STRING, null, null, null, null, Collections.emptySortedMap());
         }
-        Device device = inventory.device(bag);
+        SiteDevice device = inventory.device(bag);
         List<Point> points = bag.equals(Names.CLOCK) ? ClockLines.POINTS : device == null ? List.of() : device.points();
         return points.stream()
                 .filter(point -> point.name().equals(name))

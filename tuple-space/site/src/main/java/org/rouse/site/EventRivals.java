@@ -15,12 +15,12 @@ final class EventRivals {
 
     private final Inventory inventory;
     private final ClockWindow windows;
-    private final Findings warnings;
+    private final SiteFindings warnings;
     private final Map<List<String>, List<Taker>> takers = new HashMap<>();
 
     private record Taker(Rule rule, Line.Seek line) {}
 
-    EventRivals(Inventory inventory, ClockWindow windows, Findings warnings) {
+    EventRivals(Inventory inventory, ClockWindow windows, SiteFindings warnings) {
         this.inventory = inventory;
         this.windows = windows;
         this.warnings = warnings;

@@ -12,9 +12,9 @@ final class Globs {
     private final Inventory inventory;
     private final NameTree tree;
     private final LabelTests labels;
-    private final Findings warnings;
+    private final SiteFindings warnings;
 
-    Globs(Inventory inventory, Findings mistakes, Findings warnings) {
+    Globs(Inventory inventory, SiteFindings mistakes, SiteFindings warnings) {
         this.inventory = inventory;
         this.tree = inventory.deviceNames().tree();
         this.labels = new LabelTests(inventory, mistakes, warnings);
@@ -26,7 +26,7 @@ final class Globs {
         Predicate<String> passes = labels.of(where, file, line);
         List<String> found = new ArrayList<>();
         for (String name : tree.names(glob)) {
-            Device device = requireNonNull(inventory.device(name));
+            SiteDevice device = requireNonNull(inventory.device(name));
             if (!passes.test(name)) {
                 continue;
             }

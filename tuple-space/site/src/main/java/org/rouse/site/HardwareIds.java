@@ -14,7 +14,7 @@ final class HardwareIds {
     private final Map<Long, Long> linesById = new HashMap<>();
 
     @Nullable
-    Long read(Row row, Findings mistakes) {
+    Long read(Row row, SiteFindings mistakes) {
         return row.has(COLUMN)
                 ? mistakes.<Optional<Long>>cell(DEVICES, row, () -> Optional.of(claim(row)), Optional.empty())
                         .orElse(null)

@@ -42,7 +42,7 @@ public final class HeartbeatPolicy {
             }
         }
         Map<String, Duration> heartbeats = new LinkedHashMap<>();
-        for (Device device : site.devices()) {
+        for (SiteDevice device : site.devices()) {
             Duration heartbeat = device.heartbeat() != null
                     ? device.heartbeat()
                     : dependedOn.contains(device.name()) ? DEPENDED_ON : LONGEST;

@@ -24,8 +24,8 @@ import org.rouse.rules.Rule;
  * the site has on that output at that priority, or else for a client's.
  */
 final class HoldOwners {
-    private final Findings mistakes;
-    private final Findings warnings;
+    private final SiteFindings mistakes;
+    private final SiteFindings warnings;
     private final Map<Output, List<Claim>> byOutput = new LinkedHashMap<>();
     private final IdentityHashMap<Line, String> owners = new IdentityHashMap<>();
 
@@ -46,7 +46,7 @@ final class HoldOwners {
         }
     }
 
-    HoldOwners(Findings mistakes, Findings warnings) {
+    HoldOwners(SiteFindings mistakes, SiteFindings warnings) {
         this.mistakes = mistakes;
         this.warnings = warnings;
     }

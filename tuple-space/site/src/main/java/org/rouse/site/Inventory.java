@@ -35,26 +35,26 @@ final class Inventory {
             .withLabelColumns(ModbusColumns.OF_POINTS);
     private static final Duration LONGEST_WAKE_PERIOD = Duration.ofDays(1);
 
-    private final Findings mistakes;
-    private final Findings warnings;
-    private final Register gatewayNames = new Register(GATEWAYS, "gateway");
-    private final Register deviceNames = new Register(DEVICES, "device");
+    private final SiteFindings mistakes;
+    private final SiteFindings warnings;
+    private final DeclaredNames gatewayNames = new DeclaredNames(GATEWAYS, "gateway");
+    private final DeclaredNames deviceNames = new DeclaredNames(DEVICES, "device");
     private final HardwareIds hardwareIds = new HardwareIds();
     private final ModbusColumns modbus;
-    private final List<Gateway> gateways = new ArrayList<>();
-    private final Map<String, Device> devices = new LinkedHashMap<>();
+    private final List<SiteGateway> gateways = new ArrayList<>();
+    private final Map<String, SiteDevice> devices = new LinkedHashMap<>();
     private final Set<String> withUnreadPoints = new HashSet<>();
     private final Set<String> labelHeadings = new LinkedHashSet<>();
     private final boolean pointsWereRead;
 
-    Inventory(SiteFiles files, Findings mistakes, Findings warnings) {
+    Inventory(SiteFiles files, SiteFindings mistakes, SiteFindings warnings) {
         this.mistakes = mistakes;
         this.warnings = warnings;
         this.modbus = new ModbusColumns(warnings);
         readGateways(files);
         deviceNames.setComplete(read(files, DEVICE_TABLE, this::addDevice));
         pointsWereRead = read(files, POINT_TABLE, this::addPoint);
-        for (Device device : devices.values()) {
+        for (SiteDevice device : devices.values()) {
             if (device.points().isEmpty()) {
                 (device.modbus() == null ? warnings : mistakes)
                         .add(DEVICES, deviceNames.lineOf(device.name()), device.name() + " has no row in " + POINTS);
@@ -67,24 +67,24 @@ final class Inventory {
         return labelHeadings;
     }
 
-    List<Gateway> gateways() {
+    List<SiteGateway> gateways() {
         return gateways;
     }
 
-    List<Device> devices() {
+    List<SiteDevice> devices() {
         return List.copyOf(devices.values());
     }
 
     @Nullable
-    Device device(String name) {
+    SiteDevice device(String name) {
         return devices.get(name);
     }
 
-    Register deviceNames() {
+    DeclaredNames deviceNames() {
         return deviceNames;
     }
 
-    boolean knowsAllPointsOf(Device device) {
+    boolean knowsAllPointsOf(SiteDevice device) {
         return pointsWereRead && !withUnreadPoints.contains(device.name());
     }
 
@@ -106,7 +106,7 @@ final class Inventory {
         List<Row> backedUp = new ArrayList<>();
         gatewayNames.setComplete(read(files, GATEWAY_TABLE, row -> {
             String name = gatewayNames.declare(row, mistakes);
-            gateways.add(new Gateway(name, row.has("backup") ? row.text("backup") : null, row.labels()));
+            gateways.add(new SiteGateway(name, row.has("backup") ? row.text("backup") : null, row.labels()));
             if (row.text("backup").equals(name)) {
                 throw row.bad("backup", "is the gateway itself; name another, or leave the cell empty");
             }
@@ -125,7 +125,7 @@ final class Inventory {
         }
         String name = mistakes.cell(DEVICES, row, () -> deviceNames.declare(row, mistakes), "");
         boolean wired = row.has(ModbusColumns.HOST);
-        Device device = new Device(
+        SiteDevice device = new SiteDevice(
                 name,
                 mistakes.cell(DEVICES, row, () -> gatewayNames.referTo(row, "gateway"), ""),
                 wired
@@ -134,7 +134,7 @@ final class Inventory {
                                 DEVICES, row, () -> row.seconds("wake_period_s", LONGEST_WAKE_PERIOD), Duration.ZERO),
                 wired || mistakes.cell(DEVICES, row, () -> row.truth("on_demand"), true),
                 wired || isOnMains(row)
-                        ? Device.MAINS_ALLOWANCE_UA
+                        ? SiteDevice.MAINS_ALLOWANCE_UA
                         : mistakes.cell(DEVICES, row, () -> allowanceUa(row), 0.0),
                 List.of(),
                 row.labels(),
@@ -157,7 +157,7 @@ final class Inventory {
 
     private static double allowanceUa(Row row) {
         if (!row.has("allowance_ua")) {
-            return Device.DEFAULT_ALLOWANCE_UA;
+            return SiteDevice.DEFAULT_ALLOWANCE_UA;
         }
         BigDecimal allowance = row.decimal("allowance_ua");
         if (allowance.signum() <= 0) {
@@ -167,7 +167,7 @@ final class Inventory {
     }
 
     private void addPoint(Row row) {
-        Device device = devices.get(mistakes.cell(POINTS, row, () -> deviceNames.referTo(row, "device"), ""));
+        SiteDevice device = devices.get(mistakes.cell(POINTS, row, () -> deviceNames.referTo(row, "device"), ""));
         Point point = new PointRow(row, mistakes, warnings).read();
         if (device == null) {
             return;

@@ -19,15 +19,15 @@ final class LabelTests {
     private static final int SHORTEST_MISSPELT = 5;
 
     private final Inventory inventory;
-    private final Findings mistakes;
-    private final Findings warnings;
+    private final SiteFindings mistakes;
+    private final SiteFindings warnings;
     private final Map<String, String> meanings = new HashMap<>();
-    private final Map<Where, Predicate<Device>> compiled = new HashMap<>();
+    private final Map<Where, Predicate<SiteDevice>> compiled = new HashMap<>();
     private final Set<Place> places = new HashSet<>();
 
     private record Place(String file, int line, Where where) {}
 
-    LabelTests(Inventory inventory, Findings mistakes, Findings warnings) {
+    LabelTests(Inventory inventory, SiteFindings mistakes, SiteFindings warnings) {
         this.inventory = inventory;
         this.mistakes = mistakes;
         this.warnings = warnings;
@@ -48,11 +48,11 @@ final class LabelTests {
 
     /** The same, for a {@code where} that has been through {@link #of}. */
     Predicate<String> again(Where where) {
-        Predicate<Device> passes = compiled.getOrDefault(where, device -> true);
+        Predicate<SiteDevice> passes = compiled.getOrDefault(where, device -> true);
         return name -> passes.test(requireNonNull(inventory.device(name)));
     }
 
-    private Predicate<Device> compile(Where.Label test, String file, int line) {
+    private Predicate<SiteDevice> compile(Where.Label test, String file, int line) {
         String heading = heading(test.heading(), file, line);
         String wanted = meaning(test.text());
         if (inventory.labelHeadings().contains(heading) && !wanted.isEmpty()) {

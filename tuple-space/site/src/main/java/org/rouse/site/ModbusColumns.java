@@ -35,12 +35,12 @@ final class ModbusColumns {
             Pattern.compile("(holding|input|coil|discrete)[ :]*(0x[0-9a-f]{1,4}|[0-9]{1,5})");
     private static final Pattern BIT = Pattern.compile("bit ?([0-9]|1[0-5])");
 
-    private final Findings warnings;
+    private final SiteFindings warnings;
     private final Map<Written, Long> linesByWritten = new HashMap<>();
 
     private record Written(String host, int port, int unit, ModbusLink.Table table, int address) {}
 
-    ModbusColumns(Findings warnings) {
+    ModbusColumns(SiteFindings warnings) {
         this.warnings = warnings;
     }
 

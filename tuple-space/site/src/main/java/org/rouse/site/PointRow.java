@@ -19,10 +19,10 @@ final class PointRow {
     private static final Duration LONGEST_EXPIRY = Duration.ofDays(366);
 
     private final Row row;
-    private final Findings mistakes;
-    private final Findings warnings;
+    private final SiteFindings mistakes;
+    private final SiteFindings warnings;
 
-    PointRow(Row row, Findings mistakes, Findings warnings) {
+    PointRow(Row row, SiteFindings mistakes, SiteFindings warnings) {
         this.row = row;
         this.mistakes = mistakes;
         this.warnings = warnings;

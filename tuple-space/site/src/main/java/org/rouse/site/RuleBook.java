@@ -19,8 +19,8 @@ import org.rouse.rules.Where;
 /** The store bags and rules of all of a site's rules files, expanded and checked against its devices. */
 final class RuleBook {
     private final Inventory inventory;
-    private final Findings mistakes;
-    private final Findings warnings;
+    private final SiteFindings mistakes;
+    private final SiteFindings warnings;
     private final Globs globs;
     private final DeadRules dead;
     private final Templates templates;
@@ -36,8 +36,8 @@ final class RuleBook {
             SortedMap<String, RuleFile> parsed,
             Inventory inventory,
             DeadRules dead,
-            Findings mistakes,
-            Findings warnings) {
+            SiteFindings mistakes,
+            SiteFindings warnings) {
         this.dead = dead;
         this.inventory = inventory;
         this.mistakes = mistakes;
@@ -143,7 +143,7 @@ final class RuleBook {
         if (line instanceof Line.Seek seek && Names.isHealth(requireNonNull(line.bag()))) {
             return List.of(HealthLines.filled(seek, turn));
         }
-        Device named = inventory.device(bag);
+        SiteDevice named = inventory.device(bag);
         if (named != null && named.outOfService()) {
             warnings.add(file, number, bag, () -> bag + " is out of service, and this line still needs it");
         }

@@ -17,12 +17,12 @@ final class RuleCheck {
 
     private final String file;
     private final Inventory inventory;
-    private final Findings mistakes;
-    private final Findings warnings;
+    private final SiteFindings mistakes;
+    private final SiteFindings warnings;
     private final Map<String, Point.Type> variableTypes = new HashMap<>();
     private final Map<String, Integer> linesByDevice = new HashMap<>();
 
-    RuleCheck(String file, Inventory inventory, Findings mistakes, Findings warnings) {
+    RuleCheck(String file, Inventory inventory, SiteFindings mistakes, SiteFindings warnings) {
         this.file = file;
         this.inventory = inventory;
         this.mistakes = mistakes;
@@ -59,7 +59,7 @@ final class RuleCheck {
         if (line instanceof Line.Seek seek && Names.isHealth(bag)) {
             return HealthLines.objection(seek, inventory);
         }
-        Device device = inventory.device(bag);
+        SiteDevice device = inventory.device(bag);
         if (device == null) {
             return line instanceof Line.Put put
                             && put.write() != Line.Write.PUT

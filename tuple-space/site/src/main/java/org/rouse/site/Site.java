@@ -15,18 +15,18 @@ import org.rouse.rules.Rule;
 
 /** A site that has been checked, with its templates and globs expanded. Lists keep the order of the files. */
 public final class Site {
-    private final List<Gateway> gateways;
-    private final List<Device> devices;
+    private final List<SiteGateway> gateways;
+    private final List<SiteDevice> devices;
     private final List<StoreBag> bags;
     private final List<Rule> rules;
     private final ZoneId timeZone;
     private final List<Mistake> warnings;
-    private final Map<String, Device> devicesByName = new HashMap<>();
+    private final Map<String, SiteDevice> devicesByName = new HashMap<>();
     private final SortedSet<String> buildings = new TreeSet<>();
 
     Site(
-            List<Gateway> gateways,
-            List<Device> devices,
+            List<SiteGateway> gateways,
+            List<SiteDevice> devices,
             List<StoreBag> bags,
             List<Rule> rules,
             ZoneId timeZone,
@@ -37,27 +37,27 @@ public final class Site {
         this.rules = List.copyOf(rules);
         this.timeZone = timeZone;
         this.warnings = List.copyOf(warnings);
-        for (Device device : devices) {
+        for (SiteDevice device : devices) {
             devicesByName.put(device.name(), device);
             buildings.add(device.building());
         }
         bags.forEach(bag -> buildings.add(Names.building(bag.name())));
     }
 
-    public List<Gateway> gateways() {
+    public List<SiteGateway> gateways() {
         return gateways;
     }
 
-    public List<Device> devices() {
+    public List<SiteDevice> devices() {
         return devices;
     }
 
-    public @Nullable Device device(String name) {
+    public @Nullable SiteDevice device(String name) {
         return devicesByName.get(name);
     }
 
     /** Those that a rule's lines name, each once. */
-    public List<Device> devicesOf(Rule rule) {
+    public List<SiteDevice> devicesOf(Rule rule) {
         return rule.lines().stream()
                 .map(Line::bag)
                 .filter(Objects::nonNull)

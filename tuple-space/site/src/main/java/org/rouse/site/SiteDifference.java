@@ -32,8 +32,8 @@ public record SiteDifference(
     /** {@code before} is null for a cluster that has no site yet. A bag that stays keeps its tuples, so it never counts as changed. */
     public static SiteDifference of(@Nullable Site before, Site after) {
         return new SiteDifference(
-                changes(before, after, Site::gateways, Gateway::name, gateway -> gateway),
-                changes(before, after, Site::devices, Device::name, device -> device),
+                changes(before, after, Site::gateways, SiteGateway::name, gateway -> gateway),
+                changes(before, after, Site::devices, SiteDevice::name, device -> device),
                 changes(before, after, Site::bags, StoreBag::name, StoreBag::name),
                 changes(before, after, Site::rules, Rule::name, RuleText::print),
                 before == null || before.timeZone().equals(after.timeZone())
@@ -51,8 +51,8 @@ public record SiteDifference(
                         + " change them with 'rouse txn'");
             }
         }
-        for (Device device : after.devices()) {
-            Device old = before.device(device.name());
+        for (SiteDevice device : after.devices()) {
+            SiteDevice old = before.device(device.name());
             for (Point point : old == null ? List.<Point>of() : device.points()) {
                 Point was = requireNonNull(old).point(point.name());
                 if (was != null && was.role() == point.role() && !Objects.equals(was.initial(), point.initial())) {

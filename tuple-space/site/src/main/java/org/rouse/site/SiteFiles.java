@@ -55,7 +55,7 @@ public record SiteFiles(SortedMap<String, String> files) {
     }
 
     /** As a program may send them: each under the name that it is read by, and with its letters in one form. */
-    SiteFiles tidied(Findings mistakes) {
+    SiteFiles tidied(SiteFindings mistakes) {
         SortedMap<String, String> tidy = new TreeMap<>();
         files.forEach((name, text) -> {
             String known = SiteFolder.knownAs(name);

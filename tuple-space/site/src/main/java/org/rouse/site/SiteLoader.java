@@ -18,16 +18,16 @@ public final class SiteLoader {
 
     /** The same, but the helper parses the rules while this thread reads the tables. */
     public static Site load(SiteFiles files, Executor helper) {
-        return load(files, helper, new Findings(), new Findings());
+        return load(files, helper, new SiteFindings(), new SiteFindings());
     }
 
     /** For a site that has been in force. What the checks have since come to refuse is only a warning. */
     public static Site loadStored(SiteFiles files) {
-        Findings warnings = new Findings();
-        return load(files, Runnable::run, new Findings(warnings), warnings);
+        SiteFindings warnings = new SiteFindings();
+        return load(files, Runnable::run, new SiteFindings(warnings), warnings);
     }
 
-    private static Site load(SiteFiles given, Executor helper, Findings mistakes, Findings warnings) {
+    private static Site load(SiteFiles given, Executor helper, SiteFindings mistakes, SiteFindings warnings) {
         SiteFiles files = given.tidied(mistakes);
         CompletableFuture<SortedMap<String, RuleFile>> rules =
                 CompletableFuture.supplyAsync(() -> parseRules(files), helper);

@@ -21,7 +21,7 @@ final class SiteSettings {
     private SiteSettings() {}
 
     /** Null unless one is set. */
-    static @Nullable ZoneId timeZone(SiteFiles files, Findings mistakes) {
+    static @Nullable ZoneId timeZone(SiteFiles files, SiteFindings mistakes) {
         String text = files.files().get(SETTINGS);
         if (text == null) {
             return null;
@@ -38,7 +38,7 @@ final class SiteSettings {
         return null;
     }
 
-    private static @Nullable ZoneId timeZone(JsonParser yaml, Findings mistakes) throws IOException {
+    private static @Nullable ZoneId timeZone(JsonParser yaml, SiteFindings mistakes) throws IOException {
         ZoneId zone = null;
         JsonToken first = yaml.nextToken();
         if (first != null && first != JsonToken.START_OBJECT && !yaml.getText().isEmpty()) {

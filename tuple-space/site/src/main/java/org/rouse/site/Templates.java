@@ -15,7 +15,7 @@ final class Templates {
     private static final long MOST_VISITS = 100_000_000;
 
     private final Globs globs;
-    private final Findings mistakes;
+    private final SiteFindings mistakes;
     private long items;
     private boolean overflowReported;
 
@@ -26,7 +26,7 @@ final class Templates {
         }
     }
 
-    Templates(Globs globs, Findings mistakes) {
+    Templates(Globs globs, SiteFindings mistakes) {
         this.globs = globs;
         this.mistakes = mistakes;
     }

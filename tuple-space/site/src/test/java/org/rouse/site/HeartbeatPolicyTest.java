@@ -48,8 +48,9 @@ class HeartbeatPolicyTest {
         Site site = site("b/smoke,b/gw,5,yes,,no,\nb/fan,b/gw,5,yes,,Yes,\nb/lamp,b/gw,5,yes,,,mains\n", "");
 
         assertThat(site.devices())
-                .extracting(Device::allowanceUa)
-                .containsExactly(Device.DEFAULT_ALLOWANCE_UA, Device.MAINS_ALLOWANCE_UA, Device.MAINS_ALLOWANCE_UA);
+                .extracting(SiteDevice::allowanceUa)
+                .containsExactly(
+                        SiteDevice.DEFAULT_ALLOWANCE_UA, SiteDevice.MAINS_ALLOWANCE_UA, SiteDevice.MAINS_ALLOWANCE_UA);
     }
 
     private static String onHealth(String line) {

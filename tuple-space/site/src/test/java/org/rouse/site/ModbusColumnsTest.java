@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ModbusColumnsTest {
     @Test
     void anActuatorsRangeIsThatOfItsRegister() {
-        Device fan = requireNonNull(load("Drive-3:1502", "x,actuator,number,,Holding\u00A00x10,INT16,0.01,")
+        SiteDevice fan = requireNonNull(load("Drive-3:1502", "x,actuator,number,,Holding\u00A00x10,INT16,0.01,")
                 .device("h/fan"));
 
         assertThat(fan.modbus())

@@ -65,8 +65,8 @@ class SiteLoaderTest {
     @Test
     void tablesKeepTheirOrderDefaultsAndLabels() {
         Site site = load();
-        assertThat(site.gateways()).extracting(Gateway::backup).containsExactly("b2/gw", null);
-        assertThat(site.devices()).extracting(Device::allowanceUa).containsExactly(6.0, 12.0, 6.0, 6.0, 6.0);
+        assertThat(site.gateways()).extracting(SiteGateway::backup).containsExactly("b2/gw", null);
+        assertThat(site.devices()).extracting(SiteDevice::allowanceUa).containsExactly(6.0, 12.0, 6.0, 6.0, 6.0);
         assertThat(site.devices().get(0).labels()).isEqualTo(Map.of("Room", "Wet lab"));
         assertThat(site.devices().get(1).wakePeriod()).isEqualTo(Duration.ofMillis(500));
         assertThat(site.devices().get(1).onDemand()).isFalse();

@@ -30,7 +30,7 @@ final class BagBenchmark {
     private static void report(String name, IntFunction<List<Condition>> conditions) {
         StringBuilder line = new StringBuilder(String.format("%-13s", name));
         for (int size : SIZES) {
-            Bag bag = new Bag();
+            IndexedBag bag = new IndexedBag();
             for (int i = 0; i < size; i++) {
                 bag.add(new Entry(i, Tuple.of(Value.of("job"), Value.of(i * 7919L % size), Value.of(i % 100))));
             }

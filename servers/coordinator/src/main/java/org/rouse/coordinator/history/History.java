@@ -146,7 +146,7 @@ public final class History {
 
     /** Answers on the loop. */
     void search(HistoryQuery query, Consumer<Stretch> answer) {
-        Search search = new Search(query);
+        HistoryWalk search = new HistoryWalk(query);
         long before = query.getRecall().getBefore();
         if (before > cursor() + 1) {
             search.gapDownTo(cursor(), 0);

@@ -59,7 +59,7 @@ public final class SharedHistory {
                     .build();
         }
         long held = stretch.getNextHeld();
-        boolean matters = !Search.isTooNew(query.getRecall(), stretch.getNextHeldUs());
+        boolean matters = !HistoryWalk.isTooNew(query.getRecall(), stretch.getNextHeldUs());
         return page.setMissed(matters ? stretch.getReached() - 1 - held : 0)
                 .setCursor(held == 0 ? 0 : held + 1)
                 .build();

@@ -15,9 +15,9 @@ import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.StorePage;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Names;
-import org.rouse.site.Device;
 import org.rouse.site.Point;
 import org.rouse.site.Site;
+import org.rouse.site.SiteDevice;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
 import org.rouse.site.StoreBag;
@@ -66,7 +66,7 @@ final class BackupCheck {
             require(
                     Stream.concat(
                                     site.bags().stream().map(StoreBag::name),
-                                    site.devices().stream().map(Device::name))
+                                    site.devices().stream().map(SiteDevice::name))
                             .collect(Collectors.toSet())
                             .equals(idsByBag.keySet()),
                     "its bags are not those of its site, which may have been changing");
@@ -87,7 +87,7 @@ final class BackupCheck {
         for (BuildingImage.Device unit : image.getDevicesList()) {
             String name = unit.getUnit().getDevice();
             note(name, unit.getEntriesList());
-            Device device = site.device(name);
+            SiteDevice device = site.device(name);
             if (device == null) {
                 throw unusable(name + " is not a device of its site");
             }
@@ -121,7 +121,7 @@ final class BackupCheck {
         }
     }
 
-    private static void checkPoint(Device device, EntryData entry) {
+    private static void checkPoint(SiteDevice device, EntryData entry) {
         Tuple tuple = Protos.tuple(entry.getTuple());
         require(
                 tuple.size() == 2

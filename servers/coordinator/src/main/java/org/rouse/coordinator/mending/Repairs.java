@@ -3,8 +3,8 @@ package org.rouse.coordinator.mending;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.rouse.coordinator.AppliedSite;
 import org.rouse.coordinator.Coordinator;
+import org.rouse.coordinator.InstalledSite;
 import org.rouse.coordinator.MistakeException;
 import org.rouse.messages.proto.Mend;
 import org.rouse.messages.proto.Mended;
@@ -44,7 +44,7 @@ public final class Repairs {
     }
 
     /** Makes this unit the device, in a new version of the site with the same files. It is safe to repeat. */
-    public CompletableFuture<AppliedSite> replace(String device, int unit, String who) {
+    public CompletableFuture<InstalledSite> replace(String device, int unit, String who) {
         List<Unit> units = List.of(
                 Unit.newBuilder().setDevice(device).setReplacements(unit - 1).build());
         return fitted(device)

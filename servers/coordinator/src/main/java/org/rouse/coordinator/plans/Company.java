@@ -13,8 +13,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.rouse.rules.Line;
 import org.rouse.rules.Rule;
-import org.rouse.site.Device;
 import org.rouse.site.Site;
+import org.rouse.site.SiteDevice;
 
 /** What a gateway should know of the devices that the rules use together. */
 final class Company {
@@ -31,7 +31,7 @@ final class Company {
             Set<String> all = new HashSet<>();
             for (Line line : rule.lines()) {
                 String bag = line.bag();
-                Device device = bag == null ? null : site.device(bag);
+                SiteDevice device = bag == null ? null : site.device(bag);
                 if (device != null && all.add(device.name()) && device.onDemand()) {
                     calledByCell
                             .computeIfAbsent(device.cell(), c -> new TreeSet<>())
@@ -50,12 +50,12 @@ final class Company {
         setsByCell.values().forEach(sets -> groups.putAll(WakeGroups.choose(sets)));
     }
 
-    List<Integer> wakeGroups(Device device) {
+    List<Integer> wakeGroups(SiteDevice device) {
         return groups.getOrDefault(device.name(), List.of());
     }
 
     /** How many devices its widest rule has, or zero if it is in none. */
-    int widestRule(Device device) {
+    int widestRule(SiteDevice device) {
         return widest.getOrDefault(device.name(), 0);
     }
 }

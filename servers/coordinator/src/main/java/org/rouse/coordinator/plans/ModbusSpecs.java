@@ -7,15 +7,15 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.ModbusSpec;
 import org.rouse.messages.proto.RegisterSpec;
-import org.rouse.site.Device;
 import org.rouse.site.ModbusLink;
+import org.rouse.site.SiteDevice;
 import org.rouse.tuples.Value;
 
 /** Tells a gateway, through the plan, all that it needs to host a wired device. */
 final class ModbusSpecs {
     private ModbusSpecs() {}
 
-    static void addIfWired(Device device, DeviceSpec.Builder spec) {
+    static void addIfWired(SiteDevice device, DeviceSpec.Builder spec) {
         ModbusLink link = device.modbus();
         if (link == null) {
             return;

@@ -27,13 +27,13 @@ import org.rouse.rules.Names;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
-import org.rouse.site.Device;
-import org.rouse.site.Gateway;
 import org.rouse.site.HeartbeatPolicy;
 import org.rouse.site.Mistake;
 import org.rouse.site.Point;
 import org.rouse.site.Site;
+import org.rouse.site.SiteDevice;
 import org.rouse.site.SiteFiles;
+import org.rouse.site.SiteGateway;
 import org.rouse.site.SiteMistakes;
 import org.rouse.site.StoreBag;
 import org.rouse.tuples.Nameplate;
@@ -71,13 +71,13 @@ public final class PlanCompiler {
 
     private List<GatewayDirectory.Cell> addCells() {
         Map<String, SortedMap<String, Integer>> devicesByCell = new HashMap<>();
-        for (Device device : site.devices()) {
+        for (SiteDevice device : site.devices()) {
             devicesByCell
                     .computeIfAbsent(device.cell(), c -> new TreeMap<>())
                     .merge(device.building(), 1, Integer::sum);
         }
         List<GatewayDirectory.Cell> cells = new ArrayList<>();
-        for (Gateway gateway : site.gateways()) {
+        for (SiteGateway gateway : site.gateways()) {
             SortedMap<String, Integer> counts = devicesByCell.get(gateway.name());
             if (counts == null) {
                 continue;
@@ -103,7 +103,7 @@ public final class PlanCompiler {
         Map<String, Duration> heartbeats = HeartbeatPolicy.of(site);
         HoldClaims claims = new HoldClaims(site);
         Map<Long, String> namesByHardwareId = new HashMap<>();
-        for (Device device : site.devices()) {
+        for (SiteDevice device : site.devices()) {
             DeviceSpec.Builder spec = DeviceSpec.newBuilder()
                     .setName(device.name())
                     .setCell(device.cell())
@@ -153,7 +153,7 @@ public final class PlanCompiler {
                 .toList();
     }
 
-    private static int settings(Device device) {
+    private static int settings(SiteDevice device) {
         List<String> deadbands = device.points().stream()
                 .map(point -> Nameplate.deadband(point.name(), point.deadband()))
                 .toList();
@@ -213,7 +213,7 @@ public final class PlanCompiler {
     private void addSafetyRule(Rule rule) {
         SortedMap<String, SortedSet<String>> devicesByBuilding = new TreeMap<>();
         for (Line line : rule.lines()) {
-            Device device = line.bag() == null ? null : site.device(line.bag());
+            SiteDevice device = line.bag() == null ? null : site.device(line.bag());
             if (device != null) {
                 devicesByBuilding
                         .computeIfAbsent(device.building(), b -> new TreeSet<>())

@@ -46,7 +46,7 @@ public final class GroupStore {
     }
 
     /** Blocks while it reads the snapshot. */
-    public Stored open() {
+    public StoredLog open() {
         Change base = log.base(group);
         if (base == null) {
             return replace(Standing.getDefaultInstance(), null, 0);
@@ -54,7 +54,7 @@ public final class GroupStore {
         firstUnwrittenIndex = base.getFirstIndex() + base.getEntriesCount();
         // An earlier member of this process may have left changes that are not yet synced.
         changed = true;
-        return new Stored(base.getStanding(), log.readSnapshot(base.getSnapshotFile()), base.getEntriesList());
+        return new StoredLog(base.getStanding(), log.readSnapshot(base.getSnapshotFile()), base.getEntriesList());
     }
 
     public void append(Entry entry) {
@@ -142,8 +142,8 @@ public final class GroupStore {
     }
 
     /** Puts a saved snapshot, or nothing, in place of all that the member held. */
-    public Stored replace(Standing standing, @Nullable Snapshot snapshot, long file) {
-        Stored stored = new Stored(standing, snapshot, List.of());
+    public StoredLog replace(Standing standing, @Nullable Snapshot snapshot, long file) {
+        StoredLog stored = new StoredLog(standing, snapshot, List.of());
         replacements++;
         latestOwn = null;
         unwritten.clear();

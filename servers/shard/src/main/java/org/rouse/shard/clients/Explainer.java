@@ -28,8 +28,8 @@ import org.rouse.shard.participant.Participant;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.state.Notes;
-import org.rouse.tuples.Bag;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.IndexedBag;
 
 /** Says why a rule, a bag or a recent transaction is as it is, from what the leader knows. It wakes no device. */
 public final class Explainer {
@@ -180,7 +180,7 @@ public final class Explainer {
 
     private Explanation.Item.Builder item(String line, @Nullable String name) {
         Explanation.Item.Builder item = Explanation.Item.newBuilder().setLine(line);
-        Bag bag = name == null ? null : tenure.state().shelves().bag(name);
+        IndexedBag bag = name == null ? null : tenure.state().shelves().bag(name);
         if (name == null || bag == null) {
             return name == null ? item : item.setVerdict("elsewhere");
         }

@@ -19,8 +19,8 @@ import org.rouse.shard.inspect.HoldRows;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.RaisedAlarms;
-import org.rouse.tuples.Bag;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
@@ -43,7 +43,7 @@ public final class Reads {
     /** It gathers no more than {@code mostBytes}, if that is not zero. */
     public void read(ReadBag read, int mostBytes, Consumer<ShardReply> reply) {
         String name = read.getBag();
-        Bag bag = tenure.plan().owns(name) ? tenure.state().shelves().bag(name) : null;
+        IndexedBag bag = tenure.plan().owns(name) ? tenure.state().shelves().bag(name) : null;
         if (bag == null) {
             answer(
                     ShardReply.newBuilder()
@@ -65,7 +65,7 @@ public final class Reads {
     public void dump(int mostBytes, Consumer<ShardReply> reply) {
         Parcel contents = new Parcel(DUMP_MIB, mostBytes);
         for (StoreBagSpec spec : tenure.plan().source().getBagsList()) {
-            Bag bag = requireNonNull(tenure.state().shelves().bag(spec.getName()));
+            IndexedBag bag = requireNonNull(tenure.state().shelves().bag(spec.getName()));
             contents.add(spec.getName(), bag);
         }
         addBuiltIn(contents);
@@ -86,10 +86,10 @@ public final class Reads {
                 || plan.rules().values().stream()
                         .flatMap(rule -> rule.lines().stream())
                         .anyMatch(line -> plan.health().equals(line.bag()))) {
-            Bag bag = requireNonNull(tenure.state().shelves().bag(plan.health()));
+            IndexedBag bag = requireNonNull(tenure.state().shelves().bag(plan.health()));
             contents.add(plan.health(), bag);
         }
-        Bag alarms = new Bag();
+        IndexedBag alarms = new IndexedBag();
         for (Alarm alarm : tenure.state().alarms().all()) {
             List<Value> fields = new ArrayList<>(
                     List.of(Value.of(alarm.getSubject()), Value.of(alarm.getText()), Value.of(alarm.getCount())));
@@ -121,11 +121,11 @@ public final class Reads {
             bytesLeft = roomBytes;
         }
 
-        void add(String name, Bag bag) {
+        void add(String name, IndexedBag bag) {
             add(name, bag, bag.entries().iterator(), Integer.MAX_VALUE);
         }
 
-        void add(String name, Bag bag, Iterator<Entry> found, int limit) {
+        void add(String name, IndexedBag bag, Iterator<Entry> found, int limit) {
             BagContents.Bag.Builder share =
                     contents.addBagsBuilder().setName(name).setSize(bag.size());
             while (bytesLeft >= 0 && share.getEntriesCount() < limit && found.hasNext()) {

@@ -40,7 +40,7 @@ public final class Firings {
     /** For each commit whose later stages are still owed, how many firings in a row led to it. */
     private final Map<TxnId, Integer> stagedCascades = new HashMap<>();
 
-    private final Set<Schedule> schedules = new LinkedHashSet<>();
+    private final Set<RuleHours> schedules = new LinkedHashSet<>();
     private long clockTurnedUs;
 
     public Firings(Tenure tenure, Home home, RandomGenerator random) {
@@ -149,7 +149,7 @@ public final class Firings {
     }
 
     /** Of the rules that read the clock. */
-    Set<Schedule> schedules() {
+    Set<RuleHours> schedules() {
         return schedules;
     }
 

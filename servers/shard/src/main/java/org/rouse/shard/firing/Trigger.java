@@ -27,8 +27,8 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.state.Shelves;
-import org.rouse.tuples.Bag;
 import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Value;
 
 /** One rule, its match, and the firings that it has under way. */
@@ -46,7 +46,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
 
     final List<String> taken;
     final Choice choice;
-    final Schedule schedule;
+    final RuleHours schedule;
     /** What its commits have taken in another building, and the copy of that bag still shows. */
     final List<Effect.Take> gone = new ArrayList<>(0);
 
@@ -68,7 +68,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         this.rule = rule;
         pace = new Pace(tenure, firings.random, rule.priority(), () -> firings.review(this));
         choice = new Choice(tenure, rule);
-        schedule = Schedule.of(rule);
+        schedule = RuleHours.of(rule);
         watched = rule.when().stream()
                 .map(Line::bag)
                 .filter(Objects::nonNull)
@@ -291,7 +291,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     }
 
     private boolean isShown(Effect.Take take) {
-        Bag bag = tenure.state().shelves().bag(take.bag());
+        IndexedBag bag = tenure.state().shelves().bag(take.bag());
         return bag != null && bag.get(take.entry().id()) != null;
     }
 

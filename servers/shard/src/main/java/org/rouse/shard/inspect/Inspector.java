@@ -61,7 +61,7 @@ public final class Inspector {
 
     /** The answer waits for the commit of what it shows, but not for a barrier: looking must not write to the disks. */
     public void inspect(Inspect request, Consumer<ShardReply> reply) {
-        Search search = new Search(request.getSearch());
+        WordFilter search = new WordFilter(request.getSearch());
         Inspection.Builder found = Inspection.newBuilder();
         switch (request.getView()) {
             case DEVICES -> devices(request, search).forEach(found::addDevices);
@@ -90,8 +90,8 @@ public final class Inspector {
         tenure.log().afterCommit(() -> reply.accept(answer));
     }
 
-    private Stream<DeviceRow> devices(Inspect request, Search search) {
-        Page<DeviceSpec> page = new Page<>(Comparator.comparing(DeviceSpec::getName), request.getLimit());
+    private Stream<DeviceRow> devices(Inspect request, WordFilter search) {
+        FirstRows<DeviceSpec> page = new FirstRows<>(Comparator.comparing(DeviceSpec::getName), request.getLimit());
         for (DeviceSpec device : tenure.plan().devices().values()) {
             if ((request.getChangedWithinMs() == 0
                             || unchangedUs(device.getName()) / 1000 <= request.getChangedWithinMs())
@@ -142,9 +142,9 @@ public final class Inspector {
         return fitness == null ? "unknown" : fitness.toString();
     }
 
-    private Stream<HoldRow> holds(Inspect request, Search search) {
-        Page<List<HoldRow>> page =
-                new Page<>(Comparator.comparing(rows -> rows.get(0).getDevice()), request.getLimit());
+    private Stream<HoldRow> holds(Inspect request, WordFilter search) {
+        FirstRows<List<HoldRow>> page =
+                new FirstRows<>(Comparator.comparing(rows -> rows.get(0).getDevice()), request.getLimit());
         for (String device : tenure.plan().devices().keySet()) {
             List<HoldRow> rows = HoldRows.of(tenure, device).stream()
                     .filter(row -> search.fits(
@@ -157,12 +157,12 @@ public final class Inspector {
         return page.rows().flatMap(List::stream);
     }
 
-    private Stream<RuleRow> rules(Inspect request, Search search) {
+    private Stream<RuleRow> rules(Inspect request, WordFilter search) {
         Set<String> throttled = firings.throttled().keySet();
         Function<Rule, String> state = rule -> tenure.state().notes().disabled(rule.name(), tenure.steadyUs()) != null
                 ? "disabled"
                 : throttled.contains(rule.name()) ? "throttled" : "enabled";
-        Page<Rule> page = new Page<>(Comparator.comparing(Rule::name), request.getLimit());
+        FirstRows<Rule> page = new FirstRows<>(Comparator.comparing(Rule::name), request.getLimit());
         for (Rule rule : tenure.plan().rules().values()) {
             if (search.fits(() -> rule.name() + " " + rule.priority() + " " + state.apply(rule))
                     && rule.name().compareTo(request.getAfter()) > 0) {
@@ -183,8 +183,8 @@ public final class Inspector {
         });
     }
 
-    private Stream<LockRow> locks(Inspect request, Search search) {
-        Page<LockRow> page = new Page<>(Figures.OLDEST_FIRST, request.getLimit());
+    private Stream<LockRow> locks(Inspect request, WordFilter search) {
+        FirstRows<LockRow> page = new FirstRows<>(Figures.OLDEST_FIRST, request.getLimit());
         Consumer<LockRow> consider = row -> {
             if (search.fits(() -> row.getBag() + " " + row.getTxn() + " " + row.getState())) {
                 page.offer(row);
@@ -212,8 +212,8 @@ public final class Inspector {
                 .build();
     }
 
-    private Stream<BatteryRow> batteries(Inspect request, Search search) {
-        Page<BatteryRow> page = new Page<>(Figures.WORST_FIRST, request.getLimit());
+    private Stream<BatteryRow> batteries(Inspect request, WordFilter search) {
+        FirstRows<BatteryRow> page = new FirstRows<>(Figures.WORST_FIRST, request.getLimit());
         for (DeviceSpec device : tenure.plan().devices().values()) {
             BatteryRow row = Batteries.row(tenure, device);
             if (search.fits(() -> row.getDevice() + " " + row.getDrainedBy())) {
@@ -223,9 +223,9 @@ public final class Inspector {
         return page.rows();
     }
 
-    private Stream<Timeline> timelines(Inspect request, Search search) {
-        Page<Timeline> page =
-                new Page<>(Comparator.comparingLong(Timeline::begunUs).reversed(), request.getLimit());
+    private Stream<Timeline> timelines(Inspect request, WordFilter search) {
+        FirstRows<Timeline> page =
+                new FirstRows<>(Comparator.comparingLong(Timeline::begunUs).reversed(), request.getLimit());
         for (Timeline timeline : tenure.trace().timelines()) {
             if (timeline.txn().getHome().equals(tenure.building())
                     && (timeline.isDecided() || tenure.loop().wallUs() - timeline.begunUs() > UNDECIDED_SHOWN_AFTER_US)

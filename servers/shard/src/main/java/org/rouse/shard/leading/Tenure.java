@@ -25,14 +25,14 @@ public final class Tenure {
     private final long steadyOffsetUs;
     private final ShardState state;
     private final Heap heap;
-    private final Agenda agenda;
+    private final LeaderTasks agenda;
     private final Proposals log;
     private final Wakeups wakeups = new Wakeups();
     private final Indexer indexer;
     private final Trace trace;
     private final Rations rations;
     private final Lateness lateness;
-    private final Gate gate = new Gate(this);
+    private final BackupGate gate = new BackupGate(this);
     private long serial;
     private @Nullable String halted;
     private long haltedWallUs;
@@ -62,7 +62,7 @@ public final class Tenure {
         this.rations = new Rations(this::steadyUs, () -> state.plan().devices());
         this.lateness = new Lateness(loop);
         this.trace = new Trace(building, loop);
-        this.agenda = new Agenda(loop, this::mayStart);
+        this.agenda = new LeaderTasks(loop, this::mayStart);
         this.indexer = new Indexer(state::shelves, agenda::after, wakeups::signal);
         this.log = new Proposals(this, proposer, new ShardState.Listener() {
             @Override
@@ -92,7 +92,7 @@ public final class Tenure {
         return logTerm;
     }
 
-    public Gate gate() {
+    public BackupGate gate() {
         return gate;
     }
 
@@ -131,7 +131,7 @@ public final class Tenure {
         return state.plan();
     }
 
-    public Agenda agenda() {
+    public LeaderTasks agenda() {
         return agenda;
     }
 

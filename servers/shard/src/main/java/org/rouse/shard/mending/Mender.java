@@ -44,7 +44,7 @@ public final class Mender implements Cells.Listener {
     private final @Nullable Pause pause;
     private final StorePages pages;
     private List<DeviceSpec> toJoin = new ArrayList<>();
-    private @Nullable Comparison comparison;
+    private @Nullable DeviceComparison comparison;
     private long soughtUs = Long.MIN_VALUE / 2;
 
     public Mender(Tenure tenure, Cells cells, Cells.Listener serving, BooleanSupplier hasForeignBranches) {
@@ -174,7 +174,7 @@ public final class Mender implements Cells.Listener {
     private void compare(boolean afresh, Mended.Builder answer) {
         if (pause != null) {
             if (afresh || comparison == null) {
-                comparison = new Comparison(tenure, cells, this::hasOpenParts);
+                comparison = new DeviceComparison(tenure, cells, this::hasOpenParts);
             }
             comparison.writeTo(answer);
         }

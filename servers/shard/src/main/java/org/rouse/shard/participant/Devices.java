@@ -30,9 +30,9 @@ import org.rouse.shard.proto.Joined;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Sampled;
 import org.rouse.shard.state.DeviceState;
-import org.rouse.tuples.Bag;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Value;
 
 /** Takes what devices say into the log: joins, samples in their order, and acknowledgements. */
@@ -222,7 +222,7 @@ public final class Devices implements Cells.Listener {
                                 .setTakenSteadyUs(takenUs)));
         tenure.trace()
                 .sampled(name, DeviceTupleIds.sampled(state.incarnation(), sample.getNumber()), tenure.wallUs(takenUs));
-        Bag bag = requireNonNull(tenure.state().shelves().bag(name));
+        IndexedBag bag = requireNonNull(tenure.state().shelves().bag(name));
         ballots.sampled(device, bag.get(DeviceTupleIds.sampled(state.incarnation(), sample.getNumber())));
         if (sample.getKind() != Sample.Kind.READING) {
             tenure.wakeups().signal(name);

@@ -16,7 +16,7 @@ import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.leading.Tenure;
-import org.rouse.tuples.Bag;
+import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Value;
 
 /**
@@ -176,7 +176,7 @@ final class Searches {
         List<Line> seeks = seeker.question.lines.stream()
                 .filter(Line.Seek.class::isInstance)
                 .toList();
-        Bag bag = tenure.state().shelves().bag(seeker.bag);
+        IndexedBag bag = tenure.state().shelves().bag(seeker.bag);
         if (bag == null
                 || seeks.size() > 1
                 || seeker.question.skip > 0

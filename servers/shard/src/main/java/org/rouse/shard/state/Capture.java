@@ -14,8 +14,8 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.rouse.messages.Protos;
 import org.rouse.shard.proto.StateImage;
-import org.rouse.tuples.Bag;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.IndexedBag;
 
 /**
  * A {@link ShardState} as it was at one moment. Taking it copies little more than references, so a large shard's loop is
@@ -55,7 +55,7 @@ public final class Capture {
         plan = state.plan;
         rest = StateImages.smallParts(state);
         devices = Named.of(state.devices, name -> true, DeviceState::new);
-        bags = Named.of(state.shelves.bags, wantedBags, Bag::copyOfEntries);
+        bags = Named.of(state.shelves.bags, wantedBags, IndexedBag::copyOfEntries);
         changes = Named.of(state.notes.changes, bag -> true, UnaryOperator.identity());
     }
 
@@ -92,7 +92,7 @@ public final class Capture {
         devices.forEach((name, device) -> StateImages.add(state, name, device));
         changes.forEach(state.notes.changes::put);
         bags.forEach((name, entries) -> {
-            Bag bag = new Bag();
+            IndexedBag bag = new IndexedBag();
             entries.forEach(bag::add);
             state.shelves.bags.put(name, bag);
         });

@@ -7,9 +7,9 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.shard.proto.Fitting;
-import org.rouse.tuples.Bag;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
@@ -45,7 +45,7 @@ final class DeviceInstallation {
         }
         if (before == null || !before.getPointsList().equals(spec.getPointsList())) {
             device.nextNumber = Math.max(device.nextNumber, state.epoch.leastPartNumber());
-            state.shelves.bags.putIfAbsent(name, new Bag());
+            state.shelves.bags.putIfAbsent(name, new IndexedBag());
             device.holds = device.holds.without(hold -> !stays(Value.of(ActuatorHolds.point(hold))));
             for (Entry entry : state.shelves.entries(name)) {
                 if (!stays(entry.tuple().get(0))) {
@@ -100,7 +100,7 @@ final class DeviceInstallation {
 
     /** Points that an edit has moved may still hold the tuple of this index. */
     private long unusedId(int point) {
-        Bag bag = requireNonNull(state.shelves.bag(name));
+        IndexedBag bag = requireNonNull(state.shelves.bag(name));
         int index = point;
         while (bag.get(DeviceTupleIds.initial(index)) != null) {
             index++;

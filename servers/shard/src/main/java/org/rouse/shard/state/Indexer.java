@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.rouse.tuples.Bag;
+import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Pattern;
 
 /**
@@ -34,7 +34,7 @@ public final class Indexer {
 
     /** Whether this search may be made now. */
     public boolean admits(String name, Pattern pattern) {
-        Bag bag = shelves.get().bag(name);
+        IndexedBag bag = shelves.get().bag(name);
         if (bag == null || !bag.wouldScan(pattern)) {
             return true;
         }

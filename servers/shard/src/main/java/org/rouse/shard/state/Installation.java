@@ -4,8 +4,8 @@ import java.util.List;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.rules.Names;
-import org.rouse.tuples.Bag;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.IndexedBag;
 
 /** Moves a shard to a new version of the site. Bags, devices and rules that stay keep their state. */
 final class Installation {
@@ -23,7 +23,7 @@ final class Installation {
                         ? old.stores().contains(bag) != plan.stores().contains(bag)
                         : !plan.imports(bag));
         List.of(Names.CLOCK, Names.ALARMS, plan.health())
-                .forEach(bag -> state.shelves.bags.putIfAbsent(bag, new Bag()));
+                .forEach(bag -> state.shelves.bags.putIfAbsent(bag, new IndexedBag()));
         state.rests.keySet().retainAll(plan.rules().keySet());
         state.moments.keySet().retainAll(plan.rules().keySet());
         state.marks.keySet().retainAll(plan.rules().keySet());

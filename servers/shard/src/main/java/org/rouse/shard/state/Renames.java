@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
-import org.rouse.tuples.Bag;
+import org.rouse.tuples.IndexedBag;
 
 /** Devices that a new plan calls by other names. An address in a cell only ever belongs to one piece of hardware. */
 public final class Renames {
@@ -45,7 +45,7 @@ public final class Renames {
             }
         }
         Map<String, DeviceState> devices = new LinkedHashMap<>();
-        Map<String, Bag> bags = new LinkedHashMap<>();
+        Map<String, IndexedBag> bags = new LinkedHashMap<>();
         renames.forEach((from, to) -> {
             HealthFacts.forget(state, from);
             DeviceState left = state.device(from);

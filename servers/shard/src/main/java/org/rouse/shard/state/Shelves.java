@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.rules.matching.Bags;
 import org.rouse.shard.proto.BagChange;
-import org.rouse.tuples.Bag;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Pattern;
 
 /** A shard's bags: its store bags, its mirrors of device bags and its copies of followed bags. */
@@ -22,7 +22,7 @@ public final class Shelves implements Bags {
 
     private static final int FEW_BAGS = 12;
 
-    final BagMap<Bag> bags = new BagMap<>();
+    final BagMap<IndexedBag> bags = new BagMap<>();
     private final FeedLog feed = new FeedLog();
 
     private long heapBytes = UNWEIGHED;
@@ -33,7 +33,7 @@ public final class Shelves implements Bags {
 
     @Override
     public Iterator<Entry> find(String bag, Pattern pattern) {
-        Bag found = bags.get(bag);
+        IndexedBag found = bags.get(bag);
         if (found == null) {
             return Collections.emptyIterator();
         }
@@ -57,7 +57,7 @@ public final class Shelves implements Bags {
     public void growIndex(int tuples) {
         if (isIndexing()) {
             String name = indexing.iterator().next();
-            Bag bag = bags.getOrDefault(name, new Bag());
+            IndexedBag bag = bags.getOrDefault(name, new IndexedBag());
             bag.growIndex(tuples);
             indexing.remove(name);
             if (bag.isIndexing()) {
@@ -66,12 +66,12 @@ public final class Shelves implements Bags {
         }
     }
 
-    public @Nullable Bag bag(String name) {
+    public @Nullable IndexedBag bag(String name) {
         return bags.get(name);
     }
 
     public List<Entry> entries(String name) {
-        Bag bag = bags.get(name);
+        IndexedBag bag = bags.get(name);
         return bag == null ? List.of() : bag.copyOfEntries();
     }
 
@@ -106,13 +106,13 @@ public final class Shelves implements Bags {
         if (exported.contains(name)) {
             entries(name).forEach(entry -> remove(name, entry.id()));
         }
-        bags.put(name, new Bag());
+        bags.put(name, new IndexedBag());
         weighAgain();
         changed.add(name);
     }
 
     void add(String name, Entry entry) {
-        Bag bag = bags.get(name);
+        IndexedBag bag = bags.get(name);
         if (bag != null) {
             bag.add(entry);
             grow(entry.tuple().heapBytes());
@@ -124,7 +124,7 @@ public final class Shelves implements Bags {
     }
 
     void remove(String name, long id) {
-        Bag bag = bags.get(name);
+        IndexedBag bag = bags.get(name);
         Entry removed = bag == null ? null : bag.remove(id);
         if (removed != null) {
             grow(-removed.tuple().heapBytes());

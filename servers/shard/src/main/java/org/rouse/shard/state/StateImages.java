@@ -7,7 +7,7 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.shard.proto.Delivery;
 import org.rouse.shard.proto.StateImage;
-import org.rouse.tuples.Bag;
+import org.rouse.tuples.IndexedBag;
 
 /** Makes a {@link ShardState} from a snapshot, and the small parts of a snapshot from one. {@link Capture} has the large. */
 public final class StateImages {
@@ -65,7 +65,7 @@ public final class StateImages {
         state.aborted = image.getAborted();
         image.getDevicesList().forEach(device -> add(state, device.getName().intern(), new DeviceState(device)));
         for (StateImage.BagImage entries : image.getBagsList()) {
-            Bag bag = new Bag();
+            IndexedBag bag = new IndexedBag();
             entries.getEntriesList().forEach(entry -> bag.add(Protos.entry(entry)));
             state.shelves.bags.put(entries.getName().intern(), bag);
         }

@@ -30,7 +30,7 @@ import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Resolved;
 import org.rouse.shard.proto.Settled;
 import org.rouse.shard.proto.TookOver;
-import org.rouse.tuples.Bag;
+import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Pattern;
 
 /** Applies the facts that end transactions. */
@@ -175,7 +175,7 @@ final class TransactionFacts {
         Map<String, Set<Long>> taken = new HashMap<>();
         for (Op op : ops) {
             String name = op.getBag();
-            Bag bag = state.plan.stores().contains(name) ? state.shelves.bag(name) : null;
+            IndexedBag bag = state.plan.stores().contains(name) ? state.shelves.bag(name) : null;
             if (bag == null || op.getStage() > 0) {
                 continue;
             }

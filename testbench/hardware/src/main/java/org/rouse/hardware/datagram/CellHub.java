@@ -9,7 +9,7 @@ import org.rouse.hardware.SimulatedCell;
 import org.rouse.hardware.Station;
 import org.rouse.tether.Datagram;
 import org.rouse.tether.DatagramCodec;
-import org.rouse.tether.Peer;
+import org.rouse.tether.DatagramSink;
 import org.rouse.wire.Frame;
 import org.rouse.wire.GatewayRadio;
 import org.rouse.wire.HardwareId;
@@ -36,7 +36,7 @@ public final class CellHub {
         }
     }
 
-    public void receive(byte[] bytes, Peer from) {
+    public void receive(byte[] bytes, DatagramSink from) {
         Datagram datagram = DatagramCodec.decode(bytes).orElse(null);
         Guest guest = datagram == null ? null : guest(datagram);
         if (datagram != null && guest != null && guest.take(datagram.body())) {
@@ -75,7 +75,7 @@ public final class CellHub {
 
     private abstract static class Guest {
         private final Address address;
-        private @Nullable Peer peer;
+        private @Nullable DatagramSink peer;
 
         Guest(Address address) {
             this.address = address;

@@ -13,7 +13,7 @@ import org.rouse.hardware.Station;
 import org.rouse.platform.Loop;
 import org.rouse.tether.CellLink;
 import org.rouse.tether.Datagram;
-import org.rouse.tether.Peer;
+import org.rouse.tether.DatagramSink;
 import org.rouse.wire.Frame;
 import org.rouse.wire.HardwareId;
 
@@ -33,7 +33,7 @@ public final class RemoteDevice {
     private final Map<Long, Antenna.Sender> unreported = new HashMap<>();
     private long tickets;
 
-    public RemoteDevice(Loop loop, String cell, DeviceSetup setup, FrameFormat format, Bench bench, Peer hub) {
+    public RemoteDevice(Loop loop, String cell, DeviceSetup setup, FrameFormat format, Bench bench, DatagramSink hub) {
         this.agenda = new Agenda(loop);
         this.format = format;
         this.link = new CellLink(loop, cell, setup.provisioning().hardwareId(), hub);

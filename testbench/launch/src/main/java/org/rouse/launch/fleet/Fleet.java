@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.rouse.client.RouseClient;
-import org.rouse.coordinator.Token;
+import org.rouse.coordinator.TokenGrant;
 import org.rouse.launch.proto.Briefing;
 import org.rouse.launch.proto.Job;
 import org.rouse.launch.proto.Layout;
@@ -29,7 +29,7 @@ import org.rouse.network.Credentials;
 import org.rouse.node.GatewayShell;
 import org.rouse.node.Threads;
 import org.rouse.scenario.Scenario;
-import org.rouse.site.Device;
+import org.rouse.site.SiteDevice;
 
 /**
  * A scenario's cluster as child processes, with their credentials and disks in a folder of the fleet's own. Closing it,
@@ -192,7 +192,7 @@ public final class Fleet implements AutoCloseable {
     }
 
     public Slot device(String name) {
-        Device device = scenario.site().device(name);
+        SiteDevice device = scenario.site().device(name);
         return cell(device == null ? name : device.cell());
     }
 
@@ -235,7 +235,7 @@ public final class Fleet implements AutoCloseable {
     }
 
     private void issueCredentials() throws IOException {
-        Credentials credentials = Credentials.create(credentials(), Token::hash);
+        Credentials credentials = Credentials.create(credentials(), TokenGrant::hash);
         for (int number = 1; number <= scenario.settings().coordinators(); number++) {
             credentials.issueCoordinator(number, List.of());
         }

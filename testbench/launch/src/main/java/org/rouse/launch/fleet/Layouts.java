@@ -14,7 +14,7 @@ import org.rouse.launch.proto.Layout;
 import org.rouse.network.Identity;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Scenario;
-import org.rouse.site.Gateway;
+import org.rouse.site.SiteGateway;
 
 /** Makes and reads a {@link Layout}. */
 public final class Layouts {
@@ -43,7 +43,7 @@ public final class Layouts {
                     .setApiPort(ports.getAsInt());
         }
         List<String> cells =
-                scenario.site().gateways().stream().map(Gateway::name).toList();
+                scenario.site().gateways().stream().map(SiteGateway::name).toList();
         int processes = Math.max(
                 2,
                 cores

@@ -31,7 +31,7 @@ import org.rouse.wire.CellSecret;
 final class CellsShare {
     private CellsShare() {}
 
-    static void play(Share share, Consumer<String> progress) throws IOException, InterruptedException {
+    static void play(MachineShare share, Consumer<String> progress) throws IOException, InterruptedException {
         List<DeviceLine> earlier =
                 RecordFolder.deviceLines(share.out(), share.machine().name());
         Scenario scenario = ScenarioFolder.load(share.scenario());

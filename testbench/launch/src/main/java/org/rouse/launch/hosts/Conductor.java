@@ -20,7 +20,7 @@ import org.rouse.gateway.Protocol;
 import org.rouse.launch.fleet.RunClock;
 import org.rouse.launch.fleet.RunFailure;
 import org.rouse.launch.proto.Cue;
-import org.rouse.launch.run.Submissions;
+import org.rouse.launch.run.RequestSender;
 import org.rouse.network.Credentials;
 import org.rouse.node.Threads;
 import org.rouse.platform.Loop;
@@ -48,7 +48,7 @@ final class Conductor {
     private final long startedNs = System.nanoTime();
     private volatile long quietUntilNs = startedNs;
 
-    private Conductor(Share share, Scenario scenario, Roll roll, Consumer<String> progress) throws IOException {
+    private Conductor(MachineShare share, Scenario scenario, Roll roll, Consumer<String> progress) throws IOException {
         this.scenario = scenario;
         this.roll = roll;
         this.progress = progress;
@@ -61,7 +61,7 @@ final class Conductor {
                 Credentials.authorityCertificate(own));
     }
 
-    static void play(Share share, Protocol protocol, Consumer<String> progress)
+    static void play(MachineShare share, Protocol protocol, Consumer<String> progress)
             throws IOException, InterruptedException {
         Scenario scenario = ScenarioFolder.load(share.scenario());
         check(share, scenario);
@@ -88,7 +88,7 @@ final class Conductor {
         }
     }
 
-    private static void check(Share share, Scenario scenario) {
+    private static void check(MachineShare share, Scenario scenario) {
         if (!scenario.settings().faults().isEmpty() || scenario.readsClock()) {
             throw new IllegalArgumentException("on separate machines a scenario can neither list faults nor read the"
                     + " clock bag; cause faults from outside and note them with 'rouse faults', or use 'rouse run'");
@@ -142,7 +142,8 @@ final class Conductor {
 
     private void play(Threads threads, Recorder recorder, Protocol protocol) throws InterruptedException {
         Loop loop = threads.loop("play");
-        Cluster cluster = new RemoteCluster(client.withPatience(Submissions.PATIENCE), roll, threads.pool("asking", 8));
+        Cluster cluster =
+                new RemoteCluster(client.withPatience(RequestSender.PATIENCE), roll, threads.pool("asking", 8));
         Play play = new Play(
                 loop, scenario, cluster, recorder, Play.Label.of("run", protocol), step -> sayIfQuiet("" + step));
         try {

@@ -20,7 +20,7 @@ import org.rouse.simulation.play.RecordingListener;
 final class CoordinatorShare {
     private CoordinatorShare() {}
 
-    static void play(Share share, Consumer<String> progress) throws IOException, InterruptedException {
+    static void play(MachineShare share, Consumer<String> progress) throws IOException, InterruptedException {
         Machine machine = share.machine();
         try (Recorder recorder = share.openRecorder();
                 RunnerLink link = new RunnerLink(share, recorder)) {

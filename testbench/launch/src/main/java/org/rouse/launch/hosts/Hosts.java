@@ -16,10 +16,10 @@ import java.util.stream.Collectors;
 import org.rouse.node.Addresses;
 import org.rouse.rules.Glob;
 import org.rouse.rules.Names;
-import org.rouse.site.Gateway;
 import org.rouse.site.Mistake;
 import org.rouse.site.Row;
 import org.rouse.site.Site;
+import org.rouse.site.SiteGateway;
 import org.rouse.site.SiteMistakes;
 import org.rouse.site.Table;
 
@@ -69,7 +69,8 @@ public record Hosts(Path file, List<Machine> machines) {
 
     /** The machine of each of the site's cells. */
     Map<String, Machine> place(Site site) {
-        Set<String> cells = site.gateways().stream().map(Gateway::name).collect(Collectors.toCollection(TreeSet::new));
+        Set<String> cells =
+                site.gateways().stream().map(SiteGateway::name).collect(Collectors.toCollection(TreeSet::new));
         Map<String, Machine> places = new TreeMap<>();
         List<String> causes = new ArrayList<>();
         for (Machine machine : machines) {

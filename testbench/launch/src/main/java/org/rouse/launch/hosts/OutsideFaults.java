@@ -12,11 +12,11 @@ import java.util.Set;
 import org.rouse.record.FaultLine;
 import org.rouse.record.RecordFolder;
 import org.rouse.scenario.ScenarioFolder;
-import org.rouse.site.Gateway;
 import org.rouse.site.Mistake;
 import org.rouse.site.Row;
 import org.rouse.site.Site;
 import org.rouse.site.SiteFiles;
+import org.rouse.site.SiteGateway;
 import org.rouse.site.SiteLoader;
 import org.rouse.site.SiteMistakes;
 import org.rouse.site.Table;
@@ -83,7 +83,7 @@ public final class OutsideFaults {
             lines.add(new FaultLine(atUs, healed, action, FaultLine.Target.COORDINATOR, machine.coordinatorName()));
             return;
         }
-        for (Gateway gateway : site.gateways()) {
+        for (SiteGateway gateway : site.gateways()) {
             if (machine.equals(places.get(gateway.name()))) {
                 String own = action.equals("wipe") ? "kill" : action;
                 lines.add(new FaultLine(atUs, healed, own, FaultLine.Target.GATEWAY, gateway.name()));

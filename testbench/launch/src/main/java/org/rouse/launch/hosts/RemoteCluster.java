@@ -11,7 +11,7 @@ import org.rouse.client.Status;
 import org.rouse.launch.fleet.RunFailure;
 import org.rouse.launch.proto.Beat;
 import org.rouse.launch.proto.Cue;
-import org.rouse.launch.run.Submissions;
+import org.rouse.launch.run.RequestSender;
 import org.rouse.messages.proto.ShardStatus;
 import org.rouse.record.FaultLine;
 import org.rouse.record.RecordLine;
@@ -63,7 +63,7 @@ record RemoteCluster(RouseClient client, Roll roll, Executor waiting) implements
 
     @Override
     public CompletableFuture<Reply> submit(Request request, int tries) {
-        return Submissions.send(client, request);
+        return RequestSender.send(client, request);
     }
 
     @Override

@@ -22,7 +22,7 @@ final class RunnerLink implements AutoCloseable {
     private static final int ANSWER_PATIENCE_MS = 500;
     private static final long SILENCE_US = 600_000_000;
 
-    private final Share share;
+    private final MachineShare share;
     private final Recorder recorder;
     private final DatagramSocket socket = new DatagramSocket();
     private final ClockBounds bounds = new ClockBounds();
@@ -31,7 +31,7 @@ final class RunnerLink implements AutoCloseable {
     private RecordLine.@Nullable Clock written;
 
     /** Waits for the runner, and measures the clock. */
-    RunnerLink(Share share, Recorder recorder) throws IOException, InterruptedException {
+    RunnerLink(MachineShare share, Recorder recorder) throws IOException, InterruptedException {
         this.share = share;
         this.recorder = recorder;
         socket.connect(share.hosts().runner().address());

@@ -37,8 +37,8 @@ import org.rouse.rules.Names;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Stimulus;
-import org.rouse.site.Device;
-import org.rouse.site.Gateway;
+import org.rouse.site.SiteDevice;
+import org.rouse.site.SiteGateway;
 import org.rouse.wire.CellSecret;
 
 /** Simulated devices on one real loop, with their flash in files. Its methods may be called from any thread. */
@@ -92,15 +92,15 @@ public final class DevicesShell {
             throws IOException {
         Scenario scenario = settings.scenario();
         elsewhere.forEach(name -> device(scenario, name));
-        Map<String, List<Device>> devices =
-                scenario.site().devices().stream().collect(Collectors.groupingBy(Device::cell));
-        Map<String, Gateway> gateways =
-                scenario.site().gateways().stream().collect(Collectors.toMap(Gateway::name, Function.identity()));
+        Map<String, List<SiteDevice>> devices =
+                scenario.site().devices().stream().collect(Collectors.groupingBy(SiteDevice::cell));
+        Map<String, SiteGateway> gateways =
+                scenario.site().gateways().stream().collect(Collectors.toMap(SiteGateway::name, Function.identity()));
         DevicesShell shell = new DevicesShell(threads);
         UdpPort port = UdpPort.bind(listen);
         CellHub hub = new CellHub();
         for (String name : names) {
-            Gateway gateway = gateways.get(name);
+            SiteGateway gateway = gateways.get(name);
             if (gateway == null) {
                 throw new IllegalArgumentException(
                         "the site has no cell " + Names.quoted(name) + Names.suggestion(name, gateways.keySet()));
@@ -128,7 +128,7 @@ public final class DevicesShell {
     /** Runs one device, whose cell is hosted at {@code hub}. */
     public static DevicesShell attachDevice(Settings settings, String name, InetSocketAddress hub, Threads threads)
             throws IOException {
-        Device device = device(settings.scenario(), name);
+        SiteDevice device = device(settings.scenario(), name);
         List<DeviceSetup> setups = setups(settings, device.cell(), List.of(device));
         DevicesShell shell = new DevicesShell(threads);
         UdpPort port = GatewayShell.portFacing(hub);
@@ -231,18 +231,18 @@ public final class DevicesShell {
     }
 
     /** The site's device with this name, or an error that suggests the nearest. */
-    public static Device device(Scenario scenario, String name) {
-        Device device = scenario.site().device(name);
+    public static SiteDevice device(Scenario scenario, String name) {
+        SiteDevice device = scenario.site().device(name);
         if (device == null) {
             List<String> names =
-                    scenario.site().devices().stream().map(Device::name).toList();
+                    scenario.site().devices().stream().map(SiteDevice::name).toList();
             throw new IllegalArgumentException(
                     "the site has no device " + Names.quoted(name) + Names.suggestion(name, names));
         }
         return device;
     }
 
-    private static List<DeviceSetup> setups(Settings settings, String cell, List<Device> devices) {
+    private static List<DeviceSetup> setups(Settings settings, String cell, List<SiteDevice> devices) {
         CellSecret secret = settings.secrets().apply(cell);
         return devices.stream()
                 .map(device -> DeviceSetup.of(

@@ -14,9 +14,9 @@ import org.rouse.scenario.Scenario;
 import org.rouse.scenario.ScenarioFolder;
 import org.rouse.scenario.Settings;
 import org.rouse.scenario.Stimulus;
-import org.rouse.site.Device;
 import org.rouse.site.Point;
 import org.rouse.site.Site;
+import org.rouse.site.SiteDevice;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
 import org.rouse.site.Table;
@@ -35,7 +35,7 @@ public final class TypedScenario {
         }
         SiteFiles files = SiteFiles.read(folder);
         Site site = SiteLoader.load(files);
-        Map<String, Link> links = site.devices().stream().collect(Collectors.toMap(Device::name, device -> NEARBY));
+        Map<String, Link> links = site.devices().stream().collect(Collectors.toMap(SiteDevice::name, device -> NEARBY));
         return new Scenario(files, site, Settings.of(1, Duration.ZERO, Duration.ZERO), links, List.of(), List.of());
     }
 

@@ -31,7 +31,7 @@ final class ProcessCluster implements Cluster {
 
     ProcessCluster(Fleet fleet) throws IOException {
         this.fleet = fleet;
-        client = fleet.client().withPatience(Submissions.PATIENCE);
+        client = fleet.client().withPatience(RequestSender.PATIENCE);
     }
 
     /** Keeps {@link #leaderOf} fresh, since a fault cannot wait for the answer when its moment comes. */
@@ -86,7 +86,7 @@ final class ProcessCluster implements Cluster {
 
     @Override
     public CompletableFuture<Reply> submit(Request request, int tries) {
-        return Submissions.send(client, request);
+        return RequestSender.send(client, request);
     }
 
     @Override

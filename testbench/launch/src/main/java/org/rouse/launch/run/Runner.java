@@ -30,7 +30,7 @@ import org.rouse.scenario.Scenario;
 import org.rouse.scenario.ScenarioFolder;
 import org.rouse.simulation.play.Play;
 import org.rouse.simulation.play.Progress;
-import org.rouse.site.Device;
+import org.rouse.site.SiteDevice;
 import org.rouse.verification.Verifier;
 
 /** Plays a scenario in real time on a fleet of processes, which write the parts of its record. */
@@ -155,7 +155,7 @@ public final class Runner implements Fleet.Listener {
         List<String> devices = scenario.site().rules().stream()
                 .filter(rule -> rules.contains(rule.name()))
                 .flatMap(rule -> scenario.site().devicesOf(rule).stream())
-                .map(Device::name)
+                .map(SiteDevice::name)
                 .distinct()
                 .toList();
         return interest.addAllDevices(devices).build();

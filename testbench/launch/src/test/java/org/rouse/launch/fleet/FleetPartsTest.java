@@ -17,14 +17,14 @@ import org.rouse.scenario.Scenario;
 import org.rouse.scenario.generation.Generator;
 import org.rouse.scenario.generation.Recipe;
 import org.rouse.scenario.generation.Workload;
-import org.rouse.site.Gateway;
+import org.rouse.site.SiteGateway;
 
 class FleetPartsTest {
     @Test
     void everyCellIsHostedOnceAndAGatewayThatAFaultStopsIsAlone() {
         Scenario scenario = Generator.generate(Recipe.of(Workload.FAILOVER_PEAK, 9, 0.1, 10, 1));
         List<String> cells =
-                scenario.site().gateways().stream().map(Gateway::name).toList();
+                scenario.site().gateways().stream().map(SiteGateway::name).toList();
         String harmed = ((Fault.Gateway) scenario.settings().faults().get(1).target()).name();
 
         Layout layout = Layouts.local(scenario, 8, new AtomicInteger(1000)::incrementAndGet);

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rouse.launch.Scenarios;
+import org.rouse.launch.TwoCoreScenario;
 import org.rouse.record.FaultLine;
 import org.rouse.record.RecordFolder;
 import org.rouse.record.RecordLine;
@@ -22,7 +22,7 @@ class SeparateMachinesTest {
 
     @Test
     void everyCellIsOnExactlyOneMachine(@TempDir Path folder) throws IOException {
-        Site site = ScenarioFolder.load(Scenarios.write(folder, 3)).site();
+        Site site = ScenarioFolder.load(TwoCoreScenario.write(folder, 3)).site();
 
         assertThat(hosts(folder, "x,127.0.0.1:4,*/gw\n").place(site)).containsOnlyKeys("b1/gw", "b2/gw");
         assertThatThrownBy(() -> hosts(folder, "x,127.0.0.1:4,b1/*\ny,127.0.0.1:5,b1/gw b3/gw\n")
@@ -55,7 +55,7 @@ class SeparateMachinesTest {
     @Test
     void aFaultOfAMachineIsNotedForWhatItRuns(@TempDir Path folder) throws IOException {
         Path out = folder.resolve("out");
-        ScenarioFolder.copy(Scenarios.write(folder.resolve("scenario"), 3), out);
+        ScenarioFolder.copy(TwoCoreScenario.write(folder.resolve("scenario"), 3), out);
         RecordFolder.replacePart(
                 out, "runner", List.of(new RecordLine.Run("run", "textbook", 1, 1_000_000, 9_000_000)));
         Path table = Files.writeString(

@@ -8,14 +8,14 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rouse.launch.Scenarios;
+import org.rouse.launch.TwoCoreScenario;
 import org.rouse.scenario.Scenario;
 import org.rouse.tuples.Value;
 
 class TypedScenarioTest {
     @Test
     void aTypedSampleMustFitASensorOrAnEventOfTheSite(@TempDir Path folder) throws IOException {
-        Scenario scenario = TypedScenario.load(Scenarios.write(folder, 5).resolve("site"));
+        Scenario scenario = TypedScenario.load(TwoCoreScenario.write(folder, 5).resolve("site"));
 
         assertThat(TypedScenario.stimulus(scenario, " b1/button pressed 7 ").value())
                 .isEqualTo(Value.of(7));

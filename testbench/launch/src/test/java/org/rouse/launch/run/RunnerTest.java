@@ -15,9 +15,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.rouse.gateway.Protocol;
-import org.rouse.launch.Scenarios;
+import org.rouse.launch.TwoCoreScenario;
 import org.rouse.launch.fleet.RunFailure;
-import org.rouse.record.Answer;
+import org.rouse.record.ClientAnswer;
 import org.rouse.record.FaultLine;
 import org.rouse.record.Outcome;
 import org.rouse.record.RecordFolder;
@@ -35,7 +35,7 @@ class RunnerTest {
 
     @Test
     void everyPromiseHoldsThroughRealSignalsAndLostFiles() throws Exception {
-        Path scenario = Scenarios.write(
+        Path scenario = TwoCoreScenario.write(
                 folder.resolve("scenario"),
                 20,
                 "{when: decided call, after: 2500ms, do: pause, target: leader b1, for: 2s}",
@@ -56,14 +56,14 @@ class RunnerTest {
                 .extracting(FaultLine::action)
                 .containsExactlyInAnyOrder("pause", "isolate", "kill", "rollback", "jam", "kill", "wipe");
         assertThat(record.bags()).contains(new RecordLine.Bag("b1/calls", List.of(Tuple.point("count", Value.of(39)))));
-        assertThat(record.answers()).extracting(Answer::outcome).contains(Outcome.COMMITTED, Outcome.REFUSED);
+        assertThat(record.answers()).extracting(ClientAnswer::outcome).contains(Outcome.COMMITTED, Outcome.REFUSED);
         assertThat(ProcessHandle.current().descendants()).isEmpty();
         assertThat(fleetFolders(out)).isEmpty();
     }
 
     @Test
     void slowNodesAndALongWireDelayWorkAndBreakNoPromise() throws Exception {
-        Path scenario = Scenarios.write(
+        Path scenario = TwoCoreScenario.write(
                 folder.resolve("scenario"),
                 12,
                 "{at: 3s, do: slow, target: leader b1, for: 2s}",
@@ -87,7 +87,7 @@ class RunnerTest {
 
     @Test
     void aWorkerThatDiesUnplannedFailsTheRunByName() throws Exception {
-        Path scenario = Scenarios.write(folder.resolve("scenario"), 60);
+        Path scenario = TwoCoreScenario.write(folder.resolve("scenario"), 60);
 
         assertThatThrownBy(() ->
                         Runner.run(scenario, folder.resolve("out"), Protocol.TEXTBOOK, line -> ProcessHandle.current()
@@ -102,7 +102,8 @@ class RunnerTest {
 
     @Test
     void killingTheRunnerOutrightLeavesNothingBehindEvenAPausedWorker() throws Exception {
-        Path scenario = Scenarios.write(folder.resolve("scenario"), 600, "{at: 0s, do: pause, target: coordinator 2}");
+        Path scenario =
+                TwoCoreScenario.write(folder.resolve("scenario"), 600, "{at: 0s, do: pause, target: coordinator 2}");
         Path out = folder.resolve("out");
         Process runner = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),

@@ -15,8 +15,8 @@ import org.rouse.messages.proto.ToGateway;
 import org.rouse.platform.VirtualClock;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Stimulus;
-import org.rouse.site.Device;
 import org.rouse.site.Point;
+import org.rouse.site.SiteDevice;
 
 /** Plays the stimuli of a one-building scenario to its shard alone, as fast as it will go, and says what they cost. */
 public final class ShardBench {
@@ -67,7 +67,7 @@ public final class ShardBench {
      */
     public void play(double slowdown, Consumer<Lap> laps) {
         clock.advance(SETTLING_US);
-        for (Device device : scenario.site().devices()) {
+        for (SiteDevice device : scenario.site().devices()) {
             for (Point point : device.points()) {
                 if (point.role() == Point.Role.SENSOR && point.initial() != null) {
                     gateway(device.name()).report(device.name(), point.name(), point.initial(), false);

@@ -6,7 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.rouse.platform.Loop;
-import org.rouse.record.Answer;
+import org.rouse.record.ClientAnswer;
 import org.rouse.record.Outcome;
 import org.rouse.record.Recorder;
 import org.rouse.scenario.Request;
@@ -72,7 +72,7 @@ final class Clients {
         void send() {
             if (!stopped) {
                 long patienceUs = request.deadline().toNanos() / 1000 + PATIENCE_PAST_DEADLINE_US;
-                Asking.await(loop, cluster.submit(request, tries++), patienceUs, this::end, this::sendLater);
+                TimedQuestion.await(loop, cluster.submit(request, tries++), patienceUs, this::end, this::sendLater);
             }
         }
 
@@ -82,8 +82,8 @@ final class Clients {
 
         void end(Cluster.Reply reply) {
             if (open.remove(this)) {
-                recorder.write(
-                        new Answer(request.key(), sentUs, loop.wallUs(), reply.outcome(), reply.reason(), reply.txn()));
+                recorder.write(new ClientAnswer(
+                        request.key(), sentUs, loop.wallUs(), reply.outcome(), reply.reason(), reply.txn()));
             }
         }
     }

@@ -57,7 +57,7 @@ public interface Cluster {
                 .toList();
     }
 
-    /** What a client is told; see {@link org.rouse.record.Answer}. */
+    /** What a client is told; see {@link org.rouse.record.ClientAnswer}. */
     record Reply(
             Outcome outcome,
             @Nullable String reason,

@@ -11,7 +11,7 @@ import org.rouse.record.FaultLine;
 import org.rouse.record.Recorder;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Scenario;
-import org.rouse.site.Device;
+import org.rouse.site.SiteDevice;
 
 /** Strikes a scenario's faults when they are due, undoes them, and records whom they really hit. */
 final class Faults {
@@ -119,8 +119,9 @@ final class Faults {
             return Optional.of(hits(fault, FaultLine.Target.GATEWAY, List.of(gateway.name())));
         }
         if (fault.target() instanceof Fault.Devices devices) {
-            List<String> names =
-                    scenario.devices(devices.glob()).stream().map(Device::name).toList();
+            List<String> names = scenario.devices(devices.glob()).stream()
+                    .map(SiteDevice::name)
+                    .toList();
             return Optional.of(hits(fault, FaultLine.Target.DEVICE, names));
         }
         return coordinators(fault.target()).map(names -> hits(fault, FaultLine.Target.COORDINATOR, names));

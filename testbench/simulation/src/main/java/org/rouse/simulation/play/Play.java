@@ -196,7 +196,7 @@ public final class Play {
                     latest));
             then.accept(answered);
         };
-        Asking.await(
+        TimedQuestion.await(
                 loop,
                 cluster.survey(),
                 SURVEY_PATIENCE_US,
@@ -216,7 +216,7 @@ public final class Play {
         clients.stop();
         RecordLine.Run run = new RecordLine.Run(
                 label.mode(), label.protocol(), scenario.settings().seed(), zeroWallUs, loop.wallUs());
-        Asking.await(
+        TimedQuestion.await(
                 loop,
                 cluster.stopHardware(),
                 STOPPING_PATIENCE_US,
@@ -236,7 +236,7 @@ public final class Play {
 
     /** A shard that the scenario has left without a majority cannot tell its bags, and the record goes without. */
     private void readBags(String building, int triesLeft, Runnable then) {
-        Asking.await(
+        TimedQuestion.await(
                 loop,
                 cluster.storeBags(building),
                 SURVEY_PATIENCE_US,

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.rouse.site.Device;
 import org.rouse.site.Site;
+import org.rouse.site.SiteDevice;
 
 /** The armed {@code when} faults, each of which strikes once. */
 final class Triggers {
@@ -24,7 +24,7 @@ final class Triggers {
         Set<String> devices = site.rules().stream()
                 .filter(candidate -> candidate.name().equals(rule))
                 .flatMap(found -> site.devicesOf(found).stream())
-                .map(Device::name)
+                .map(SiteDevice::name)
                 .collect(Collectors.toSet());
         armed.add(new Armed(rule, nowWallUs, devices, false, strike));
     }

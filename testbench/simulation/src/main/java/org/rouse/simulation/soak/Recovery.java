@@ -4,17 +4,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.rouse.record.Answer;
 import org.rouse.record.Attempt;
+import org.rouse.record.ClientAnswer;
 import org.rouse.record.Energy;
 import org.rouse.record.Outcome;
 import org.rouse.record.RunRecord;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.scenario.Request;
-import org.rouse.site.Device;
 import org.rouse.site.Point;
 import org.rouse.site.Site;
+import org.rouse.site.SiteDevice;
 import org.rouse.site.StoreBag;
 import org.rouse.tuples.BatteryRation;
 
@@ -35,7 +35,7 @@ final class Recovery {
         List<Request> probes = new ArrayList<>();
         for (int round = 0; round < ROUNDS_AT_S.size() && ROUNDS_AT_S.get(round) < calm.toSeconds(); round++) {
             long atUs = healed.plusSeconds(ROUNDS_AT_S.get(round)).toNanos() / 1000;
-            for (Device device : site.devices()) {
+            for (SiteDevice device : site.devices()) {
                 Point point = device.points().get(0);
                 String line = point.role() == Point.Role.ACTUATOR ? "put %s (\"%s\", 3)" : "none %s (\"%s\", -1)";
                 probes.add(new Request(
@@ -60,8 +60,8 @@ final class Recovery {
     /** What has not come right by the end of the record. */
     static List<String> doubts(Site site, RunRecord record) {
         List<String> doubts = new ArrayList<>();
-        for (Device device : site.devices()) {
-            List<Answer> answers = record.answers().stream()
+        for (SiteDevice device : site.devices()) {
+            List<ClientAnswer> answers = record.answers().stream()
                     .filter(answer -> answer.key().startsWith(keyPrefix(device.name())))
                     .toList();
             if (answers.stream()
@@ -102,12 +102,12 @@ final class Recovery {
     }
 
     private static boolean isFrugal(Site site, @Nullable String bag) {
-        Device device = bag == null ? null : site.device(bag);
+        SiteDevice device = bag == null ? null : site.device(bag);
         return device != null && device.allowanceUa() < 1;
     }
 
     /** A device that is deaf to wake calls looks unreachable. On a tiny allowance, a few failed probes are paced for hours. */
-    private static boolean isSpent(Answer answer, Device device, RunRecord record) {
+    private static boolean isSpent(ClientAnswer answer, SiteDevice device, RunRecord record) {
         boolean spent =
                 record.energy().stream().anyMatch(energy -> energy.device().equals(device.name()) && isSpent(energy));
         return "budget".equals(answer.reason())

@@ -11,8 +11,8 @@ import org.rouse.scenario.generation.Conditions;
 import org.rouse.scenario.generation.Dice;
 import org.rouse.scenario.generation.RoughRecipe;
 import org.rouse.scenario.generation.RoughWorkload;
-import org.rouse.site.Device;
 import org.rouse.site.Point;
+import org.rouse.site.SiteDevice;
 import org.rouse.verification.history.Expected;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Times;
@@ -85,7 +85,7 @@ record RoughTrial(RoughRecipe recipe, Conditions conditions) {
     }
 
     private static boolean isEvent(History history, Expected firing) {
-        Device device = requireNonNull(
+        SiteDevice device = requireNonNull(
                 history.scenario().site().device(firing.stimulus().device()));
         return device.points().get(0).role() == Point.Role.EVENT;
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rouse.platform.VirtualClock;
-import org.rouse.record.Answer;
+import org.rouse.record.ClientAnswer;
 import org.rouse.record.FaultLine;
 import org.rouse.record.MemoryRecorder;
 import org.rouse.record.Outcome;
@@ -60,8 +60,8 @@ class PlayTest {
         assertThat(run).isCompleted();
         assertThat(run.join().endUs() - run.join().zeroUs()).isEqualTo(105 * SECOND_US);
         assertThat(recorder.lines().stream()
-                        .filter(Answer.class::isInstance)
-                        .map(line -> ((Answer) line).key() + " " + ((Answer) line).outcome()))
+                        .filter(ClientAnswer.class::isInstance)
+                        .map(line -> ((ClientAnswer) line).key() + " " + ((ClientAnswer) line).outcome()))
                 .containsExactly("note COMMITTED", "garbled COMMITTED", "missing UNANSWERED");
     }
 

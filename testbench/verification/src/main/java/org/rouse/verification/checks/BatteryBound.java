@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.record.Energy;
 import org.rouse.record.Op;
 import org.rouse.rules.Priority;
-import org.rouse.site.Device;
 import org.rouse.site.Point;
+import org.rouse.site.SiteDevice;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
@@ -40,7 +40,7 @@ final class BatteryBound {
     /** Four seconds awake: the parts under way at a limit are still finished, on a busy channel too. */
     private static final double UNDER_WAY_UC = 24_000;
     /** An outage costs the same whatever the allowance, so a smaller one is held to the quarter of the default. */
-    private static final double USUAL_DAY_UC = Device.DEFAULT_ALLOWANCE_UA * 86_400;
+    private static final double USUAL_DAY_UC = SiteDevice.DEFAULT_ALLOWANCE_UA * 86_400;
 
     private final History history;
     private final DeviceHistory device;

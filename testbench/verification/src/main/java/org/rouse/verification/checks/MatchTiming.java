@@ -17,7 +17,7 @@ import org.rouse.tuples.Value;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
-import org.rouse.verification.history.Lock;
+import org.rouse.verification.history.LockSpan;
 import org.rouse.verification.history.Part;
 import org.rouse.verification.history.Times;
 
@@ -115,7 +115,7 @@ final class MatchTiming {
             return;
         }
         Part part = history.part(commit.attempt().txn(), device.name());
-        Lock lock = part == null ? null : part.lock();
+        LockSpan lock = part == null ? null : part.lock();
         // The shard cannot know of a boot that came after the vote.
         long votedUs = lock == null ? Long.MIN_VALUE : lock.taken().atUs();
         device.lines().stream()

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.rouse.record.Answer;
 import org.rouse.record.Attempt;
+import org.rouse.record.ClientAnswer;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.Outcome;
 import org.rouse.record.RecordLine;
@@ -18,7 +18,7 @@ import org.rouse.rules.Names;
 import org.rouse.scenario.Request;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
-import org.rouse.verification.history.Lock;
+import org.rouse.verification.history.LockSpan;
 import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
 
@@ -53,7 +53,7 @@ final class OneResult {
         history.record().transactions().forEach(check::attempt);
         history.devices().forEach(check::lockers);
         Map<String, List<Request>> requests = new LinkedHashMap<>();
-        Map<String, List<Answer>> answers = new LinkedHashMap<>();
+        Map<String, List<ClientAnswer>> answers = new LinkedHashMap<>();
         history.scenario().requests().forEach(request -> file(requests, request.key(), request));
         history.record().answers().forEach(answer -> file(answers, answer.key(), answer));
         requests.forEach((key, sent) -> check.answered(sent, answers.getOrDefault(key, List.of())));
@@ -86,7 +86,7 @@ final class OneResult {
 
     /** A rule whose devices listen only in their windows may lock, let go and wait up to two wake periods more. */
     private void lockers(DeviceHistory device) {
-        for (Lock lock : device.locks()) {
+        for (LockSpan lock : device.locks()) {
             DeviceLine line = lock.taken();
             if (line.event() == DeviceLine.Event.OFFER) {
                 continue;
@@ -105,7 +105,7 @@ final class OneResult {
      * The number of an offer that was wiped before any log saw it is given out again, so that lock may be far older than
      * the transaction which it is filed under. Ids are given in order, which dates the transaction instead.
      */
-    private long earliestStartUs(Lock lock, String txn) {
+    private long earliestStartUs(LockSpan lock, String txn) {
         String term = txn.substring(0, txn.lastIndexOf('.') + 1);
         return history.record().transactions().stream()
                 .filter(other -> lock.wiped() && other.txn().startsWith(term) && counter(other.txn()) < counter(txn))
@@ -125,7 +125,7 @@ final class OneResult {
                 .orElse(0);
     }
 
-    private void answered(List<Request> requests, List<Answer> answers) {
+    private void answered(List<Request> requests, List<ClientAnswer> answers) {
         long marginUs = history.hadFaults() ? FAULTY_MARGIN_US : HEALTHY_MARGIN_US;
         long allowedUs = marginUs
                 + requests.stream()
@@ -133,7 +133,7 @@ final class OneResult {
                         .max()
                         .orElseThrow();
         Spans outages = history.outages().ofShards();
-        for (Answer answer : answers) {
+        for (ClientAnswer answer : answers) {
             long waitedUs = outages.longestGapUs(answer.sentUs(), answer.answeredUs());
             if (waitedUs > allowedUs) {
                 findings.add("a client had no outcome for " + Times.text(waitedUs) + " without an outage", answer);
@@ -148,11 +148,11 @@ final class OneResult {
         }
     }
 
-    private void told(List<Request> requests, List<Answer> answers) {
+    private void told(List<Request> requests, List<ClientAnswer> answers) {
         // A key that is sent with different lines may belong to several buildings, or be an error.
         boolean oneMeaning = requests.stream().map(Request::ops).distinct().count() <= 1;
-        Answer previous = null;
-        for (Answer answer : answers) {
+        ClientAnswer previous = null;
+        for (ClientAnswer answer : answers) {
             if (answer.outcome() == Outcome.UNANSWERED || (answer.outcome() == Outcome.ERROR && !oneMeaning)) {
                 continue;
             }
@@ -167,7 +167,7 @@ final class OneResult {
         }
     }
 
-    private void toldTheDecision(Answer answer, boolean oneMeaning) {
+    private void toldTheDecision(ClientAnswer answer, boolean oneMeaning) {
         Attempt named = history.attempt(answer.txn());
         if (named != null
                 && (named.outcome() != answer.outcome() || !answer.key().equals(named.key()))) {

@@ -15,7 +15,7 @@ import org.rouse.tuples.Pattern;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
-import org.rouse.verification.history.Lock;
+import org.rouse.verification.history.LockSpan;
 import org.rouse.verification.history.Part;
 
 /** The half of {@link ValidAtDecision} that is about one device's readings and events. */
@@ -121,7 +121,7 @@ final class SensedAtDecision {
     /** A moment at which the device's bag is the one that the decision rested on. */
     private long vouchedUs(Part part) {
         long atUs = part.commit().decidedUs() - history.slackUs() - 1;
-        Lock lock = part.lock();
+        LockSpan lock = part.lock();
         if (lock == null) {
             return atUs;
         }

@@ -13,9 +13,9 @@ import java.util.stream.StreamSupport;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.Op;
 import org.rouse.site.Point;
-import org.rouse.tuples.Bag;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
@@ -26,7 +26,7 @@ import org.rouse.verification.history.Life;
 /** One bag's contents while a history is played forward, oldest first. */
 final class Shelf {
     private final BagHistory history;
-    private final Bag bag = new Bag();
+    private final IndexedBag bag = new IndexedBag();
     private final Map<Long, Life> lives = new HashMap<>();
     private final Map<Life, Long> ids = new HashMap<>();
     /** Far from the ids that a device gives its samples. */

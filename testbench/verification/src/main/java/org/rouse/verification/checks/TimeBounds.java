@@ -6,7 +6,7 @@ import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordLine;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
-import org.rouse.verification.history.Lock;
+import org.rouse.verification.history.LockSpan;
 import org.rouse.verification.history.Part;
 import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
@@ -21,7 +21,7 @@ final class TimeBounds {
     static void locks(History history, Findings findings) {
         for (DeviceHistory device : history.devices()) {
             Spans outages = history.outages().of(device);
-            for (Lock lock : device.locks()) {
+            for (LockSpan lock : device.locks()) {
                 long heldUs = outages.longestGapUs(lock.taken().atUs(), lock.endUs(history.endUs()));
                 if (heldUs > LOCK_US + history.slackUs()) {
                     findings.add(

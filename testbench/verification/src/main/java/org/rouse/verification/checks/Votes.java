@@ -14,7 +14,7 @@ import org.rouse.tuples.Pattern;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
-import org.rouse.verification.history.Lock;
+import org.rouse.verification.history.LockSpan;
 import org.rouse.verification.history.Part;
 import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
@@ -77,7 +77,7 @@ public final class Votes {
         for (DeviceHistory device : history.devices()) {
             Map<Long, Part> firstByNumber = new HashMap<>();
             for (Part part : device.parts()) {
-                Lock lock = part.lock();
+                LockSpan lock = part.lock();
                 Attempt attempt = part.commit().attempt();
                 Part first = part.number() == 0 ? null : firstByNumber.putIfAbsent(part.number(), part);
                 if (first != null && !(onlyReadsSensors(first) && onlyReadsSensors(part))) {

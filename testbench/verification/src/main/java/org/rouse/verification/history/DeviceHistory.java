@@ -12,17 +12,17 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.Op;
-import org.rouse.site.Device;
 import org.rouse.site.Point;
+import org.rouse.site.SiteDevice;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
 /** One device's lines, in its own order, and the parts that commits gave it. */
 public final class DeviceHistory {
-    private final Device spec;
+    private final SiteDevice spec;
     private final List<DeviceLine> lines = new ArrayList<>();
     private final List<Part> parts = new ArrayList<>();
-    private final List<Lock> locks = new ArrayList<>();
+    private final List<LockSpan> locks = new ArrayList<>();
     private final List<DeviceLine> strays = new ArrayList<>(0);
     private final List<DeviceLine> wipes = new ArrayList<>(0);
     private final List<DeviceLine> restores = new ArrayList<>(1);
@@ -39,7 +39,7 @@ public final class DeviceHistory {
     /** A lock that serves several transactions has its lines once for each. */
     private record LockKey(long number, @Nullable String txn) {}
 
-    DeviceHistory(Device spec) {
+    DeviceHistory(SiteDevice spec) {
         this.spec = spec;
     }
 
@@ -53,7 +53,7 @@ public final class DeviceHistory {
         return Times.countUpTo(lines, DeviceLine::atUs, atUs);
     }
 
-    public Device spec() {
+    public SiteDevice spec() {
         return spec;
     }
 
@@ -80,7 +80,7 @@ public final class DeviceHistory {
         return parts;
     }
 
-    public List<Lock> locks() {
+    public List<LockSpan> locks() {
         return locks;
     }
 
@@ -150,7 +150,7 @@ public final class DeviceHistory {
         Map<String, Part> partsByTxn = new HashMap<>();
         parts.forEach(part -> partsByTxn.put(part.commit().attempt().txn(), part));
         parts.forEach(part -> part.ops().forEach(this::noteClaim));
-        Map<LockKey, Lock> held = new HashMap<>();
+        Map<LockKey, LockSpan> held = new HashMap<>();
         for (DeviceLine line : lines) {
             Part part = line.txn() == null ? null : partsByTxn.get(line.txn());
             switch (line.event()) {
@@ -204,8 +204,8 @@ public final class DeviceHistory {
     }
 
     // A device may name a lock again when it finds it in flash after a power cut.
-    private void lock(DeviceLine line, @Nullable Part part, Map<LockKey, Lock> held, long slackUs) {
-        Lock lock = new Lock(line);
+    private void lock(DeviceLine line, @Nullable Part part, Map<LockKey, LockSpan> held, long slackUs) {
+        LockSpan lock = new LockSpan(line);
         if (held.putIfAbsent(lockKey(line), lock) == null) {
             locks.add(lock);
             if (part != null) {

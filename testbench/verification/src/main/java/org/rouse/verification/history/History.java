@@ -22,8 +22,8 @@ import org.rouse.rules.RuleText;
 import org.rouse.rules.SyntaxException;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Stimulus;
-import org.rouse.site.Device;
 import org.rouse.site.Point;
+import org.rouse.site.SiteDevice;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Tuple;
@@ -204,7 +204,7 @@ public final class History {
                 : one.decidedUs() + slackUs < other.decidedUs();
     }
 
-    private void add(Device spec) {
+    private void add(SiteDevice spec) {
         DeviceHistory device = new DeviceHistory(spec);
         List<Tuple> initial = new ArrayList<>();
         for (Point point : spec.points()) {

@@ -11,7 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine;
 import org.rouse.scenario.Scenario;
-import org.rouse.site.Gateway;
+import org.rouse.site.SiteGateway;
 
 /** When the conditions of the time bounds did not hold, from the faults as they really struck. */
 public final class Outages {
@@ -39,7 +39,7 @@ public final class Outages {
             }
         }
         open.forEach((struck, sinceUs) -> sinceUs.forEach(fromUs -> note(struck, fromUs, Spans.FOREVER_US)));
-        for (Gateway gateway : scenario.site().gateways()) {
+        for (SiteGateway gateway : scenario.site().gateways()) {
             Spans unserved =
                     absent(gateway.name()).intersection(gateway.backup() == null ? ALWAYS : absent(gateway.backup()));
             Spans jammed = struck(FaultLine.Target.GATEWAY, gateway.name(), "jam");

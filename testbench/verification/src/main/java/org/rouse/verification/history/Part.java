@@ -16,7 +16,7 @@ public final class Part {
     private final List<DeviceLine> changes = new ArrayList<>(0);
     private List<Op> missing = List.of();
     private List<DeviceLine> surplus = List.of();
-    private @Nullable Lock lock;
+    private @Nullable LockSpan lock;
     private @Nullable DeviceLine restore;
 
     Part(Commit commit, DeviceHistory device) {
@@ -55,7 +55,7 @@ public final class Part {
     }
 
     /** The last lock under its number that began before the decision. */
-    public @Nullable Lock lock() {
+    public @Nullable LockSpan lock() {
         return lock;
     }
 
@@ -82,7 +82,7 @@ public final class Part {
         return ops.stream().anyMatch(op -> changeFor(op) == DeviceLine.Event.ACT || op.claim() != null);
     }
 
-    void locked(Lock candidate, long slackUs) {
+    void locked(LockSpan candidate, long slackUs) {
         if (isUnderItsNumber(candidate.taken()) && candidate.taken().atUs() <= commit.decidedUs() + slackUs) {
             lock = candidate;
         }

@@ -73,7 +73,7 @@ final class NodeFaults {
                 .filter(firing -> isNear(fault, atUs(firing)))
                 .collect(partitioningBy(isHit));
         List<Expected> hit = near.getOrDefault(true, List.of());
-        Waits.waits(hit).writeTo(json.putObject("hit_wait_ms"));
+        WaitFigures.waits(hit).writeTo(json.putObject("hit_wait_ms"));
         json.put(
                 "unserved",
                 hit.stream().filter(firing -> firing.servedBy() == null).count());
@@ -84,8 +84,8 @@ final class NodeFaults {
                         .filter(firing ->
                                 atUs(firing) <= fault.atUs() + BACKLOG_US || firing.waitUs() > Times.SECOND_US)
                         .mapToLong(NodeFaults::doneUs)));
-        Waits.waits(near.getOrDefault(false, List.of())).writeTo(json.putObject("other_wait_ms"));
-        Waits.waits(calm.stream().filter(isHit.negate()).toList()).writeTo(json.putObject("other_calm_wait_ms"));
+        WaitFigures.waits(near.getOrDefault(false, List.of())).writeTo(json.putObject("other_wait_ms"));
+        WaitFigures.waits(calm.stream().filter(isHit.negate()).toList()).writeTo(json.putObject("other_calm_wait_ms"));
         long[] unlocksUs = history.devices().stream()
                 .flatMap(device -> device.locks().stream())
                 .filter(lock -> lock.taken().atUs() <= fault.atUs())

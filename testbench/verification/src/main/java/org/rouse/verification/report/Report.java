@@ -38,8 +38,8 @@ public final class Report {
                 .put("seed", run.seed());
         json.put("end_ms", Times.millis(run.endUs()));
         writeOutcomes(history.record().transactions());
-        Waits.write(history, json);
-        Delays.write(history, json);
+        WaitFigures.write(history, json);
+        DelayFigures.write(history, json);
         Wear.write(history, json);
         ObjectNode checks = json.putObject("checks");
         findings.forEach(found -> checks.put(found.check().toString(), found.count()));

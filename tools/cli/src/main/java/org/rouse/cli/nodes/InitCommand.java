@@ -12,7 +12,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
-import org.rouse.coordinator.Token;
+import org.rouse.coordinator.TokenGrant;
 import org.rouse.network.Credentials;
 import org.rouse.network.Identity;
 import org.rouse.node.GatewayShell;
@@ -75,7 +75,7 @@ public final class InitCommand implements Callable<Integer> {
 
         boolean created = !Credentials.exist(folder);
         renewals.check(created ? null : Credentials.open(folder), cells);
-        Credentials credentials = created ? Credentials.create(folder, Token::hash) : Credentials.open(folder);
+        Credentials credentials = created ? Credentials.create(folder, TokenGrant::hash) : Credentials.open(folder);
         int count = coordinators != null ? coordinators : created ? USUAL_COORDINATORS : 0;
         for (int number = 1; number <= count; number++) {
             if (!credentials.hasCoordinator(number)) {

@@ -10,14 +10,14 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.AllDevices;
 import org.rouse.client.RouseClient;
 import org.rouse.node.GatewayShell;
-import org.rouse.site.Device;
 import org.rouse.site.Site;
+import org.rouse.site.SiteDevice;
 import org.rouse.wire.HardwareId;
 
 /** Who needs new secrets before a change of the site can work: a device its keys, a gateway those of its cells. */
 record Commissioning(List<String> devices, List<String> gateways) {
     static Commissioning of(@Nullable Site before, Site after, RouseClient client) throws IOException {
-        List<Device> unsure = after.devices().stream()
+        List<SiteDevice> unsure = after.devices().stream()
                 .filter(device -> device.modbus() == null && !staysAsItIs(before, device))
                 .toList();
         // Only the cluster knows the id of a device that has been replaced.
@@ -31,7 +31,7 @@ record Commissioning(List<String> devices, List<String> gateways) {
                 unsure.stream()
                         .filter(device -> device.hardwareId() == null
                                 || !installed.contains(List.of(device.cell(), HardwareId.text(device.hardwareId()))))
-                        .map(Device::name)
+                        .map(SiteDevice::name)
                         .toList(),
                 GatewayShell.cellsByGateway(after).entrySet().stream()
                         .filter(gateway ->
@@ -40,8 +40,8 @@ record Commissioning(List<String> devices, List<String> gateways) {
                         .toList());
     }
 
-    private static boolean staysAsItIs(@Nullable Site before, Device device) {
-        Device was = before == null ? null : before.device(device.name());
+    private static boolean staysAsItIs(@Nullable Site before, SiteDevice device) {
+        SiteDevice was = before == null ? null : before.device(device.name());
         return was != null
                 && was.modbus() == null
                 && was.cell().equals(device.cell())

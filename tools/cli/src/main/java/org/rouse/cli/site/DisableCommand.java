@@ -8,7 +8,7 @@ import java.util.concurrent.Callable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
-import org.rouse.site.Durations;
+import org.rouse.site.WrittenDurations;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,7 +35,7 @@ public final class DisableCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Duration duration = Durations.ofOption(time);
+        Duration duration = WrittenDurations.ofOption(time);
         List<String> rules = cluster.client().disable(rule, duration);
         output.result(
                 Map.of("rules", rules),

@@ -18,9 +18,9 @@ import org.rouse.client.RouseClient;
 import org.rouse.rules.Line;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Matcher;
-import org.rouse.site.Device;
 import org.rouse.site.Point;
 import org.rouse.site.Site;
+import org.rouse.site.SiteDevice;
 import org.rouse.site.SiteDifference;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
@@ -75,7 +75,7 @@ record Forecast(long chargeUc, List<Prospect> rules) {
                     .filter(entry -> pattern.fits(entry.tuple()))
                     .iterator();
         });
-        List<Device> devices = site.devicesOf(rule);
+        List<SiteDevice> devices = site.devicesOf(rule);
         Long affordable = devices.stream()
                 .map(device -> (long) (device.allowanceUa() * SECONDS_A_DAY / PART_UC))
                 .min(Long::compare)

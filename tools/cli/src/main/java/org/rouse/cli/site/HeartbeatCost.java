@@ -9,9 +9,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.terminal.Output;
 import org.rouse.messages.Figures;
-import org.rouse.site.Device;
 import org.rouse.site.HeartbeatPolicy;
 import org.rouse.site.Site;
+import org.rouse.site.SiteDevice;
 
 /**
  * What it costs to ask after the devices that have a heartbeat.
@@ -25,7 +25,7 @@ record HeartbeatCost(boolean changed, int devices, double mostOfAnAllowance, lon
         Map<String, Duration> heartbeats = HeartbeatPolicy.of(site);
         Map<String, Double> aMinuteByCell = new HashMap<>(Map.of("", 0.0));
         double mostShare = 0;
-        for (Device device : site.devices()) {
+        for (SiteDevice device : site.devices()) {
             Duration heartbeat = heartbeats.get(device.name());
             if (heartbeat != null) {
                 // It is asked a wake period early, so that its window comes in time.

@@ -16,9 +16,9 @@ import org.rouse.messages.VotingTime;
 import org.rouse.messages.proto.RadioPath;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
-import org.rouse.site.Device;
 import org.rouse.site.Point;
 import org.rouse.site.Site;
+import org.rouse.site.SiteDevice;
 
 /**
  * What the radio is unlikely to manage under a site, by the paths that the gateways have seen. A device that is new to
@@ -49,7 +49,7 @@ record RadioOutlook(List<Worry> tooSlowRules, List<Worry> crowdedCells) {
         List<Worry> tooSlow = new ArrayList<>();
         for (Rule rule : rules) {
             Map<String, VotingTime> byCell = new TreeMap<>();
-            for (Device device : site.devicesOf(rule)) {
+            for (SiteDevice device : site.devicesOf(rule)) {
                 Paths cell = paths.getOrDefault(device.cell(), Paths.NONE);
                 byCell.computeIfAbsent(device.cell(), VotingTime::new)
                         .add(

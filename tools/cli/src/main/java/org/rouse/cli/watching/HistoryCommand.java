@@ -16,7 +16,7 @@ import org.rouse.client.Actions;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Status;
 import org.rouse.rules.Names;
-import org.rouse.site.Durations;
+import org.rouse.site.WrittenDurations;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -100,7 +100,7 @@ public final class HistoryCommand implements Callable<Integer> {
         try {
             return when.contains("T")
                     ? OffsetDateTime.parse(when).toInstant()
-                    : Instant.now().minus(Durations.ofOption(when));
+                    : Instant.now().minus(WrittenDurations.ofOption(when));
         } catch (DateTimeParseException unreadable) {
             throw Exit.badInput(Names.quoted(when) + " is not a time; write one such as 2027-01-05T03:00:00+01:00");
         }

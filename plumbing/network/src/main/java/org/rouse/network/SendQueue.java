@@ -1,0 +1,99 @@
+package org.rouse.network;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages that wait for one connection. Any thread adds; the socket's thread writes all that has gathered as one
+ * buffer, so a busy link makes few TLS records and system calls while a quiet one waits for nothing.
+ */
+final class SendQueue {
+    private static final int BATCH_BYTES = 256 << 10;
+
+    private final Queue<Letter> letters = new ConcurrentLinkedQueue<>();
+    private final AtomicLong unsentBytes = new AtomicLong();
+    private final AtomicBoolean writeAsked = new AtomicBoolean();
+    private final long limitBytes;
+    private final LongAdder dropped;
+    private volatile @Nullable Channel channel;
+
+    SendQueue(long limitBytes, LongAdder dropped) {
+        this.limitBytes = limitBytes;
+        this.dropped = dropped;
+    }
+
+    void add(String mailbox, byte[] message) {
+        if (unsentBytes.get() >= limitBytes) {
+            dropped.increment();
+            return;
+        }
+        Letter letter = new Letter(mailbox, message);
+        unsentBytes.addAndGet(letter.costBytes());
+        letters.add(letter);
+        askToWrite();
+    }
+
+    boolean isEmpty() {
+        return letters.isEmpty();
+    }
+
+    void attach(Channel open) {
+        channel = open;
+        askToWrite();
+    }
+
+    /** Drops what waits: by the time there is another connection, the protocols will have something newer to say. */
+    void detach() {
+        channel = null;
+        for (Letter letter = letters.poll(); letter != null; letter = letters.poll()) {
+            unsentBytes.addAndGet(-letter.costBytes());
+            dropped.increment();
+        }
+    }
+
+    private void askToWrite() {
+        Channel open = channel;
+        if (open != null && !open.eventLoop().isShuttingDown() && writeAsked.compareAndSet(false, true)) {
+            open.eventLoop().execute(this::write);
+        }
+    }
+
+    private void write() {
+        writeAsked.set(false);
+        Channel open = channel;
+        if (open == null || letters.isEmpty()) {
+            return;
+        }
+        ByteBuf batch = open.alloc().ioBuffer(4_096);
+        long costBytes = 0;
+        for (Letter letter; costBytes < BATCH_BYTES && (letter = letters.poll()) != null; ) {
+            StreamFrames.write(batch, letter.mailbox, letter.message);
+            costBytes += letter.costBytes();
+        }
+        long writtenBytes = costBytes;
+        var unused = open.writeAndFlush(batch).addListener(done -> unsentBytes.addAndGet(-writtenBytes));
+        if (!letters.isEmpty()) {
+            askToWrite();
+        }
+    }
+
+    private static final class Letter {
+        final String mailbox;
+        final byte[] message;
+
+        Letter(String mailbox, byte[] message) {
+            this.mailbox = mailbox;
+            this.message = message;
+        }
+
+        long costBytes() {
+            return (long) message.length + mailbox.length() + Inlet.OVERHEAD_BYTES;
+        }
+    }
+}

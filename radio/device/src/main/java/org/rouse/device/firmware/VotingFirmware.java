@@ -1,0 +1,153 @@
+package org.rouse.device.firmware;
+
+import static org.rouse.device.Uptime.NEVER;
+
+import org.rouse.device.Board;
+import org.rouse.device.Firmware;
+import org.rouse.device.Reading;
+import org.rouse.device.battery.Account;
+import org.rouse.device.commit.Voter;
+import org.rouse.device.flash.FlashImage;
+import org.rouse.device.flash.Journal;
+import org.rouse.device.link.RadioLink;
+import org.rouse.device.memory.Change;
+import org.rouse.device.memory.Memory;
+import org.rouse.device.sensing.OwedReadings;
+import org.rouse.device.sensing.Sampler;
+import org.rouse.wire.Drops;
+import org.rouse.wire.Frame;
+
+/**
+ * Rouse's firmware: a device that takes part in transactions.
+ *
+ * <p>Each call from the board is one turn. A turn changes {@link Memory}, and ends with at most one flash record, the
+ * frames that wait for that record, the receiver on or off, and the timers set.
+ */
+public final class VotingFirmware implements Firmware {
+    private static final int TIMER = 0;
+    private static final int HEARTBEAT_TIMER = 1;
+
+    private final Board board;
+    private final Memory memory;
+    private final Journal journal;
+    private final Account account;
+    private final Sampler sampler;
+    private final HoldTimers holdTimers;
+    private final RadioLink link;
+
+    private long timerAtUs = NEVER;
+    private long heartbeatAtUs = NEVER;
+
+    /** Reads the board's flash, and changes nothing before {@link #boot}. */
+    public VotingFirmware(Board board) {
+        this.board = board;
+        FlashImage image = new FlashImage(board.provisioning(), board::readFlash);
+        memory = image.memory();
+        journal = new Journal(board, image);
+        account = new Account(board, memory, journal);
+        OwedReadings owed = new OwedReadings();
+        Voter voter = new Voter(memory, journal, board::isFit, owed::has);
+        sampler = new Sampler(board, memory, journal, voter, owed);
+        holdTimers = new HoldTimers(board, memory, journal);
+        link = new RadioLink(board, memory, journal, account, sampler, voter);
+    }
+
+    /** The frames dropped since power came on. */
+    public Drops drops() {
+        return link.drops();
+    }
+
+    @Override
+    public void boot() {
+        turn(() -> {
+            journal.redoLastRecord();
+            if (memory.installed() == null) {
+                journal.note(new Change.Installed(board.provisioning().flashDigest()));
+            }
+            link.boot();
+        });
+    }
+
+    @Override
+    public void sampled(Reading reading) {
+        turn(() -> {
+            long before = memory.backlog().newest();
+            sampler.sampled(reading);
+            if (memory.backlog().newest() == before + 1) {
+                link.numbered(reading);
+            }
+        });
+    }
+
+    @Override
+    public void received(Frame frame) {
+        if (!journal.isBusy()) {
+            turn(() -> link.received(frame));
+        }
+    }
+
+    @Override
+    public void wakeCall() {
+        turn(true, link::wakeCall);
+    }
+
+    @Override
+    public void timer(int timer) {
+        if (timer == HEARTBEAT_TIMER) {
+            heartbeatAtUs = NEVER;
+        } else {
+            timerAtUs = NEVER;
+        }
+        turn(link.isDueForTransactions(), () -> {});
+    }
+
+    @Override
+    public void sent(Frame frame, boolean left) {
+        turn(() -> link.sent(frame, left));
+    }
+
+    @Override
+    public void flashWritten() {
+        turn(journal::written);
+    }
+
+    @Override
+    public void fitnessChanged() {
+        turn(sampler::fitnessChanged);
+    }
+
+    private void turn(Runnable work) {
+        turn(false, work);
+    }
+
+    private void turn(boolean wokenForTransactions, Runnable work) {
+        account.settle(wokenForTransactions || link.wasOnTransactions());
+        link.turnBegins();
+        work.run();
+        link.tick();
+        holdTimers.tick();
+        if (!memory.isBlank()) {
+            sampler.tick();
+        }
+        link.speak();
+        account.record();
+        journal.flush();
+        setTimers(Math.min(link.rest(), Math.min(sampler.nextUs(), holdTimers.nextUs())));
+    }
+
+    private void setTimers(long nextUs) {
+        // Samples only put the heartbeat off, so its timer is left to run out instead of being set at each of them.
+        if (heartbeatAtUs == NEVER && !memory.isBlank() && sampler.heartbeatUs() != NEVER) {
+            heartbeatAtUs = sampler.heartbeatUs();
+            board.setTimer(HEARTBEAT_TIMER, Math.max(heartbeatAtUs, board.uptimeUs()));
+        }
+        if (nextUs != timerAtUs) {
+            timerAtUs = nextUs;
+            if (nextUs == NEVER) {
+                board.cancelTimer(TIMER);
+            } else {
+                board.setTimer(TIMER, Math.max(nextUs, board.uptimeUs()));
+            }
+        }
+    }
+}

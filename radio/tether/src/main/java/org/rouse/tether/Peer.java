@@ -1,6 +1,0 @@
-package org.rouse.tether;
-
-/** The other end of a socket. A datagram may be lost, and nobody is told. */
-public interface Peer {
-    void send(byte[] datagram);
-}

@@ -1,6 +1,0 @@
-package org.rouse.coordinator;
-
-import java.time.Instant;
-
-/** Who changed the site, when and why. */
-public record SiteVersion(long version, Instant at, String who, String why) {}

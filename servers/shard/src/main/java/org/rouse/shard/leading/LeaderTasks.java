@@ -1,0 +1,133 @@
+package org.rouse.shard.leading;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.rouse.platform.Loop;
+
+/**
+ * Runs an event and all that follows from it, one task at a time, so that no part of the leader is re-entered.
+ *
+ * <p>Matches are brought up to date before any other task, so no decision is taken on a match that has ended and no
+ * brief match goes unseen. Transactions start last, by rank, once all that the event set off is known.
+ *
+ * <p>Only so many start before the loop has been through all that waits for it. So an overloaded leader has a backlog of
+ * transactions that hold nothing and wait by rank, and not one of votes, commits and heartbeats.
+ *
+ * <p>A firing is cheapest in the event that set it off, while its sensor's vote is at hand. So the backlog does not take that
+ * chance from new ones: it gets what they left of the last turn, and a small share in any case. A pressing one never joins it.
+ */
+public final class LeaderTasks {
+    private static final int MOST_STARTS_A_TURN = 64;
+    private static final int LEAST_OF_THE_BACKLOG_A_TURN = 8;
+
+    private final Loop loop;
+    private final BooleanSupplier mayStart;
+    private final ArrayDeque<Runnable> matches = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private final PriorityQueue<Start> starts = new PriorityQueue<>(Comparator.comparing(Start::rank));
+    private final PriorityQueue<Start> backlog = new PriorityQueue<>(Comparator.comparing(Start::rank));
+    private final ArrayDeque<Runnable> endings = new ArrayDeque<>();
+    private int started;
+    private int backlogShare = MOST_STARTS_A_TURN;
+    private boolean turnOpen;
+    private boolean running;
+    private boolean stopped;
+
+    private record Start(Rank rank, boolean pressing, Runnable task) {}
+
+    LeaderTasks(Loop loop, BooleanSupplier mayStart) {
+        this.loop = loop;
+        this.mayStart = mayStart;
+    }
+
+    /** The way in for every message, timer and commit. It does nothing once the term is over. */
+    public void run(Runnable event) {
+        tasks.add(event);
+        if (running) {
+            return;
+        }
+        running = true;
+        for (Runnable task = next(); task != null; task = next()) {
+            task.run();
+        }
+        running = false;
+    }
+
+    public Loop.Timer after(long delayUs, Runnable event) {
+        return loop.after(delayUs, () -> run(event));
+    }
+
+    public void match(Runnable task) {
+        matches.add(task);
+    }
+
+    /** For a task that records several facts in a row. */
+    public void matchNow() {
+        while (!matches.isEmpty()) {
+            matches.remove().run();
+        }
+    }
+
+    public void soon(Runnable task) {
+        tasks.add(task);
+    }
+
+    public void start(Rank rank, Runnable task) {
+        starts.add(new Start(rank, rank.isPressing(loop.wallUs()), task));
+    }
+
+    /** For sending what the event has gathered. */
+    public void atEnd(Runnable task) {
+        endings.add(task);
+    }
+
+    public void stop() {
+        stopped = true;
+    }
+
+    private @Nullable Runnable next() {
+        if (stopped) {
+            tasks.clear();
+            return null;
+        }
+        if (!matches.isEmpty()) {
+            return matches.remove();
+        }
+        if (!tasks.isEmpty()) {
+            return tasks.remove();
+        }
+        Start start = (starts.isEmpty() && backlog.isEmpty()) || !mayStart.getAsBoolean() ? null : nextStart();
+        if (start != null) {
+            return start.task();
+        }
+        while (!starts.isEmpty() && !starts.element().pressing()) {
+            backlog.add(starts.remove());
+        }
+        return endings.poll();
+    }
+
+    private @Nullable Start nextStart() {
+        if (!turnOpen) {
+            turnOpen = true;
+            loop.execute(() -> run(this::endTurn));
+        }
+        if (!starts.isEmpty() && started < MOST_STARTS_A_TURN) {
+            started++;
+            return starts.remove();
+        }
+        if (!backlog.isEmpty() && backlogShare > 0) {
+            backlogShare--;
+            return backlog.remove();
+        }
+        return null;
+    }
+
+    private void endTurn() {
+        backlogShare = Math.max(LEAST_OF_THE_BACKLOG_A_TURN, MOST_STARTS_A_TURN - started);
+        started = 0;
+        turnOpen = false;
+    }
+}

@@ -1,0 +1,232 @@
+package org.rouse.shard.mending;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.ConditionData;
+import org.rouse.messages.proto.DeviceOp;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.Effort;
+import org.rouse.messages.proto.Finding;
+import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Mended;
+import org.rouse.messages.proto.PartId;
+import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.Prepare;
+import org.rouse.messages.proto.ShardItem;
+import org.rouse.messages.proto.Verb;
+import org.rouse.messages.proto.Vote;
+import org.rouse.shard.cells.Cells;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Numbered;
+import org.rouse.shard.state.Plan;
+
+/**
+ * Asks the devices of a paused shard whether their actuators and slots hold what the store says. Each question is a part
+ * that only reads and is never committed, so nothing moves, and a device answers it in whatever incarnation it has.
+ * A question ends all of its device's earlier parts, so it waits until they have been applied.
+ */
+final class DeviceComparison {
+    private static final int AT_ONCE_IN_A_CELL = 6;
+    private static final long PATIENCE_US = 10_000_000;
+
+    private final Tenure tenure;
+    private final Cells cells;
+    private final Predicate<DeviceSpec> hasOpenParts;
+    private final Map<String, ArrayDeque<Inquiry>> queuedByCell = new LinkedHashMap<>();
+    private final Map<String, Inquiry> running = new LinkedHashMap<>();
+    private final List<Finding> findings = new ArrayList<>();
+    private int agreeing;
+    private int waiting;
+
+    private static final class Inquiry {
+        final DeviceSpec device;
+        final ArrayDeque<DeviceOp> questions;
+        /** Zero until it has been asked. */
+        long number;
+
+        long untilUs;
+        boolean agrees = true;
+
+        Inquiry(DeviceSpec device, ArrayDeque<DeviceOp> questions) {
+            this.device = device;
+            this.questions = questions;
+        }
+    }
+
+    DeviceComparison(Tenure tenure, Cells cells, Predicate<DeviceSpec> hasOpenParts) {
+        this.hasOpenParts = hasOpenParts;
+        this.tenure = tenure;
+        this.cells = cells;
+        for (DeviceSpec device : tenure.plan().devices().values()) {
+            ArrayDeque<DeviceOp> questions = questions(device);
+            if (!tenure.state().device(device.getName()).fits()) {
+                findings.add(Finding.newBuilder()
+                        .setDevice(device.getName())
+                        .setKind(Finding.Kind.REFUSES)
+                        .build());
+            } else if (!questions.isEmpty()) {
+                waiting++;
+                queuedByCell
+                        .computeIfAbsent(device.getCell(), any -> new ArrayDeque<>())
+                        .add(new Inquiry(device, questions));
+            }
+        }
+        for (int started = 0; started < AT_ONCE_IN_A_CELL; started++) {
+            queuedByCell.keySet().forEach(this::startNext);
+        }
+    }
+
+    void writeTo(Mended.Builder answer) {
+        answer.setAgreeing(agreeing).setWaiting(waiting).addAllFindings(findings);
+    }
+
+    /** The roster's floor is above the question under way, so it needs a new number. */
+    void sessionOpened(DeviceSpec device) {
+        Inquiry inquiry = running.get(device.getName());
+        if (inquiry != null && inquiry.number > 0) {
+            ask(inquiry);
+        }
+    }
+
+    void heard(DeviceSpec device, GatewayItem item) {
+        Inquiry inquiry = running.get(device.getName());
+        if (inquiry == null) {
+            return;
+        }
+        if (item.hasJoin()) {
+            giveUp(inquiry, Finding.Kind.BLANK);
+        } else if (item.hasVote() && isAsking(device, item.getVote().getNumber())) {
+            answered(inquiry, item.getVote().getAnswer());
+        }
+    }
+
+    /** Whether the device's part with this number still awaits its answer. */
+    boolean isAsking(DeviceSpec device, long number) {
+        Inquiry inquiry = running.get(device.getName());
+        return inquiry != null && inquiry.number == number && number > 0;
+    }
+
+    void tick() {
+        for (Inquiry inquiry : List.copyOf(running.values())) {
+            if (tenure.steadyUs() >= inquiry.untilUs) {
+                giveUp(inquiry, Finding.Kind.UNHEARD);
+            } else if (inquiry.number == 0 && !hasOpenParts.test(inquiry.device)) {
+                ask(inquiry);
+            }
+        }
+    }
+
+    private ArrayDeque<DeviceOp> questions(DeviceSpec device) {
+        ArrayDeque<DeviceOp> questions = new ArrayDeque<>();
+        for (int index = 0; index < device.getPointsCount(); index++) {
+            PointSpec.Role role = device.getPoints(index).getRole();
+            if (role != PointSpec.Role.ACTUATOR && role != PointSpec.Role.SLOT) {
+                continue;
+            }
+            DeviceOp.Builder op = DeviceOp.newBuilder().setPoint(index);
+            List<DeviceOp> reads = tenure.state().shelves().entries(device.getName()).stream()
+                    .filter(entry -> Plan.pointIndex(device, entry.tuple().get(0)) == op.getPoint())
+                    .map(entry -> op.setCondition(ConditionData.newBuilder()
+                                    .setKind(ConditionData.Kind.EQUAL)
+                                    .setOperand(Protos.data(entry.tuple().get(1))))
+                            .build())
+                    .distinct()
+                    .toList();
+            questions.addAll(reads.isEmpty() ? List.of(op.setVerb(Verb.NONE).build()) : reads);
+        }
+        return questions;
+    }
+
+    private void startNext(String cell) {
+        Inquiry inquiry = queuedByCell.getOrDefault(cell, new ArrayDeque<>()).poll();
+        if (inquiry != null) {
+            running.put(inquiry.device.getName(), inquiry);
+            if (hasOpenParts.test(inquiry.device)) {
+                awaitAnswer(inquiry);
+            } else {
+                ask(inquiry);
+            }
+        }
+    }
+
+    private void awaitAnswer(Inquiry inquiry) {
+        DeviceSpec device = inquiry.device;
+        inquiry.untilUs =
+                tenure.steadyUs() + PATIENCE_US + (device.getOnDemand() ? 0 : 4_000L * device.getWakePeriodMs());
+    }
+
+    private void ask(Inquiry inquiry) {
+        DeviceSpec device = inquiry.device;
+        inquiry.number = tenure.state().device(device.getName()).nextNumber();
+        awaitAnswer(inquiry);
+        tenure.log()
+                .record(Fact.newBuilder()
+                        .setNumbered(Numbered.newBuilder()
+                                .addParts(PartId.newBuilder()
+                                        .setDevice(device.getName())
+                                        .setNumber(inquiry.number))));
+        send(inquiry);
+    }
+
+    /** The floor also ends the locks of a past that the log has lost. */
+    private void send(Inquiry inquiry) {
+        ShardItem.Builder item = ShardItem.newBuilder()
+                .setFloor(inquiry.number)
+                .setPrepare(Prepare.newBuilder()
+                        .setNumber(inquiry.number)
+                        .addOps(tenure.state().device(inquiry.device.getName()).onDevice(inquiry.questions.element()))
+                        .setEffort(Effort.newBuilder()
+                                .setTransaction(tenure.uniqueId())
+                                .setWidth(1)));
+        tenure.log().afterCommit(() -> cells.send(inquiry.device, item));
+    }
+
+    private void answered(Inquiry inquiry, Vote.Answer answer) {
+        if (answer != Vote.Answer.OK && answer != Vote.Answer.NOK) {
+            giveUp(inquiry, Finding.Kind.REFUSES);
+            return;
+        }
+        DeviceOp question = inquiry.questions.remove();
+        if (answer == Vote.Answer.NOK) {
+            inquiry.agrees = false;
+            Finding.Builder finding = Finding.newBuilder()
+                    .setDevice(inquiry.device.getName())
+                    .setPoint(inquiry.device.getPoints(question.getPoint()).getName());
+            if (question.getVerb() == Verb.RD) {
+                finding.setStored(question.getCondition().getOperand());
+            }
+            findings.add(finding.build());
+        }
+        if (inquiry.questions.isEmpty()) {
+            finish(inquiry);
+        } else {
+            ask(inquiry);
+        }
+    }
+
+    private void giveUp(Inquiry inquiry, Finding.Kind kind) {
+        inquiry.agrees = false;
+        findings.add(Finding.newBuilder()
+                .setDevice(inquiry.device.getName())
+                .setKind(kind)
+                .build());
+        finish(inquiry);
+    }
+
+    private void finish(Inquiry inquiry) {
+        if (inquiry.number > 0) {
+            ShardItem.Builder release = ShardItem.newBuilder().setRelease(inquiry.number);
+            tenure.log().afterCommit(() -> cells.send(inquiry.device, release));
+        }
+        running.remove(inquiry.device.getName());
+        waiting--;
+        agreeing += inquiry.agrees ? 1 : 0;
+        startNext(inquiry.device.getCell());
+    }
+}

@@ -1,0 +1,114 @@
+package org.rouse.mqtt;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rouse.client.NoAnswerException;
+import org.rouse.client.RejectedException;
+import org.rouse.client.RouseClient;
+import org.rouse.client.Transaction;
+
+/** Runs what is published on {@code transactions/KEY}. The key makes a message that comes twice run once. */
+final class PublishedTransactions {
+    static final String TOPIC = "transactions";
+
+    private static final int AT_ONCE = 32;
+    private static final int MOST_WAITING = 256;
+    private static final int LONGEST_KEY = 200;
+    private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
+
+    private final RouseClient cluster;
+    private final Broker broker;
+    private final Consumer<String> log;
+    private final AtomicLong dropped = new AtomicLong();
+    private final ThreadPoolExecutor workers = new ThreadPoolExecutor(
+            AT_ONCE, AT_ONCE, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(MOST_WAITING), Bridge::daemon);
+
+    private record Order(
+            @Nullable String lines,
+            @Nullable Long deadlineMs,
+            @Nullable String priority) {}
+
+    /** As in the API, it says nothing of the outcome. */
+    private record Problem(String error, @Nullable String message) {}
+
+    PublishedTransactions(RouseClient cluster, Broker broker, Consumer<String> log) {
+        this.cluster = cluster;
+        this.broker = broker;
+        this.log = log;
+    }
+
+    /** It runs on the connection's thread, so it may not wait, even to answer. */
+    void receive(String key, byte[] payload) {
+        // An empty payload is how a retained message is deleted.
+        if (payload.length == 0) {
+            return;
+        }
+        if (key.length() > LONGEST_KEY) {
+            drop("a key has at most " + LONGEST_KEY + " characters");
+            return;
+        }
+        long receivedNs = System.nanoTime();
+        try {
+            workers.execute(
+                    () -> broker.publish("answers/" + key, Payloads.write(answer(key, payload, receivedNs)), false));
+        } catch (RejectedExecutionException full) {
+            drop("too many wait already");
+        }
+    }
+
+    private Object answer(String key, byte[] payload, long receivedNs) {
+        if (System.nanoTime() - receivedNs > LONGEST_WAIT.toNanos()) {
+            return new Problem("unavailable", "it waited too long at the bridge; publish it again");
+        }
+        try {
+            return cluster.submit(transaction(
+                    key, UTF_8.newDecoder().decode(ByteBuffer.wrap(payload)).toString()));
+        } catch (CharacterCodingException | JsonProcessingException unreadable) {
+            return new Problem(
+                    "invalid", "the payload is bare lines in UTF-8, or JSON with lines, deadline_ms and priority");
+        } catch (RejectedException rejected) {
+            return new Problem(error(rejected.status()), rejected.getMessage());
+        } catch (NoAnswerException silence) {
+            return new Problem("unavailable", silence.getMessage() + "; publish it again under the same key");
+        }
+    }
+
+    private static Transaction transaction(String key, String text) throws JsonProcessingException {
+        Order order =
+                text.stripLeading().startsWith("{") ? Payloads.read(text, Order.class) : new Order(text, null, null);
+        Transaction usual = new Transaction(key, Objects.requireNonNullElse(order.lines, ""));
+        return new Transaction(
+                key,
+                usual.lines(),
+                order.deadlineMs == null ? usual.deadline() : Duration.ofMillis(order.deadlineMs),
+                Objects.requireNonNullElse(order.priority, usual.priority()));
+    }
+
+    private static String error(int status) {
+        return switch (status) {
+            case 401 -> "unauthenticated";
+            case 403 -> "forbidden";
+            case 404 -> "not_found";
+            case 409 -> "conflict";
+            default -> "invalid";
+        };
+    }
+
+    private void drop(String why) {
+        if (Long.bitCount(dropped.incrementAndGet()) == 1) {
+            log.accept("Transactions dropped without an answer: " + dropped + ", the last because " + why + ".");
+        }
+    }
+}

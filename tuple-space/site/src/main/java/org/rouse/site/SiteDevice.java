@@ -1,0 +1,74 @@
+package org.rouse.site;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+import org.rouse.rules.Names;
+
+/**
+ * A row of devices.csv, with its points in the order of points.csv. {@code cell} is its gateway's name. Without a {@code
+ * hardwareId} the device's id follows from its name. One with a {@code modbus} link is wired.
+ */
+public record SiteDevice(
+        String name,
+        String cell,
+        Duration wakePeriod,
+        boolean onDemand,
+        double allowanceUa,
+        List<Point> points,
+        SortedMap<String, String> labels,
+        boolean outOfService,
+        @Nullable Duration heartbeat,
+        @Nullable Long hardwareId,
+        @Nullable ModbusLink modbus) {
+    public static final double DEFAULT_ALLOWANCE_UA = 6;
+    /** What a radio draws that never sleeps, so a device on the mains has no limit. */
+    public static final double MAINS_ALLOWANCE_UA = 6_000;
+
+    public SiteDevice {
+        points = List.copyOf(points);
+    }
+
+    public SiteDevice(
+            String name,
+            String cell,
+            Duration wakePeriod,
+            boolean onDemand,
+            double allowanceUa,
+            List<Point> points,
+            SortedMap<String, String> labels) {
+        this(name, cell, wakePeriod, onDemand, allowanceUa, points, labels, false, null, null, null);
+    }
+
+    SiteDevice with(Point another, @Nullable ModbusLink wiring) {
+        List<Point> more = new ArrayList<>(points);
+        more.add(another);
+        return new SiteDevice(
+                name,
+                cell,
+                wakePeriod,
+                onDemand,
+                allowanceUa,
+                more,
+                labels,
+                outOfService,
+                heartbeat,
+                hardwareId,
+                wiring);
+    }
+
+    public String building() {
+        return Names.building(name);
+    }
+
+    public @Nullable Point point(String pointName) {
+        for (Point point : points) {
+            if (point.name().equals(pointName)) {
+                return point;
+            }
+        }
+        return null;
+    }
+}
