@@ -98,7 +98,7 @@ class WithoutAClusterTest(unittest.TestCase):
         reader.follow("examples/hospital/README.md", "rouse sim", '"act"')
         reader.follow("docs/scenarios.md", "rouse verify", "served")
         shutil.copytree(ROOT / "examples/hospital/airlock/site", reader.folder / "site")
-        reader.follow("docs/security.md", "rouse init", "5 coordinators")
+        reader.follow("docs/security.md", "--coordinators 5", "5 coordinators")
 
     def test_nodes_by_hand(self):
         shell = Reader(self).start("docs/running.md", "cluster.csv")

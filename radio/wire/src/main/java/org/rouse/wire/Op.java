@@ -8,7 +8,7 @@ public sealed interface Op {
     /** The level of a {@code safety} hold. That of {@code comfort} is 1. */
     int HIGHEST_LEVEL = 4;
 
-    /** The owner of a hold that was made before holds had owners. Any hold or release of its level ends it. */
+    /** The owner of a hold that was made before holds had owners. Any release of its level ends it. */
     int NO_OWNER = 0;
 
     int point();

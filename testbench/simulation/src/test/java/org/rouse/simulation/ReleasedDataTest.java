@@ -112,6 +112,16 @@ class ReleasedDataTest {
     }
 
     @Test
+    void aHoldFromBeforeOwnersOutlastsANewOneOfItsPriority() throws IOException {
+        startCoordinators();
+        stored.startRadio();
+
+        assertCommits("b2", Urgency.MANUAL, "hold b2/hall/valve (\"open\", 70) for 200ms");
+
+        assertThat(stored.moves("b2/hall/valve")).containsExactly("(\"open\", 40)", "(\"open\", 70)", "(\"open\", 40)");
+    }
+
+    @Test
     void holdsStandUntilThoseWhoMadeThemReleaseThem() throws IOException {
         startCoordinators();
         stored.startRadio();

@@ -44,7 +44,7 @@ final class Plant {
             long id = DeviceTupleIds.put(number, index);
             Stored before = output(op.point());
             if (op instanceof Op.Hold hold) {
-                holds.release(op.point(), hold.level(), hold.owner());
+                holds.remove(op.point(), hold.level(), hold.owner());
                 holds.add(new Change.Holding(id, hold));
                 effects.add(new Effect.Hold(number, op.point(), new Stored(id, hold.value(), 0)));
                 follow(number, op.point(), before, effects);

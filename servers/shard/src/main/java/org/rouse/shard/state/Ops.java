@@ -41,11 +41,12 @@ public final class Ops {
         return op.build();
     }
 
-    /** Whether two writes to one actuator's bag are to the same place: a point's base value, or its hold of one priority and owner. A hold without an owner is everybody's. */
+    /** Whether two writes to one actuator's bag are to the same place: a point's base value, or its hold of one priority and owner. A hold without an owner is everybody's to release. */
     public static boolean replaces(Op later, Op earlier) {
         return (later.getVerb() == Verb.PUT) == (earlier.getVerb() == Verb.PUT)
                 && later.getPriority() == earlier.getPriority()
-                && (earlier.getOwner().isEmpty() || earlier.getOwner().equals(later.getOwner()))
+                && ((earlier.getOwner().isEmpty() && later.getVerb() == Verb.RELEASE)
+                        || earlier.getOwner().equals(later.getOwner()))
                 && later.getEntry()
                         .getTuple()
                         .getFields(0)

@@ -53,12 +53,13 @@ final class HoldStack {
         return holds;
     }
 
-    /** Takes a hold or a release, and gives the holds that it ends: its owner's, and one that has no owner. */
+    /** Takes a hold or a release, and gives the holds that it ends: its owner's, and for a release one that has no owner. */
     List<Hold> claim(Op op, long decidedUs, long appliedUs) {
         String owner = requireNonNull(op.claim()).owner();
         List<Hold> ended = holds.stream()
                 .filter(hold -> priority(hold.op) == priority(op)
-                        && (hold.owner().isEmpty() || hold.owner().equals(owner)))
+                        && ((hold.owner().isEmpty() && op.verb() == Op.Verb.RELEASE)
+                                || hold.owner().equals(owner)))
                 .toList();
         holds.removeAll(ended);
         if (op.verb() == Op.Verb.HOLD) {
