@@ -20,10 +20,13 @@ final class SendQueue {
     private final AtomicLong unsentBytes = new AtomicLong();
     private final AtomicBoolean writeAsked = new AtomicBoolean();
     private final long limitBytes;
+    private final boolean prompt;
     private final LongAdder dropped;
     private volatile @Nullable Channel channel;
 
-    SendQueue(long limitBytes, LongAdder dropped) {
+    /** Unless it is {@code prompt}, what a loop sends may wait for the few tasks that the loop has at hand. */
+    SendQueue(long limitBytes, boolean prompt, LongAdder dropped) {
+        this.prompt = prompt;
         this.limitBytes = limitBytes;
         this.dropped = dropped;
     }
@@ -60,7 +63,11 @@ final class SendQueue {
     private void askToWrite() {
         Channel open = channel;
         if (open != null && !open.eventLoop().isShuttingDown() && writeAsked.compareAndSet(false, true)) {
-            open.eventLoop().execute(this::write);
+            if (prompt) {
+                open.eventLoop().execute(this::write);
+            } else {
+                LoopThread.executeSoon(open.eventLoop(), this::write);
+            }
         }
     }
 

@@ -38,7 +38,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     private final TimerHeap timers = new TimerHeap();
     private final Pacer pacer;
     private final Consumer<Throwable> onFailure;
-    private final Thread thread;
+    private final LoopThread thread;
     private volatile @Nullable Sockets sockets;
     private volatile boolean parked;
     private volatile boolean selecting;
@@ -47,7 +47,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     private ThreadLoop(String name, Duration nap, Consumer<Throwable> onFailure) {
         pacer = new Pacer(nap);
         this.onFailure = onFailure;
-        thread = new Thread(this::run, name);
+        thread = new LoopThread(this::run, name);
         thread.setDaemon(true);
     }
 
@@ -158,6 +158,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
                 readSockets();
                 runQueued();
                 runDue();
+                thread.wakeSocketThreads();
                 if (tasks.isEmpty() && !pacer.naps()) {
                     park();
                 }

@@ -20,8 +20,12 @@ final class SiteAlarms {
         List<DeviceState> roll = tenure.state().roll();
         for (int index = 0; index < roll.size(); index++) {
             DeviceState state = roll.get(index);
+            boolean unsettled = state.fits() && state.fitting().getOtherSettings();
+            if (!unsettled && state.holds().isEmpty()) {
+                continue;
+            }
             DeviceSpec device = tenure.plan().source().getDevices(index);
-            if (state.fits() && state.fitting().getOtherSettings()) {
+            if (unsettled) {
                 alarms.add(maker.alarm(
                         "settings",
                         device.getName(),
