@@ -184,7 +184,8 @@ public final class TlsTransport implements Transport, AutoCloseable {
 
     SendQueue outboxTo(Identity.Kind other) {
         boolean betweenCoordinators = kind() == Identity.Kind.COORDINATOR && other == Identity.Kind.COORDINATOR;
-        return new SendQueue(betweenCoordinators ? COORDINATOR_QUEUE_BYTES : GATEWAY_QUEUE_BYTES, betweenCoordinators, dropped);
+        return new SendQueue(
+                betweenCoordinators ? COORDINATOR_QUEUE_BYTES : GATEWAY_QUEUE_BYTES, betweenCoordinators, dropped);
     }
 
     void deliver(String from, String mailbox, byte[] message) {

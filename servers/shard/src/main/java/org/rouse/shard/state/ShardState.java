@@ -11,6 +11,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.messages.proto.EntryData;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Names;
 import org.rouse.shard.proto.BagChange;
@@ -230,7 +231,11 @@ public final class ShardState {
                     shelves.noteGap(change.getBag());
                 }
                 change.getRemovedList().forEach(id -> shelves.remove(change.getBag(), id));
-                change.getAddedList().forEach(entry -> shelves.add(change.getBag(), Protos.entry(entry)));
+                for (EntryData entry : change.getAddedList()) {
+                    // This is only a copy, so a change that comes twice must not stop every leader in turn.
+                    shelves.remove(change.getBag(), entry.getId());
+                    shelves.add(change.getBag(), Protos.entry(entry));
+                }
             }
         }
         followed.put(feed.getBuilding(), feed.getCursor());

@@ -2,6 +2,7 @@ package org.rouse.shard.state;
 
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class Shelves implements Bags {
     Set<String> exported = Set.of();
     private Set<String> changed = new LinkedHashSet<>();
     private final Map<String, Integer> gaps = new HashMap<>();
+    private final Set<String> untoldGaps = new HashSet<>();
     private final Set<String> indexing = new LinkedHashSet<>();
 
     @Override
@@ -118,7 +120,7 @@ public final class Shelves implements Bags {
             grow(entry.tuple().heapBytes());
             changed.add(name);
             if (exported.contains(name)) {
-                feed.add(name, BagChange.newBuilder().addAdded(Protos.data(entry)));
+                export(name, BagChange.newBuilder().addAdded(Protos.data(entry)));
             }
         }
     }
@@ -130,7 +132,7 @@ public final class Shelves implements Bags {
             grow(-removed.tuple().heapBytes());
             changed.add(name);
             if (exported.contains(name)) {
-                feed.add(name, BagChange.newBuilder().addRemoved(id));
+                export(name, BagChange.newBuilder().addRemoved(id));
             }
         }
     }
@@ -150,7 +152,7 @@ public final class Shelves implements Bags {
         gaps.merge(name, 1, Integer::sum);
         changed.add(name);
         if (exported.contains(name)) {
-            feed.add(name, BagChange.newBuilder().setFollowsGap(true));
+            untoldGaps.add(name);
         }
     }
 
@@ -173,6 +175,14 @@ public final class Shelves implements Bags {
             changed = new LinkedHashSet<>();
         }
         changed.clear();
+    }
+
+    /**
+     * A gap goes with the bag's next change, which is the reading that a device takes when it boots. A change of its own would
+     * move the feed's cursor, and every release must number the changes of one log alike: other shards have logged the numbers.
+     */
+    private void export(String name, BagChange.Builder change) {
+        feed.add(name, change.setFollowsGap(untoldGaps.remove(name)));
     }
 
     private void grow(int bytes) {
