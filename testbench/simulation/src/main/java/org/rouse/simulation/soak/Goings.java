@@ -1,5 +1,7 @@
 package org.rouse.simulation.soak;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,9 +16,11 @@ import org.rouse.tuples.Value;
 
 /** What the rooms and the clients do while the faults last. */
 final class Goings {
+    private static final int BROKEN_ONE_IN = 13;
+
     private Goings() {}
 
-    /** Lone samples, and runs of them that are closer together than a transaction is long. */
+    /** Lone samples, and runs of them that are closer together than a transaction is long. A sensor may break, but not for good. */
     static List<Stimulus> stimuli(Dice dice, Premises premises, int spanMs) {
         List<Stimulus> drawn = new ArrayList<>();
         for (int runs = dice.between(5, 30); runs > 0; runs--) {
@@ -30,9 +34,14 @@ final class Goings {
             }
         }
         drawn.sort(Comparator.comparingLong(Stimulus::atUs));
+        Map<Spot, Long> last = new HashMap<>();
+        drawn.forEach(each -> last.put(new Spot(each.device(), each.point(), Role.SENSOR), each.atUs()));
         List<Stimulus> rows = new ArrayList<>();
         for (Stimulus each : drawn) {
-            rows.add(new Stimulus(rows.size() + 1, each.atUs(), each.device(), each.point(), each.value(), List.of()));
+            Spot sensor = new Spot(each.device(), each.point(), Role.SENSOR);
+            boolean breaks = each.atUs() % BROKEN_ONE_IN == 0 && premises.spots(Role.SENSOR).contains(sensor) && last.getOrDefault(sensor, 0L) > each.atUs();
+            Value value = !breaks ? each.value() : each.atUs() % 2 == 0 ? Value.of("NaN") : Value.of(327);
+            rows.add(new Stimulus(rows.size() + 1, each.atUs(), each.device(), each.point(), value, List.of()));
         }
         return rows;
     }
