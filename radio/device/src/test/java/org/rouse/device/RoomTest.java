@@ -1,5 +1,9 @@
 package org.rouse.device;
 
+import org.rouse.wire.Uplink;
+import org.rouse.wire.Fragments;
+import org.rouse.tuples.Condition;
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.device.Rig.BADGE;
@@ -50,6 +54,19 @@ class RoomTest {
         assertThat(memory.poolBytes()).isBetween(Room.POOL_FOR_LOCKS_BYTES - 200, Room.POOL_BYTES);
         assertThat(backlogBytes(memory)).isBetween(Room.BACKLOG_BYTES - 20, Room.BACKLOG_BYTES);
         assertThat(rig.ask(prepare(201, 201, new Op.Get(NOTE, note(0))))).isEqualTo(Answer.OK);
+    }
+
+    @Test
+    void aLongPartIsGatheredOnlyWhereThePoolHasRoomForItsPieces() throws IOException {
+        Op[] reads = IntStream.rangeClosed(1, 16).mapToObj(number -> new Op.None(NOTE, Condition.equalTo(note(100 + number)))).toArray(Op[]::new);
+        Rig empty = Rig.joined();
+        Rig full = withFlash("tuples");
+
+        Fragments.split(prepare(100, 100, reads)).forEach(empty::tell);
+        Fragments.split(prepare(100, 100, reads)).forEach(full::tell);
+
+        assertThat(empty.last(Uplink.Vote.class).answer()).isEqualTo(Answer.OK);
+        assertThat(full.all(Uplink.Vote.class)).isEmpty();
     }
 
     @Test

@@ -70,6 +70,15 @@ public final class Fragments {
         return Optional.of(items.get(0));
     }
 
+    /** Of the pieces that wait for the rest. */
+    public int bytes() {
+        return pieces.size() * PIECE_BYTES;
+    }
+
+    public void clear() {
+        pieces.clear();
+    }
+
     private static int digestOf(byte[] whole) {
         CRC32 crc = new CRC32();
         crc.update(whole);

@@ -1,5 +1,6 @@
 package org.rouse.device.link;
 
+import org.rouse.device.memory.Room;
 import static org.rouse.device.Uptime.MS;
 
 import java.util.List;
@@ -49,6 +50,7 @@ public final class RadioLink {
     private final Readiness readiness;
     private final Spokesman spokesman;
     private final Fragments fragments = new Fragments();
+    
     private ShortNumbers.Receiver numbers = new ShortNumbers.Receiver();
     private @Nullable Joiner joiner;
     private int epoch;
@@ -140,6 +142,7 @@ public final class RadioLink {
             forget();
         }
         // What the gateway asked for is on the account; what the device repeats by itself is its own business.
+        dropPiecesWithoutRoom();
         answering = (answering && outbox.isBusy()) || (outbox.isDue() && account.mayAnswer());
         attention.tick();
     }
@@ -286,6 +289,13 @@ public final class RadioLink {
             fragments.gather(fragment).ifPresent(whole -> take(whole, frame));
         } catch (MalformedException e) {
             drops().add(Drops.Cause.MALFORMED);
+        }
+    }
+
+    /** The pieces of a long item lie in the pool's free room, and give way to anything else that needs it. */
+    private void dropPiecesWithoutRoom() {
+        if (fragments.bytes() > Room.OWN_PIECES_BYTES && fragments.bytes() > Room.OWN_PIECES_BYTES + Room.POOL_BYTES - memory.poolBytes()) {
+            fragments.clear();
         }
     }
 

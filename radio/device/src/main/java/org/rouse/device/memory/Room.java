@@ -37,8 +37,10 @@ public final class Room {
     public static final int JOURNAL_BYTES = UNWRITTEN_BYTES + 192;
     /** Counters, the battery account, timers, a few bits for each point, and one piece of a checkpoint. */
     public static final int FIXED_BYTES = 192;
-    /** Frames on their way out, the pieces of a long part, and the radio's timers. */
+    /** Frames on their way out, the first pieces of a long item, and the radio's timers. */
     public static final int LINK_BYTES = 1536;
+    /** Of the link's share. Further pieces lie in the free room of the pool. */
+    public static final int OWN_PIECES_BYTES = 256;
 
     private Room() {}
 }

@@ -186,18 +186,15 @@ final class Binder {
     /** What an earlier commit has promised is never refused. */
     private @Nullable Progress rationed(Branch branch, DeviceSpec device) {
         Rations.Ruling ruling = tenure.rations().rule(device, Spender.of(branch.request), branch.txn);
-        if (ruling.refuses()) {
-            return branch.request.getFollowUp()
-                    ? null
-                    : branch.failed(Reason.BUDGET, device.getName(), "the device has spent its battery allowance");
+        if (ruling.waitUs() == 0 || (ruling.refuses() && branch.request.getFollowUp())) {
+            return null;
         }
-        return ruling.waitUs() == 0
-                ? null
-                : branch.stop(
-                        Progress.Status.UNREADY,
-                        Reason.BUDGET,
-                        device.getName(),
-                        "it is paced to spare the device's battery");
+        boolean hopeless = ruling.refuses() || ruling.waitUs() >= branch.request.getLeftUs();
+        return branch.stop(
+                hopeless ? Progress.Status.FAILED : Progress.Status.UNREADY,
+                Reason.BUDGET,
+                device.getName(),
+                ruling.refuses() ? "the device has spent its battery allowance" : "it is held back for " + (ruling.waitUs() / 1_000_000 + 1) + " s to spare the device's battery");
     }
 
     /** A store bag that the branch puts into, if it would leave the shard larger than it was and than it may be. */

@@ -126,13 +126,14 @@ class SensorTrustTest {
     }
 
     @Test
-    void aLiveDeviceOnABadPathIsNotMissed() {
+    void aLiveDeviceOnABadPathIsNotMissedAndItsHeartbeatStaysWithinItsAllowance() {
         Played played = stage.path(3, 0.2)
                 .actuators("a/lead", "a/lag")
                 .rules(LEAD_AND_LAG)
                 .play(3_600);
 
         assertThat(played.attempts("lag")).isEmpty();
+        assertThat(played.totalEnergy("a/lead").days()).isLessThan(1.0 / 24);
     }
 
     private Stage emptyRoom(String sensor) {
