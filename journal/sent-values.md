@@ -17,6 +17,10 @@ The price is one more trip on the radio, unless the sensor's vote came with its 
 not have the sensors woken every second. With seed 31337, `highest-zone` then committed 11 of 11 attempts and `daylight` 10 of 10, with
 values at most 1.02 s behind.
 
+## A wrong guess
+A sensor that had answered a wake call held back a new sample for that lock, and the pinning prepare then kept the old reading while its
+vote named the new one. `valid-at-decision` caught it once in 1,100 reads. The device now publishes what the ready lock held back, and pins that.
+
 ## What it does not do
 A pinned vote cannot be renewed once a newer reading is held back, because nothing safely dates that reading: its frame may have been
 seconds on the way. So the actuators must vote within 1.8 s of the sensor, or the round starts again.

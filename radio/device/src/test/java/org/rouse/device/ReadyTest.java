@@ -107,6 +107,17 @@ class ReadyTest {
     }
 
     @Test
+    void aPartThatPinsTakesTheReadingThatItsVoteNamesAndNotTheOneOfTheReadyLock() {
+        callAfter(highPpm());
+        rig.sense(PPM, 1300);
+
+        assertThat(rig.ask(prepare(2, 2, new Op.Rd(PPM, ((Op.Rd) highPpm()).condition(), true)))).isEqualTo(Answer.OK);
+        assertThat(rig.last(Vote.class).sample()).isEqualTo(rig.last(Uplink.Sample.class).number());
+        rig.sense(PPM, 1400);
+        assertThat(rig.bag()).contains("ppm=1300");
+    }
+
+    @Test
     void aSampleThatBreaksThePartTooLeavesItWithdrawn() {
         callAfter(highPpm());
         rig.sense(PPM, 700);

@@ -64,6 +64,8 @@ class RoomTest {
 
         Fragments.split(prepare(100, 100, reads)).forEach(empty::tell);
         Fragments.split(prepare(100, 100, reads)).forEach(full::tell);
+ empty.board.runMs(100);
+ full.board.runMs(100);
 
         assertThat(empty.last(Uplink.Vote.class).answer()).isEqualTo(Answer.OK);
         assertThat(full.all(Uplink.Vote.class)).isEmpty();

@@ -79,8 +79,7 @@ public final class Memory {
             locks.put(readied.number(), new Lock(readied.number(), readied.ops(), ready, readied.sample(), false));
             effects.add(new Effect.Readied(readied.number()));
         } else if (change instanceof Change.Narrowed narrowed) {
-            locks.replaceAll((n, lock) -> lock.basis() instanceof Lock.Ready ? lock.narrowedTo(narrowed.ops()) : lock);
-            publishUnblocked(effects);
+            narrow(narrowed.ops(), effects);
         } else if (change instanceof Change.Retracted retracted) {
             unlock(retracted.number(), effects);
         } else if (change instanceof Change.Withdrew withdrew) {
@@ -359,6 +358,18 @@ public final class Memory {
             Stored tuple = new Stored(DeviceTupleIds.sampled(incarnation, backlog.newest()), value, atMs);
             held.add(new Change.Kept(sampled.point(), tuple, true));
             publishUnblocked(effects);
+        }
+    }
+
+    /** A part that pins begins to do so only now, so the readings that the ready lock has held back come first. */
+    private void narrow(List<Op> part, List<Effect> effects) {
+        for (Lock lock : List.copyOf(locks.values())) {
+            if (lock.basis() instanceof Lock.Ready) {
+                List<Op> unpinned = part.stream().map(op -> op instanceof Op.Rd rd ? new Op.Rd(rd.point(), rd.condition()) : op).toList();
+                locks.put(lock.number(), lock.narrowedTo(unpinned));
+                publishUnblocked(effects);
+                locks.put(lock.number(), lock.narrowedTo(part));
+            }
         }
     }
 

@@ -112,7 +112,7 @@ final class OnceAMatch {
                     && pattern.fits(requireNonNull(publishes.get(shown).tuple()))) {
                 return Stream.concat(publishes.stream(), device.samples(point.name()).stream())
                         .filter(seen -> seen.atUs() >= history.takenUs(publishes.get(shown))
-                                && !pattern.fits(requireNonNull(seen.tuple())))
+                                && (device.isBroken(seen) || !pattern.fits(requireNonNull(seen.tuple()))))
                         .mapToLong(DeviceLine::atUs)
                         .min()
                         .orElse(Spans.FOREVER_US);
@@ -150,7 +150,7 @@ final class OnceAMatch {
         if (read == null) {
             return true;
         }
-        return sensed(device, DeviceHistory.point(op.tuple()), history.takenUs(read))
+        return device.broken().touches(history.takenUs(read), untilUs) || sensed(device, DeviceHistory.point(op.tuple()), history.takenUs(read))
                 .anyMatch(tuple -> !pattern.fits(tuple));
     }
 
