@@ -222,8 +222,9 @@ final class Ballots {
                     && !branch.reachedGoal
                     && branch.wantsVotes()
                     && tenure.steadyUs() - part.vouchedUs() > branch.request.getOldestVoteUs()) {
-                listener.stop(
-                        branch, branch.lost(read.bag(), "the value that it sends had been out of date for too long"));
+                String why = "its reading changed, and the other devices took over 2 s to vote; split the rule, or give the sensor a deadband";
+// Once may be bad luck, but further rounds would only drain the batteries.
+listener.stop(branch, branch.round > 1 ? branch.failed(Reason.NOK, read.bag(), why) : branch.lost(read.bag(), why));
             }
         }
     }
