@@ -206,12 +206,12 @@ public final class Peer {
         return !owesGroups && nowUs >= soughtUntilUs;
     }
 
-    /** Whether its errands can wait for its next window, where they cost it nothing. */
+    /** Whether its errands can wait for its windows, where they cost it nothing. The shard says when it can wait no longer. */
     public boolean canWaitForWindow(long nowUs) {
         return isProbed(nowUs)
                 && hasOnlyRoutineErrands(nowUs)
                 && windows.isPhaseKnown()
-                && nowUs - probedSinceUs < spec.getWakePeriodMs() * 1_020L;
+               ;
     }
 
     public List<Downlink> errands(long nowUs) {

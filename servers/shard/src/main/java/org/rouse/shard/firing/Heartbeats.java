@@ -14,8 +14,8 @@ import org.rouse.shard.state.DeviceState;
  * Asks after the devices whose loss has to be noticed soon.
  *
  * <pre>
- * heard --quiet for its heartbeat, less a wake period--> asked in a window, which costs it nothing
- * asked in a window --quiet for its heartbeat--> sought in earnest, until it answers or its gateway calls it silent
+ * heard --quiet for its heartbeat, less a few wake periods--> asked in its windows, which costs it little
+ * asked in its windows --quiet for its heartbeat--> sought in earnest, until it answers or its gateway calls it silent
  * </pre>
  *
  * The shard asks, and the device keeps no timer, so a new rule is covered at once and an outage costs a device nothing.
@@ -26,6 +26,9 @@ final class Heartbeats {
     private static final long ASK_AGAIN_US = 4_000_000;
     /** A gateway cannot tell when a device without a wake-up receiver has failed to answer, so it gets this many windows. */
     private static final int WINDOWS = 4;
+
+    /** A wake call costs a device far more than a few tries in its windows. */
+    private static final int FREE_WINDOWS = 3;
 
     private static final class Watch {
         /** Quiet counts from here at the earliest. */
@@ -76,7 +79,7 @@ final class Heartbeats {
             return;
         }
         long heartbeatUs = device.getHeartbeatMs() * 1000L;
-        long leadUs = Math.min(heartbeatUs / 2, device.getWakePeriodMs() * 1000L + LOOK_EVERY_US);
+        long leadUs = Math.min(heartbeatUs / 2, FREE_WINDOWS * 1000L * device.getWakePeriodMs() + LOOK_EVERY_US);
         Watch watch = watches.computeIfAbsent(device.getName(), name -> {
             // A new leader or gateway has heard nobody yet, and must not ask a whole cell at once.
             Watch spread = new Watch();

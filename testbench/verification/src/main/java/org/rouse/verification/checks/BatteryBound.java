@@ -1,5 +1,8 @@
 package org.rouse.verification.checks;
 
+import org.rouse.verification.history.Lock;
+import org.rouse.record.Attempt;
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,19 +42,19 @@ final class BatteryBound {
 
     /** Four seconds awake: the parts under way at a limit are still finished, on a busy channel too. */
     private static final double UNDER_WAY_UC = 24_000;
-    /** An outage costs the same whatever the allowance, so a smaller one is held to the quarter of the default. */
+    /** One second awake: the exchange that reaches a limit is still finished. */
+    private static final double LAST_EXCHANGE_UC = 6_000;
+
     private static final double USUAL_DAY_UC = SiteDevice.DEFAULT_ALLOWANCE_UA * 86_400;
 
     private final History history;
     private final DeviceHistory device;
-    private final boolean isUrgent;
     private final List<Long> commitsUs;
     private final List<Long> commandsUs;
 
-    private BatteryBound(History history, DeviceHistory device, boolean isUrgent) {
+    private BatteryBound(History history, DeviceHistory device) {
         this.history = history;
         this.device = device;
-        this.isUrgent = isUrgent;
         commitsUs = device.parts().stream()
                 .map(part -> part.commit().decidedUs())
                 .sorted()
@@ -65,12 +68,6 @@ final class BatteryBound {
     }
 
     static void check(History history, Findings findings) {
-        Set<String> urgent = new HashSet<>();
-        history.scenario().site().rules().stream()
-                .filter(rule -> isUrgent(rule.priority()))
-                .forEach(rule -> history.devicesOf(rule.lines()).forEach(device -> urgent.add(device.name())));
-        boolean urgentClients =
-                history.scenario().requests().stream().anyMatch(request -> isUrgent(request.priority()));
         Map<String, List<Energy>> meters = new LinkedHashMap<>();
         history.record().energy().forEach(line -> meters.computeIfAbsent(line.device(), name -> new ArrayList<>())
                 .add(line));
@@ -78,7 +75,7 @@ final class BatteryBound {
             DeviceHistory device = history.device(name);
             Energy last = lines.get(lines.size() - 1);
             if (device != null && last.extraUc() > last.allowanceUcADay() / 4) {
-                new BatteryBound(history, device, urgentClients || urgent.contains(name)).check(lines, findings);
+                new BatteryBound(history, device).check(lines, findings);
             }
         });
     }
@@ -96,22 +93,35 @@ final class BatteryBound {
     }
 
     /**
-     * For each device that has spent a twentieth of a day on transactions, how long the table may pace a rule that has failed
-     * there: until a tenth of a day in each hour has paid for all that twice over.
+     * For each device on which failed attempts have wasted about a tenth of a day, how long the table may pace a rule that has
+     * failed there: until a tenth of a day in each hour has paid for the rest. Commits and their rounds count for nothing.
      */
     static Map<String, Long> longestPacingUs(History history) {
-        Map<String, Long> pacingUs = new HashMap<>();
-        for (Energy energy : history.record().energy()) {
-            double days = (energy.extraUc() - energy.unavoidableUc()) / energy.allowanceUcADay();
-            if (days > 0.05) {
-                pacingUs.put(energy.device(), (long) (20 * Math.min(days, 0.5) * HOUR_US));
+        Map<String, Double> wastedUc = new HashMap<>();
+        for (DeviceHistory device : history.devices()) {
+            for (Lock lock : device.locks()) {
+                Attempt attempt = history.attempt(lock.taken().txn());
+                if (attempt != null && !attempt.committed()) {
+                    wastedUc.merge(device.name(), failedPartUc(lock.endUs(history.endUs()) - lock.taken().atUs()), Double::sum);
+                }
             }
         }
+        Map<String, Long> pacingUs = new HashMap<>();
+        wastedUc.forEach((name, uc) -> {
+            double days = uc / (requireNonNull(history.device(name)).spec().allowanceUa() * 86_400);
+            // The shard also counts the parts that it asked for and that the device never heard.
+            double overDays = Math.min(2 * days, 1) - 0.1;
+            if (overDays > 0) {
+                pacingUs.put(name, (long) (overDays / 0.1 * HOUR_US));
+            }
+        });
         return pacingUs;
     }
 
-    private static boolean isUrgent(Priority priority) {
-        return priority == Priority.SAFETY || priority == Priority.MANUAL;
+    /** Waking and voting, half a second of listening, and then asking now and then. */
+    private static double failedPartUc(long lockedUs) {
+        double ms = lockedUs / 1000.0;
+        return 450 + 6 * (Math.min(ms, 500) + 0.06 * Math.max(0, ms - 500));
     }
 
     private static boolean isOnReadings(History history, Commit commit) {
@@ -136,7 +146,9 @@ final class BatteryBound {
                     break;
                 }
                 double mostUc = mostUc(fromUs, now);
-                double spentUc = spentUc(since, now, tookSamples(fromUs, now.atUs()));
+                // An outage costs the same whatever the allowance, so a small one cannot be held to its share of that.
+                boolean small = now.allowanceUcADay() < USUAL_DAY_UC;
+                double spentUc = spentUc(since, now, small || tookSamples(fromUs, now.atUs()));
                 if (spentUc > mostUc) {
                     findings.add(
                             "%s spent %d uC in %s, and may spend %d"
@@ -157,18 +169,15 @@ final class BatteryBound {
         long spanUs = Math.max(1, now.atUs() - fromUs - LATE_US);
         double hours = Math.ceil((double) spanUs / HOUR_US);
         double dayUc = now.allowanceUcADay();
-        double wasteUc = hours * Math.max(dayUc, USUAL_DAY_UC) / 4;
         long sinceUs = fromUs - TimeBounds.LOCK_US;
         long untilUs = now.atUs() + TimeBounds.LOCK_US;
-        double allUc = Math.min(3 * hours, 7 * Math.ceil((double) spanUs / DAY_US)) * dayUc;
-        double mostUc = !occurs(commitsUs, sinceUs, untilUs)
-                ? wasteUc
-                : occurs(commandsUs, sinceUs, untilUs) ? allUc : Math.min(allUc, 2 * hours * dayUc + wasteUc);
-        // The table's own margins are too small for one exchange where the allowance is tiny.
-        double marginUc =
-                dayUc >= USUAL_DAY_UC ? 0 : UNDER_WAY_UC + wasteUc * (isUrgent || history.hadFaults() ? 1 : 0);
+        // The table's own margins are too small for one exchange where the allowance is small.
+        boolean small = dayUc < USUAL_DAY_UC;
+        double allUc = Math.min(3 * hours, 7 * Math.ceil((double) spanUs / DAY_US)) * dayUc + (small ? LAST_EXCHANGE_UC : 0);
+        double wasteUc = hours * dayUc / 4 + (small ? UNDER_WAY_UC : 0);
+        double mostUc = !occurs(commitsUs, sinceUs, untilUs) ? wasteUc : occurs(commandsUs, sinceUs, untilUs) ? allUc : 2 * hours * dayUc + wasteUc;
         // The level is in flash, so a wipe starts it afresh.
-        return (1 + device.wipes().size()) * (mostUc + marginUc);
+        return (1 + device.wipes().size()) * Math.min(mostUc, allUc);
     }
 
     private boolean tookSamples(long fromUs, long toUs) {

@@ -64,6 +64,7 @@ final class RuleWatch {
     private @Nullable Commit lastFiring;
     private int firings;
     private long loopingUs;
+    private boolean hasWasted;
     private boolean fired;
     private boolean unsure;
     private long unmetSinceUs = Spans.FOREVER_US;
@@ -130,6 +131,7 @@ final class RuleWatch {
                 : 0;
         lastFiring = commit;
         unmetSinceUs = Spans.FOREVER_US;
+        hasWasted = false;
         fired = !Binding.consumes(rule);
         unsure = false;
         restart(commit.decidedUs());
@@ -139,6 +141,7 @@ final class RuleWatch {
         restart(attempt.decidedUs());
         if (!"failover".equals(attempt.reason())) {
             lastFailureUs = attempt.decidedUs();
+ hasWasted |= !"missed".equals(attempt.reason());
         }
     }
 
@@ -220,8 +223,8 @@ final class RuleWatch {
         }
         long troubleUs = clearSinceUs - BACKOFF_US;
         boolean backedOff = lastFailureUs >= troubleUs || obstacles.touches(troubleUs, nowUs);
-        boolean hasFailed = lastFailureUs > (lastFiring == null ? -Spans.FOREVER_US : lastFiring.decidedUs());
-        return nowUs - clearSinceUs > patienceUs + (backedOff ? BACKOFF_US : 0) + (hasFailed ? pacedUs : 0) + loopingUs;
+        
+        return nowUs - clearSinceUs > patienceUs + (backedOff ? BACKOFF_US : 0) + (hasWasted ? pacedUs : 0) + loopingUs;
     }
 
     boolean couldHaveCommittedSince(long sinceUs) {
