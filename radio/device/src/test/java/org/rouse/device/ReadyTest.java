@@ -111,8 +111,10 @@ class ReadyTest {
         callAfter(highPpm());
         rig.sense(PPM, 1300);
 
-        assertThat(rig.ask(prepare(2, 2, new Op.Rd(PPM, ((Op.Rd) highPpm()).condition(), true)))).isEqualTo(Answer.OK);
-        assertThat(rig.last(Vote.class).sample()).isEqualTo(rig.last(Uplink.Sample.class).number());
+        assertThat(rig.ask(prepare(2, 2, new Op.Rd(PPM, ((Op.Rd) highPpm()).condition(), true))))
+                .isEqualTo(Answer.OK);
+        assertThat(rig.last(Vote.class).sample())
+                .isEqualTo(rig.last(Uplink.Sample.class).number());
         rig.sense(PPM, 1400);
         assertThat(rig.bag()).contains("ppm=1300");
     }

@@ -1,9 +1,5 @@
 package org.rouse.device;
 
-import org.rouse.wire.Uplink;
-import org.rouse.wire.Fragments;
-import org.rouse.tuples.Condition;
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.device.Rig.BADGE;
@@ -16,14 +12,18 @@ import static org.rouse.device.Rig.put;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.rouse.device.flash.FlashImage;
 import org.rouse.device.memory.Backlog;
 import org.rouse.device.memory.Memory;
 import org.rouse.device.memory.Room;
+import org.rouse.tuples.Condition;
 import org.rouse.tuples.Value;
+import org.rouse.wire.Fragments;
 import org.rouse.wire.Op;
+import org.rouse.wire.Uplink;
 import org.rouse.wire.Uplink.Answer;
 
 /** The images in {@code 0.1.0} are the flash of a {@link Rig} that the firmware of that release had filled to its limits. */
@@ -58,14 +58,16 @@ class RoomTest {
 
     @Test
     void aLongPartIsGatheredOnlyWhereThePoolHasRoomForItsPieces() throws IOException {
-        Op[] reads = IntStream.rangeClosed(1, 16).mapToObj(number -> new Op.None(NOTE, Condition.equalTo(note(100 + number)))).toArray(Op[]::new);
+        Op[] reads = IntStream.rangeClosed(1, 16)
+                .mapToObj(number -> new Op.None(NOTE, Condition.equalTo(note(100 + number))))
+                .toArray(Op[]::new);
         Rig empty = Rig.joined();
         Rig full = withFlash("tuples");
 
         Fragments.split(prepare(100, 100, reads)).forEach(empty::tell);
         Fragments.split(prepare(100, 100, reads)).forEach(full::tell);
- empty.board.runMs(100);
- full.board.runMs(100);
+        empty.board.runMs(100);
+        full.board.runMs(100);
 
         assertThat(empty.last(Uplink.Vote.class).answer()).isEqualTo(Answer.OK);
         assertThat(full.all(Uplink.Vote.class)).isEmpty();

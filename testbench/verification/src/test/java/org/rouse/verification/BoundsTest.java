@@ -93,8 +93,11 @@ class BoundsTest {
     @Test
     void aSmallBatteryGetsOnlyOneExchangeMoreThanItsThreeDays() {
         double dayUc = 8_640;
-        command(1000, 1010).line(new Energy(10_000_000, FAN, 0, 3 * dayUc + 5_900, dayUc, 0, 0, 0, 0, 0)).passes(Check.BATTERY_BOUND);
-        story.line(new Energy(20_000_000, FAN, 0, 3 * dayUc + 6_100, dayUc, 0, 0, 0, 0, 0)).breaks(Check.BATTERY_BOUND, FAN);
+        command(1000, 1010)
+                .line(new Energy(10_000_000, FAN, 0, 3 * dayUc + 5_900, dayUc, 0, 0, 0, 0, 0))
+                .passes(Check.BATTERY_BOUND);
+        story.line(new Energy(20_000_000, FAN, 0, 3 * dayUc + 6_100, dayUc, 0, 0, 0, 0, 0))
+                .breaks(Check.BATTERY_BOUND, FAN);
     }
 
     @Test

@@ -10,6 +10,7 @@ import static org.rouse.verification.Story.tuple;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.rouse.record.Attempt;
+import org.rouse.record.Energy;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
@@ -122,6 +123,14 @@ class MatchesTest {
             story.purge(ms, high).abort("nok");
         }
         story.passes(Check.NO_MATCH_FORGOTTEN);
+    }
+
+    @Test
+    void whatCommitsHaveCostADeviceIsNoExcuseForNeverTryingAgain() {
+        story.purge(2000, story.ppm(1000, 1500)).abort("nok");
+        story.line(new Energy(1_000_000, FAN, 0, 500_000, 518_400, 0, 0, 0, 0, 0))
+                .endsAt(200_000);
+        story.breaks(Check.NO_MATCH_FORGOTTEN, "purge");
     }
 
     @Test

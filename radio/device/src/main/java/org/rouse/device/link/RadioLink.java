@@ -1,6 +1,5 @@
 package org.rouse.device.link;
 
-import org.rouse.device.memory.Room;
 import static org.rouse.device.Uptime.MS;
 
 import java.util.List;
@@ -13,6 +12,7 @@ import org.rouse.device.flash.Journal;
 import org.rouse.device.memory.Backlog;
 import org.rouse.device.memory.Change;
 import org.rouse.device.memory.Memory;
+import org.rouse.device.memory.Room;
 import org.rouse.device.sensing.Sampler;
 import org.rouse.wire.Brief;
 import org.rouse.wire.DeviceLink;
@@ -50,7 +50,7 @@ public final class RadioLink {
     private final Readiness readiness;
     private final Spokesman spokesman;
     private final Fragments fragments = new Fragments();
-    
+
     private ShortNumbers.Receiver numbers = new ShortNumbers.Receiver();
     private @Nullable Joiner joiner;
     private int epoch;
@@ -294,7 +294,8 @@ public final class RadioLink {
 
     /** The pieces of a long item lie in the pool's free room, and give way to anything else that needs it. */
     private void dropPiecesWithoutRoom() {
-        if (fragments.bytes() > Room.OWN_PIECES_BYTES && fragments.bytes() > Room.OWN_PIECES_BYTES + Room.POOL_BYTES - memory.poolBytes()) {
+        if (fragments.bytes() > Room.OWN_PIECES_BYTES
+                && fragments.bytes() > Room.OWN_PIECES_BYTES + Room.POOL_BYTES - memory.poolBytes()) {
             fragments.clear();
         }
     }

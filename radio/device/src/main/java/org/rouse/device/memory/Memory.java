@@ -365,7 +365,9 @@ public final class Memory {
     private void narrow(List<Op> part, List<Effect> effects) {
         for (Lock lock : List.copyOf(locks.values())) {
             if (lock.basis() instanceof Lock.Ready) {
-                List<Op> unpinned = part.stream().map(op -> op instanceof Op.Rd rd ? new Op.Rd(rd.point(), rd.condition()) : op).toList();
+                List<Op> unpinned = part.stream()
+                        .map(op -> op instanceof Op.Rd rd ? new Op.Rd(rd.point(), rd.condition()) : op)
+                        .toList();
                 locks.put(lock.number(), lock.narrowedTo(unpinned));
                 publishUnblocked(effects);
                 locks.put(lock.number(), lock.narrowedTo(part));

@@ -208,10 +208,7 @@ public final class Peer {
 
     /** Whether its errands can wait for its windows, where they cost it nothing. The shard says when it can wait no longer. */
     public boolean canWaitForWindow(long nowUs) {
-        return isProbed(nowUs)
-                && hasOnlyRoutineErrands(nowUs)
-                && windows.isPhaseKnown()
-               ;
+        return isProbed(nowUs) && hasOnlyRoutineErrands(nowUs) && windows.isPhaseKnown();
     }
 
     public List<Downlink> errands(long nowUs) {

@@ -222,9 +222,12 @@ final class Ballots {
                     && !branch.reachedGoal
                     && branch.wantsVotes()
                     && tenure.steadyUs() - part.vouchedUs() > branch.request.getOldestVoteUs()) {
-                String why = "its reading changed, and the other devices took over 2 s to vote; split the rule, or give the sensor a deadband";
-// Once may be bad luck, but further rounds would only drain the batteries.
-listener.stop(branch, branch.round > 1 ? branch.failed(Reason.NOK, read.bag(), why) : branch.lost(read.bag(), why));
+                String why =
+                        "its reading changed, and the other devices took over 2 s to vote; split the rule, or give the sensor a deadband";
+                // Once may be bad luck, but further rounds would only drain the batteries.
+                listener.stop(
+                        branch,
+                        branch.round > 1 ? branch.failed(Reason.NOK, read.bag(), why) : branch.lost(read.bag(), why));
             }
         }
     }

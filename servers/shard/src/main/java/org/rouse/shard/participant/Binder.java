@@ -194,7 +194,10 @@ final class Binder {
                 hopeless ? Progress.Status.FAILED : Progress.Status.UNREADY,
                 Reason.BUDGET,
                 device.getName(),
-                ruling.refuses() ? "the device has spent its battery allowance" : "it is held back for " + (ruling.waitUs() / 1_000_000 + 1) + " s to spare the device's battery");
+                ruling.refuses()
+                        ? "the device has spent its battery allowance"
+                        : "it is held back for " + (ruling.waitUs() / 1_000_000 + 1)
+                                + " s to spare the device's battery");
     }
 
     /** A store bag that the branch puts into, if it would leave the shard larger than it was and than it may be. */

@@ -1,11 +1,11 @@
 package org.rouse.simulation.soak;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.rouse.rules.Priority;
 import org.rouse.scenario.Request;
 import org.rouse.scenario.Stimulus;
@@ -39,7 +39,9 @@ final class Goings {
         List<Stimulus> rows = new ArrayList<>();
         for (Stimulus each : drawn) {
             Spot sensor = new Spot(each.device(), each.point(), Role.SENSOR);
-            boolean breaks = each.atUs() % BROKEN_ONE_IN == 0 && premises.spots(Role.SENSOR).contains(sensor) && last.getOrDefault(sensor, 0L) > each.atUs();
+            boolean breaks = each.atUs() % BROKEN_ONE_IN == 0
+                    && premises.spots(Role.SENSOR).contains(sensor)
+                    && last.getOrDefault(sensor, 0L) > each.atUs();
             Value value = !breaks ? each.value() : each.atUs() % 2 == 0 ? Value.of("NaN") : Value.of(327);
             rows.add(new Stimulus(rows.size() + 1, each.atUs(), each.device(), each.point(), value, List.of()));
         }

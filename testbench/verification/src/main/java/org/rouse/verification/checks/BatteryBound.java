@@ -1,8 +1,7 @@
 package org.rouse.verification.checks;
 
-import org.rouse.verification.history.Lock;
-import org.rouse.record.Attempt;
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,14 +10,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.rouse.record.Attempt;
 import org.rouse.record.Energy;
 import org.rouse.record.Op;
-import org.rouse.rules.Priority;
 import org.rouse.site.Point;
 import org.rouse.site.SiteDevice;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
+import org.rouse.verification.history.LockSpan;
 import org.rouse.verification.history.Part;
 import org.rouse.verification.history.Times;
 
@@ -47,13 +47,11 @@ final class BatteryBound {
 
     private static final double USUAL_DAY_UC = SiteDevice.DEFAULT_ALLOWANCE_UA * 86_400;
 
-    private final History history;
     private final DeviceHistory device;
     private final List<Long> commitsUs;
     private final List<Long> commandsUs;
 
     private BatteryBound(History history, DeviceHistory device) {
-        this.history = history;
         this.device = device;
         commitsUs = device.parts().stream()
                 .map(part -> part.commit().decidedUs())
@@ -99,10 +97,14 @@ final class BatteryBound {
     static Map<String, Long> longestPacingUs(History history) {
         Map<String, Double> wastedUc = new HashMap<>();
         for (DeviceHistory device : history.devices()) {
-            for (Lock lock : device.locks()) {
+            for (LockSpan lock : device.locks()) {
                 Attempt attempt = history.attempt(lock.taken().txn());
                 if (attempt != null && !attempt.committed()) {
-                    wastedUc.merge(device.name(), failedPartUc(lock.endUs(history.endUs()) - lock.taken().atUs()), Double::sum);
+                    wastedUc.merge(
+                            device.name(),
+                            failedPartUc(
+                                    lock.endUs(history.endUs()) - lock.taken().atUs()),
+                            Double::sum);
                 }
             }
         }
@@ -173,9 +175,12 @@ final class BatteryBound {
         long untilUs = now.atUs() + TimeBounds.LOCK_US;
         // The table's own margins are too small for one exchange where the allowance is small.
         boolean small = dayUc < USUAL_DAY_UC;
-        double allUc = Math.min(3 * hours, 7 * Math.ceil((double) spanUs / DAY_US)) * dayUc + (small ? LAST_EXCHANGE_UC : 0);
+        double allUc =
+                Math.min(3 * hours, 7 * Math.ceil((double) spanUs / DAY_US)) * dayUc + (small ? LAST_EXCHANGE_UC : 0);
         double wasteUc = hours * dayUc / 4 + (small ? UNDER_WAY_UC : 0);
-        double mostUc = !occurs(commitsUs, sinceUs, untilUs) ? wasteUc : occurs(commandsUs, sinceUs, untilUs) ? allUc : 2 * hours * dayUc + wasteUc;
+        double mostUc = !occurs(commitsUs, sinceUs, untilUs)
+                ? wasteUc
+                : occurs(commandsUs, sinceUs, untilUs) ? allUc : 2 * hours * dayUc + wasteUc;
         // The level is in flash, so a wipe starts it afresh.
         return (1 + device.wipes().size()) * Math.min(mostUc, allUc);
     }

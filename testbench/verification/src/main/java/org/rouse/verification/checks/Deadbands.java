@@ -52,7 +52,9 @@ final class Deadbands {
             DeviceLine after = publishes.get(next);
             boolean forgot = DeviceHistory.countUpTo(device.restores(), after.atUs())
                     > DeviceHistory.countUpTo(device.restores(), before.atUs());
-            if (!forgot && !device.broken().touches(history.takenUs(before), after.atUs()) && areClose(before, after, deadband)) {
+            if (!forgot
+                    && !device.broken().touches(history.takenUs(before), after.atUs())
+                    && areClose(before, after, deadband)) {
                 findings.add(device.name() + " published a change within its deadband", before, after);
             }
         }

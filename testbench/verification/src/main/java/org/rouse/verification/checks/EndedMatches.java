@@ -130,7 +130,10 @@ final class EndedMatches {
         boolean timed = !rule.dwell().isZero();
         if (devices.size() > MOST_DEVICES
                 || (timed && leadersFailed)
-                || ((timed || sources.size() > 1) && devices.stream().anyMatch(device -> device.interrupted() || device.broken().touches(0, history.endUs())))) {
+                || ((timed || sources.size() > 1)
+                        && devices.stream()
+                                .anyMatch(device ->
+                                        device.interrupted() || device.broken().touches(0, history.endUs())))) {
             return matches;
         }
         List<DeviceLine> lines = devices.stream()

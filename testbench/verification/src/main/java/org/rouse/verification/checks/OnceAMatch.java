@@ -150,8 +150,9 @@ final class OnceAMatch {
         if (read == null) {
             return true;
         }
-        return device.broken().touches(history.takenUs(read), untilUs) || sensed(device, DeviceHistory.point(op.tuple()), history.takenUs(read))
-                .anyMatch(tuple -> !pattern.fits(tuple));
+        return device.broken().touches(history.takenUs(read), untilUs)
+                || sensed(device, DeviceHistory.point(op.tuple()), history.takenUs(read))
+                        .anyMatch(tuple -> !pattern.fits(tuple));
     }
 
     /**

@@ -141,7 +141,7 @@ final class RuleWatch {
         restart(attempt.decidedUs());
         if (!"failover".equals(attempt.reason())) {
             lastFailureUs = attempt.decidedUs();
- hasWasted |= !"missed".equals(attempt.reason());
+            hasWasted |= !"missed".equals(attempt.reason());
         }
     }
 
@@ -223,7 +223,7 @@ final class RuleWatch {
         }
         long troubleUs = clearSinceUs - BACKOFF_US;
         boolean backedOff = lastFailureUs >= troubleUs || obstacles.touches(troubleUs, nowUs);
-        
+
         return nowUs - clearSinceUs > patienceUs + (backedOff ? BACKOFF_US : 0) + (hasWasted ? pacedUs : 0) + loopingUs;
     }
 
