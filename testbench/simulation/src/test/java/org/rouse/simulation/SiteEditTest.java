@@ -17,6 +17,7 @@ import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
+import org.rouse.simulation.play.Play;
 import org.rouse.site.SiteFiles;
 import org.rouse.wire.HardwareId;
 
@@ -206,11 +207,14 @@ class SiteEditTest {
 
     @Test
     void aRenameUnderLoadFromAnotherBuildingLeavesNoCommitHalfApplied() {
+        // Slow disks keep each branch prepared for most of its life, so that the renames meet some.
+        Stream.of(1, 2, 3)
+                .forEach(number -> shop.campus.disk(Play.coordinator(number)).setSyncUs(40_000));
         for (int client = 0; client < 3; client++) {
             shop.keepSubmitting("put b2/notes (1); put b1/fan (\"speed\", 1)", Urgency.NORMAL, reply -> {});
         }
-        for (int round = 0; round < 11; round++) {
-            shop.passMs(200 + 7 * round);
+        for (int round = 0; round < 21; round++) {
+            shop.passMs(700 + 13 * round);
             shop.await(shop.campus.apply(round % 2 == 0 ? renamed("b1/blower") : shop.files()));
         }
         shop.pass(5);
