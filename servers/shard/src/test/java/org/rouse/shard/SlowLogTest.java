@@ -96,4 +96,15 @@ class SlowLogTest {
         assertThat(decision(second).getOutcome()).isEqualTo(COMMITTED);
         assertThat(gateway.told).containsOnlyOnce("prepare a/lamp");
     }
+
+    @Test
+    void aDeadlineThatFallsWhileARequestTravelsBlamesWhatStoppedTheRoundBefore() {
+        List<ShardReply> reply = campus.submit("put a/store (1); get b/store (7)");
+        campus.pass(4_900);
+        campus.cutOff.add("b");
+        campus.pass(200);
+
+        assertThat(decision(reply).getReason()).isEqualTo(Reason.NOK);
+        assertThat(decision(reply).getBag()).isEqualTo("b/store");
+    }
 }

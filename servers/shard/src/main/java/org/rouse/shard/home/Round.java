@@ -160,12 +160,16 @@ final class Round {
         }
     }
 
-    /** What to blame if the deadline falls now. A device that has not voted comes before anything else. */
-    Progress waitingFor() {
+    /**
+ * What to blame if the deadline falls now. A device that has not voted comes before anything else. A request that is
+ * merely on its way is no worse than what stopped the round before.
+ */
+Progress waitingFor(Progress lastObstacle) {
         Progress blamed = home.participant.waitingFor(transaction.id);
         for (Share share : shares.values()) {
             if (share.awaited && !share.isHome() && (blamed == null || blamed.getReason() != Reason.UNREACHABLE)) {
-                blamed = share.progress.getReason() == Reason.NO_REASON ? silence(share.building) : share.progress;
+                blamed = share.progress.getReason() != Reason.NO_REASON ? share.progress
+ : number > 1 && !share.isOverdue() ? lastObstacle : silence(share.building);
             }
         }
         return blamed != null

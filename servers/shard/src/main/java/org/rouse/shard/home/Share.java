@@ -110,7 +110,7 @@ final class Share {
         if (nowUs - heardUs >= SILENT_AFTER_US + TRIPS_UNTIL_SILENT * answerUs) {
             return false;
         }
-        if (heardUs <= sentUs && nowUs - heardUs > 2 * (REPEAT_AFTER_US + answerUs)) {
+        if (heardUs <= sentUs && isOverdue()) {
             home.peers.sendAgain(building, PeerMessage.newBuilder().setAdvance(request));
         } else {
             repeat();
@@ -119,7 +119,11 @@ final class Share {
         return true;
     }
 
-    void heard() {
+    boolean isOverdue() {
+ return sentUs != NOT_SENT && home.tenure.steadyUs() - heardUs > 2 * (REPEAT_AFTER_US + home.peers.answerUs(building));
+}
+
+void heard() {
         heardUs = home.tenure.steadyUs();
     }
 

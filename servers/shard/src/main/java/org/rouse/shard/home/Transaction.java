@@ -164,7 +164,7 @@ public final class Transaction {
     }
 
     Progress obstacle() {
-        return round != null ? round.waitingFor() : obstacle;
+        return round != null ? round.waitingFor(obstacle) : obstacle;
     }
 
     long leftUs() {
