@@ -1,5 +1,6 @@
 package org.rouse.shard;
 
+import org.rouse.messages.proto.Offer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 import static org.rouse.shard.TestCampus.decision;
@@ -106,5 +107,24 @@ class SlowLogTest {
 
         assertThat(decision(reply).getReason()).isEqualTo(Reason.NOK);
         assertThat(decision(reply).getBag()).isEqualTo("b/store");
+    }
+
+    @Test
+    void aVoteAtTheCallIsCountedBeforeTheLogHasItsNumberSoOneCommitCarriesItAll() {
+        TestGateway gateway = campus.gateway("a");
+        gateway.mute.add("a/fan");
+        campus.log("a").stalled = true;
+        List<ShardReply> reply = campus.submit("put a/fan (\"v\", 1)");
+        campus.pass(30);
+        assertThat(gateway.tentative).hasSize(1);
+
+        Offer.Builder ready = Offer.newBuilder().setNumber(1).setKind(Offer.Kind.COVERS).setAgeMs(10);
+        gateway.send("a/fan", GatewayItem.newBuilder().setOffer(ready));
+        campus.pass(370);
+        assertThat(gateway.told).doesNotContain("prepare a/fan", "commit a/fan");
+        campus.log("a").stalled = false;
+        campus.pass(2);
+
+        assertThat(decision(reply).getOutcome()).isEqualTo(COMMITTED);
     }
 }

@@ -37,7 +37,10 @@ final class TestGateway {
     /** The same, in full. */
     final List<ShardItem> items = new ArrayList<>();
 
-    private final TestCampus campus;
+    /** The prepares that must not go on the air yet. They are in neither list above. */
+final List<ShardItem> tentative = new ArrayList<>();
+
+private final TestCampus campus;
     private final BuildingPlan plan;
     private final Transport transport;
     private final Map<String, Long> samples = new HashMap<>();
@@ -126,7 +129,8 @@ final class TestGateway {
             batch = 0;
         }
         for (ShardItem item : message.getBatch().getItemsList()) {
-            items.add(item);
+            if (item.getPrepare().getTentative()) { tentative.add(item); continue; }
+items.add(item);
             told.add(item.getKindCase().name().toLowerCase(Locale.ROOT) + " " + device(item));
             if (item.hasPrepare() || item.hasCommit()) {
                 unanswered.add(item);

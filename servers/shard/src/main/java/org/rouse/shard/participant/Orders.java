@@ -37,14 +37,21 @@ final class Orders {
         this.holds = holds;
     }
 
-    /** The wake call takes longer than the log, so it need not wait for it. Nor need a second ask under a logged number. */
+    /**
+     * A device may be called before the log has its number, and the lock that it takes at the call may be counted. That
+     * lock is of the device's own making, so it binds no later leader. A second ask under a logged number waits for nothing.
+     */
     void ask(NumberedPart part) {
         cells.send(part.device, ShardItem.newBuilder().setExpect(part.effort));
+        ShardItem.Builder item = prepare(part);
         if (part.logged) {
-            cells.send(part.device, prepare(part));
-        } else {
-            prepareOnceLogged(part);
+            cells.send(part.device, item);
+            return;
         }
+        if (part.ask() == 0) {
+            cells.send(part.device, ShardItem.newBuilder().setPrepare(item.getPrepare().toBuilder().setTentative(true)));
+        }
+        onceLogged(part, item);
     }
 
     void probe(DeviceSpec device, Urgency urgency) {
@@ -55,17 +62,7 @@ final class Orders {
     }
 
     void prepareOnceLogged(NumberedPart part) {
-        int ask = part.ask();
-        ShardItem.Builder item = prepare(part).setFloor(holds.floor(part.device.getName()));
-        tenure.log().afterCommit(() -> {
-            if (!part.logged && part.ask() == ask) {
-                part.askedUs = tenure.steadyUs();
-            }
-            part.logged = true;
-            if (part.ask() == ask) {
-                cells.send(part.device, item);
-            }
-        });
+        onceLogged(part, prepare(part));
     }
 
     void commit(DeviceSpec device, long number, Effort effort) {
@@ -191,7 +188,20 @@ final class Orders {
         };
     }
 
-    private ShardItem.Builder commitItem(DeviceSpec device, long number, Effort effort) {
+    /** The gateway counts a vote's wait from the first copy of the prepare that it gets. */
+private void onceLogged(NumberedPart part, ShardItem.Builder prepare) {
+ int ask = part.ask();
+ prepare.setFloor(holds.floor(part.device.getName()));
+ tenure.log().afterCommit(() -> {
+  if (part.ask() == ask) {
+   part.askedUs = part.logged || ask == 0 ? part.askedUs : tenure.steadyUs();
+   cells.send(part.device, prepare);
+  }
+  part.logged = true;
+ });
+}
+
+private ShardItem.Builder commitItem(DeviceSpec device, long number, Effort effort) {
         Commit.Builder commit = Commit.newBuilder().setNumber(number).setEffort(effort);
         PendingPart part = tenure.state().device(device.getName()).pending().get(number);
         if (part != null && part.hasValue()) {
