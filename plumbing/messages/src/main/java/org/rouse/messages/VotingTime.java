@@ -10,7 +10,7 @@ import org.rouse.messages.proto.RadioPath;
  */
 public final class VotingTime {
     /** How old a sensor's vote may be when its commit is proposed. The promise of two seconds leaves the rest for the log. */
-    public static final long OLDEST_VOTE_US = 1_800_000;
+    public static final long OLDEST_VOTE_US = 1_900_000;
 
     private static final double HOP_US = 2_200;
     private static final double LIKELY_FRAMES_A_VOTE = 1.45;

@@ -31,7 +31,7 @@ import org.rouse.shard.proto.Progress;
  */
 public final class ChannelTurns {
     /** The channel time that the votes of the rounds under way may need. One round counts for half of it at most. */
-    private static final long MOST_UNDER_WAY_US = 300_000;
+    private static final long MOST_UNDER_WAY_US = 150_000;
 
     /** A round that takes longer is waiting for something other than the channel. */
     private static final long LONGEST_TURN_US = 2_000_000;

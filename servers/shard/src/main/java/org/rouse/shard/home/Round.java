@@ -402,7 +402,8 @@ Progress waitingFor(Progress lastObstacle) {
                 .setToken(share.token())
                 .setCause(transaction.work.causeOn(script.homeBags()))
                 .setOnReadings(transaction.work.owner().isOnReadings())
-                .setForClient(!transaction.work.isRule())
+                .setLast(takes != null && nextStep == script.steps().size() && script.otherBuildings().isEmpty() && transaction.isFirstInLine())
+.setForClient(!transaction.work.isRule())
                 .setLeftUs(transaction.leftUs())
                 .setOldestVoteUs(Math.max(LEAST_VOTE_AGE_US, oldestVoteUs() - share.tripUs()));
         List<Line> lines = step < 0 ? List.of() : script.steps().get(step).lines();

@@ -25,7 +25,7 @@ import org.rouse.shard.proto.Progress;
  * so a hot tuple costs no round trip for each user. It queues only behind a hold that is not sealed, was crowded out or defers,
  * a younger holder, a full chain, or an older branch that is queued for one of its bags.
  *
- * <p>Every wait is thus for an older branch, or for a younger one that is made to give way after a short while. So no
+ * <p>Every wait is thus for an older branch, for one that itself waits only for votes, or for a younger one that is made to give way after a short while. So no
  * cycle of waits lasts, within a shard or across several, and the oldest branch always gets through.
  */
 final class Admission {
@@ -173,7 +173,12 @@ final class Admission {
                 && hold.effects.stream().anyMatch(Effect.Take.class::isInstance);
     }
 
-    private boolean hold(Branch branch, Binder.Bound bound, Set<Branch> obstacles) {
+    /** Rooms that command one fan come in the order of their sensors' votes, and none has a reason to push the others aside. */
+private static boolean mayFollow(Branch branch, Branch holder, boolean commands) {
+ return holder.rank.isBefore(branch.rank) || (commands && holder.waitsOnlyForVotes && holder.urgency == branch.urgency);
+}
+
+private boolean hold(Branch branch, Binder.Bound bound, Set<Branch> obstacles) {
         if (branch.request.getGoal() != Advance.Goal.REHEARSE) {
             Set<Branch> predecessors = new LinkedHashSet<>();
             List<Branch> restsOn = new ArrayList<>(0);
@@ -189,8 +194,9 @@ final class Admission {
                             && (hold.precedes(effect)
                                     || takesInTurn(hold, branch, effect)
                                     || (full && hold.device != null))) {
-                        (full || branch.rank.isBefore(hold.branch.rank) ? obstacles : predecessors).add(hold.branch);
-                        if (!(effect instanceof Effect.Put command && command.replaces())) {
+                        boolean commands = effect instanceof Effect.Put command && command.replaces();
+(!full && mayFollow(branch, hold.branch, commands) ? predecessors : obstacles).add(hold.branch);
+                        if (!commands) {
                             restsOn.add(hold.branch);
                         }
                     }

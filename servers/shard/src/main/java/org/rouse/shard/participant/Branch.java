@@ -34,7 +34,7 @@ final class Branch {
     final Rank rank;
     final Urgency urgency;
     final Map<String, Hold> holds = new LinkedHashMap<>();
-    /** The undecided branches that this one was bound on top of. All rank before it, so they form no cycle. */
+    /** The undecided branches that this one was bound on top of. Each ranks before it or waits only for votes, so they form no cycle. */
     final Set<Branch> predecessors = new LinkedHashSet<>();
 
     /** Those of them whose effects it has seen. It only has to come after the others, and can do without them. */
@@ -54,6 +54,9 @@ final class Branch {
     boolean toldPins;
 
     boolean reachedGoal;
+
+/** Neither it nor any of its predecessors will bind anything more, so waiting for it can close no cycle. */
+boolean waitsOnlyForVotes;
     boolean prepared;
 
     /** Whether the log has been given its ops with the numbers that they have now. */
@@ -144,10 +147,9 @@ final class Branch {
         return true;
     }
 
-    boolean hasVotes() {
+    boolean hasHeardAllDevices() {
         for (Hold hold : holds.values()) {
-            if (hold.device != null && !hold.hasVoted()) {
-                return false;
+            if (hold.device != null && (hold.part == null || !hold.part.hasAnswered())) { return false;
             }
         }
         return true;

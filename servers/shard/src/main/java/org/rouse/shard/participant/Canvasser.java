@@ -17,7 +17,10 @@ import org.rouse.shard.proto.Numbered;
  * is close to its goal, so that a long round asks a sensor twice and not every second.
  */
 final class Canvasser {
-    /** A branch is close to its goal when no more than one in so many of its devices have yet to vote. */
+    /**
+ * A branch is close to its goal when no more than one in so many of its other devices have yet to vote. Sensors do not
+ * count, since asking many of them again would keep the last first votes off the channel.
+ */
     private static final int STRAGGLERS_ONE_IN = 20;
 
     /** How long asking again may take: this for the slowest path, and a share of the channel for each sensor. */
@@ -79,8 +82,8 @@ final class Canvasser {
             return true;
         }
         if (sensors > 0
-                && missing <= devices / STRAGGLERS_ONE_IN
-                && branch.predecessors.stream().allMatch(Branch::hasVotes)) {
+                && missing <= (devices - sensors) / STRAGGLERS_ONE_IN
+                && branch.predecessors.stream().allMatch(Branch::hasHeardAllDevices)) {
             return refresh(branch, sensors) && review(branch);
         }
         return false;

@@ -71,6 +71,7 @@ final class NumberedPart {
     private int ask = NOT_YET;
     private boolean awaitsAnswer;
     private boolean voted;
+private boolean answered;
     private long vouchedUs;
 
     NumberedPart(DeviceSpec device, long number) {
@@ -94,6 +95,7 @@ final class NumberedPart {
         ask = Math.max(ask, 0);
         awaitsAnswer = false;
         voted = true;
+answered = true;
         vouchedUs = drifted ? vouchedUs : atUs;
     }
 
@@ -113,7 +115,10 @@ final class NumberedPart {
         return voted;
     }
 
-    long vouchedUs() {
+    /** It stays true while an offer is asked for again. */
+boolean hasAnswered() { return answered; }
+
+long vouchedUs() {
         return vouchedUs;
     }
 
