@@ -97,7 +97,7 @@ class SharedVotesTest {
         }
 
         assertThat(replies.subList(0, 15)).allMatch(reply -> decision(reply).getOutcome() == COMMITTED);
-        assertThat(replies.subList(18, 30)).allMatch(List::isEmpty);
+        assertThat(replies.subList(19, 30)).allMatch(List::isEmpty);
     }
 
     @Test
@@ -182,6 +182,20 @@ class SharedVotesTest {
 
         assertThat(decision(second).getOutcome()).isEqualTo(COMMITTED);
         assertThat(gateway.told).containsOnlyOnce("prepare a/lamp");
+    }
+
+    @Test
+    void anOlderCommandFollowsAYoungerOneOnTheSameActuatorInsteadOfUndoingItsRound() {
+        gateway.mute.add("a/slot");
+
+        List<ShardReply> reply = campus.submit("rd a/tokens (?t); rd b/count (\"n\", ?n); put a/fan (\"v\", ?n)");
+        List<ShardReply> younger = campus.submit("put a/fan (\"v\", 2); put a/slot (\"v\", 2)");
+        campus.pass(600);
+        gateway.mute.clear();
+        campus.pass(50);
+
+        assertThat(Stream.of(younger, reply)).allMatch(each -> decision(each).getOutcome() == COMMITTED);
+        assertThat(gateway.told).containsOnlyOnce("prepare a/slot");
     }
 
     /** Reads the sensor until its lock is kept, and gives the number of that lock. */

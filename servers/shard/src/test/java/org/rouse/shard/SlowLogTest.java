@@ -1,6 +1,5 @@
 package org.rouse.shard;
 
-import org.rouse.messages.proto.Offer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 import static org.rouse.shard.TestCampus.decision;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Offer;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.ShardReply;
 
@@ -118,7 +118,8 @@ class SlowLogTest {
         campus.pass(30);
         assertThat(gateway.tentative).hasSize(1);
 
-        Offer.Builder ready = Offer.newBuilder().setNumber(1).setKind(Offer.Kind.COVERS).setAgeMs(10);
+        Offer.Builder ready =
+                Offer.newBuilder().setNumber(1).setKind(Offer.Kind.COVERS).setAgeMs(10);
         gateway.send("a/fan", GatewayItem.newBuilder().setOffer(ready));
         campus.pass(370);
         assertThat(gateway.told).doesNotContain("prepare a/fan", "commit a/fan");

@@ -38,9 +38,9 @@ final class TestGateway {
     final List<ShardItem> items = new ArrayList<>();
 
     /** The prepares that must not go on the air yet. They are in neither list above. */
-final List<ShardItem> tentative = new ArrayList<>();
+    final List<ShardItem> tentative = new ArrayList<>();
 
-private final TestCampus campus;
+    private final TestCampus campus;
     private final BuildingPlan plan;
     private final Transport transport;
     private final Map<String, Long> samples = new HashMap<>();
@@ -129,8 +129,11 @@ private final TestCampus campus;
             batch = 0;
         }
         for (ShardItem item : message.getBatch().getItemsList()) {
-            if (item.getPrepare().getTentative()) { tentative.add(item); continue; }
-items.add(item);
+            if (item.getPrepare().getTentative()) {
+                tentative.add(item);
+                continue;
+            }
+            items.add(item);
             told.add(item.getKindCase().name().toLowerCase(Locale.ROOT) + " " + device(item));
             if (item.hasPrepare() || item.hasCommit()) {
                 unanswered.add(item);

@@ -52,6 +52,15 @@ class VotesTest {
     }
 
     @Test
+    void aReadingThatAClientBindsMustKeepItsVeryValueThoughNoOtherLineUsesIt() {
+        gateway.sample("a/co2", 11);
+        List<ShardReply> reply = pause("rd a/co2 (\"v\", ?ppm)");
+        gateway.sample("a/co2", 12);
+
+        assertAbortedFor(reply, "a/co2");
+    }
+
+    @Test
     void anEventThatExpiresAfterItsOkAborts() {
         gateway.sample("a/reader", 7);
         campus.pass(59_700);

@@ -161,15 +161,16 @@ final class Round {
     }
 
     /**
- * What to blame if the deadline falls now. A device that has not voted comes before anything else. A request that is
- * merely on its way is no worse than what stopped the round before.
- */
-Progress waitingFor(Progress lastObstacle) {
+     * What to blame if the deadline falls now. A device that has not voted comes before anything else. A request that is
+     * merely on its way is no worse than what stopped the round before.
+     */
+    Progress waitingFor(Progress lastObstacle) {
         Progress blamed = home.participant.waitingFor(transaction.id);
         for (Share share : shares.values()) {
             if (share.awaited && !share.isHome() && (blamed == null || blamed.getReason() != Reason.UNREACHABLE)) {
-                blamed = share.progress.getReason() != Reason.NO_REASON ? share.progress
- : number > 1 && !share.isOverdue() ? lastObstacle : silence(share.building);
+                blamed = share.progress.getReason() != Reason.NO_REASON
+                        ? share.progress
+                        : number > 1 && !share.isOverdue() ? lastObstacle : silence(share.building);
             }
         }
         return blamed != null
@@ -402,8 +403,11 @@ Progress waitingFor(Progress lastObstacle) {
                 .setToken(share.token())
                 .setCause(transaction.work.causeOn(script.homeBags()))
                 .setOnReadings(transaction.work.owner().isOnReadings())
-                .setLast(takes != null && nextStep == script.steps().size() && script.otherBuildings().isEmpty() && transaction.isFirstInLine())
-.setForClient(!transaction.work.isRule())
+                .setLast(takes != null
+                        && nextStep == script.steps().size()
+                        && script.otherBuildings().isEmpty()
+                        && transaction.isFirstInLine())
+                .setForClient(!transaction.work.isRule())
                 .setLeftUs(transaction.leftUs())
                 .setOldestVoteUs(Math.max(LEAST_VOTE_AGE_US, oldestVoteUs() - share.tripUs()));
         List<Line> lines = step < 0 ? List.of() : script.steps().get(step).lines();

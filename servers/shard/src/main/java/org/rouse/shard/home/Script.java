@@ -23,7 +23,7 @@ import org.rouse.rules.Names;
  * @param steps the early steps and then the late ones
  * @param early how many are early
  * @param standsAlone whether the last step is late, at home, and needs nothing from another late step
- * @param exact the variables that more than one line mentions
+ * @param exact the variables that more than one line mentions, or all of a client's, since it is told their values
  * @param sent those of them that only go from {@code when} to devices
  * @param width how many devices take part
  * @param staged whether it has {@code then}
@@ -74,7 +74,7 @@ record Script(
         for (Line line : lines) {
             staged |= line.stage() > 0;
             for (String variable : line.variables()) {
-                if (!seen.add(variable) && !exact.contains(variable)) {
+                if ((!seen.add(variable) || when.isEmpty()) && !exact.contains(variable)) {
                     exact.add(variable);
                 }
             }

@@ -120,10 +120,11 @@ final class Share {
     }
 
     boolean isOverdue() {
- return sentUs != NOT_SENT && home.tenure.steadyUs() - heardUs > 2 * (REPEAT_AFTER_US + home.peers.answerUs(building));
-}
+        return sentUs != NOT_SENT
+                && home.tenure.steadyUs() - heardUs > 2 * (REPEAT_AFTER_US + home.peers.answerUs(building));
+    }
 
-void heard() {
+    void heard() {
         heardUs = home.tenure.steadyUs();
     }
 

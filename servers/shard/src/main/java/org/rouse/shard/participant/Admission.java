@@ -174,11 +174,12 @@ final class Admission {
     }
 
     /** Rooms that command one fan come in the order of their sensors' votes, and none has a reason to push the others aside. */
-private static boolean mayFollow(Branch branch, Branch holder, boolean commands) {
- return holder.rank.isBefore(branch.rank) || (commands && holder.waitsOnlyForVotes && holder.urgency == branch.urgency);
-}
+    private static boolean mayFollow(Branch branch, Branch holder, boolean commands) {
+        return holder.rank.isBefore(branch.rank)
+                || (commands && holder.waitsOnlyForVotes && holder.urgency == branch.urgency);
+    }
 
-private boolean hold(Branch branch, Binder.Bound bound, Set<Branch> obstacles) {
+    private boolean hold(Branch branch, Binder.Bound bound, Set<Branch> obstacles) {
         if (branch.request.getGoal() != Advance.Goal.REHEARSE) {
             Set<Branch> predecessors = new LinkedHashSet<>();
             List<Branch> restsOn = new ArrayList<>(0);
@@ -195,7 +196,7 @@ private boolean hold(Branch branch, Binder.Bound bound, Set<Branch> obstacles) {
                                     || takesInTurn(hold, branch, effect)
                                     || (full && hold.device != null))) {
                         boolean commands = effect instanceof Effect.Put command && command.replaces();
-(!full && mayFollow(branch, hold.branch, commands) ? predecessors : obstacles).add(hold.branch);
+                        (!full && mayFollow(branch, hold.branch, commands) ? predecessors : obstacles).add(hold.branch);
                         if (!commands) {
                             restsOn.add(hold.branch);
                         }

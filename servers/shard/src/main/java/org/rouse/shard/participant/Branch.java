@@ -55,8 +55,9 @@ final class Branch {
 
     boolean reachedGoal;
 
-/** Neither it nor any of its predecessors will bind anything more, so waiting for it can close no cycle. */
-boolean waitsOnlyForVotes;
+    /** Neither it nor any of its predecessors will bind anything more, so waiting for it can close no cycle. */
+    boolean waitsOnlyForVotes;
+
     boolean prepared;
 
     /** Whether the log has been given its ops with the numbers that they have now. */
@@ -149,7 +150,8 @@ boolean waitsOnlyForVotes;
 
     boolean hasHeardAllDevices() {
         for (Hold hold : holds.values()) {
-            if (hold.device != null && (hold.part == null || !hold.part.hasAnswered())) { return false;
+            if (hold.device != null && (hold.part == null || !hold.part.hasAnswered())) {
+                return false;
             }
         }
         return true;

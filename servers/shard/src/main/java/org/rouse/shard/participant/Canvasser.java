@@ -18,9 +18,9 @@ import org.rouse.shard.proto.Numbered;
  */
 final class Canvasser {
     /**
- * A branch is close to its goal when no more than one in so many of its other devices have yet to vote. Sensors do not
- * count, since asking many of them again would keep the last first votes off the channel.
- */
+     * A branch is close to its goal when no more than one in so many of its other devices have yet to vote. Sensors do not
+     * count, since asking many of them again would keep the last first votes off the channel.
+     */
     private static final int STRAGGLERS_ONE_IN = 20;
 
     /** How long asking again may take: this for the slowest path, and a share of the channel for each sensor. */

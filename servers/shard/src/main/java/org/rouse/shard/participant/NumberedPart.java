@@ -71,7 +71,7 @@ final class NumberedPart {
     private int ask = NOT_YET;
     private boolean awaitsAnswer;
     private boolean voted;
-private boolean answered;
+    private boolean answered;
     private long vouchedUs;
 
     NumberedPart(DeviceSpec device, long number) {
@@ -95,7 +95,7 @@ private boolean answered;
         ask = Math.max(ask, 0);
         awaitsAnswer = false;
         voted = true;
-answered = true;
+        answered = true;
         vouchedUs = drifted ? vouchedUs : atUs;
     }
 
@@ -116,9 +116,11 @@ answered = true;
     }
 
     /** It stays true while an offer is asked for again. */
-boolean hasAnswered() { return answered; }
+    boolean hasAnswered() {
+        return answered;
+    }
 
-long vouchedUs() {
+    long vouchedUs() {
         return vouchedUs;
     }
 

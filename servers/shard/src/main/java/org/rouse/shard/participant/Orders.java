@@ -49,7 +49,10 @@ final class Orders {
             return;
         }
         if (part.ask() == 0) {
-            cells.send(part.device, ShardItem.newBuilder().setPrepare(item.getPrepare().toBuilder().setTentative(true)));
+            cells.send(
+                    part.device,
+                    ShardItem.newBuilder()
+                            .setPrepare(item.getPrepare().toBuilder().setTentative(true)));
         }
         onceLogged(part, item);
     }
@@ -189,19 +192,19 @@ final class Orders {
     }
 
     /** The gateway counts a vote's wait from the first copy of the prepare that it gets. */
-private void onceLogged(NumberedPart part, ShardItem.Builder prepare) {
- int ask = part.ask();
- prepare.setFloor(holds.floor(part.device.getName()));
- tenure.log().afterCommit(() -> {
-  if (part.ask() == ask) {
-   part.askedUs = part.logged || ask == 0 ? part.askedUs : tenure.steadyUs();
-   cells.send(part.device, prepare);
-  }
-  part.logged = true;
- });
-}
+    private void onceLogged(NumberedPart part, ShardItem.Builder prepare) {
+        int ask = part.ask();
+        prepare.setFloor(holds.floor(part.device.getName()));
+        tenure.log().afterCommit(() -> {
+            if (part.ask() == ask) {
+                part.askedUs = part.logged || ask == 0 ? part.askedUs : tenure.steadyUs();
+                cells.send(part.device, prepare);
+            }
+            part.logged = true;
+        });
+    }
 
-private ShardItem.Builder commitItem(DeviceSpec device, long number, Effort effort) {
+    private ShardItem.Builder commitItem(DeviceSpec device, long number, Effort effort) {
         Commit.Builder commit = Commit.newBuilder().setNumber(number).setEffort(effort);
         PendingPart part = tenure.state().device(device.getName()).pending().get(number);
         if (part != null && part.hasValue()) {

@@ -247,8 +247,9 @@ public final class Participant {
                     }
                 }
             }
-            branch.waitsOnlyForVotes = branch.request.getLast() && branch.predecessors.stream().allMatch(earlier -> earlier.waitsOnlyForVotes);
-canvasser.ask(branch, unasked);
+            branch.waitsOnlyForVotes = branch.request.getLast()
+                    && branch.predecessors.stream().allMatch(earlier -> earlier.waitsOnlyForVotes);
+            canvasser.ask(branch, unasked);
             for (Hold hold : unasked) {
                 if (holds.parts(hold.bag).stream().anyMatch(part -> part.drifted)) {
                     tenure.agenda().soon(() -> ballots.makeWay(hold.bag));
