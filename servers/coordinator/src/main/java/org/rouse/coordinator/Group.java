@@ -7,9 +7,9 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.peers.Callee;
-import org.rouse.coordinator.peers.Caller;
 import org.rouse.coordinator.peers.GuardedTransport;
-import org.rouse.coordinator.peers.Peers;
+import org.rouse.coordinator.peers.LeaderCaller;
+import org.rouse.coordinator.peers.NodeHeartbeats;
 import org.rouse.coordinator.peers.ReplicatedService;
 import org.rouse.coordinator.proto.Lead;
 import org.rouse.coordinator.proto.Placement;
@@ -36,7 +36,7 @@ final class Group {
     private final Loop loop;
     private final Node node;
     private final Supplier<ReplicatedService> services;
-    private final Caller caller;
+    private final LeaderCaller caller;
     private final Callee callee;
     private volatile Placement placement;
     private volatile @Nullable Steering steering;
@@ -46,7 +46,7 @@ final class Group {
     private long appliedBytes;
 
     /** What the groups of one node share. */
-    record Node(GuardedTransport transport, ReplicaNode replicas, Peers peers) {}
+    record Node(GuardedTransport transport, ReplicaNode replicas, NodeHeartbeats peers) {}
 
     Group(Placement placement, Loop loop, Node node, long firstCallId, Supplier<ReplicatedService> services) {
         this.name = placement.getGroup();
@@ -55,7 +55,7 @@ final class Group {
         this.node = node;
         this.services = services;
         callee = new Callee(name, loop, node.transport);
-        caller = new Caller(name, loop, node.transport, callee, firstCallId, this::waitingFor);
+        caller = new LeaderCaller(name, loop, node.transport, callee, firstCallId, this::waitingFor);
     }
 
     /** {@code onDisk} says that files of this group were there at start-up. */

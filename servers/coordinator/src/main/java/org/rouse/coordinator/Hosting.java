@@ -19,13 +19,13 @@ import org.rouse.coordinator.catalog.CatalogHost;
 import org.rouse.coordinator.catalog.Certificates;
 import org.rouse.coordinator.catalog.ClusterVersions;
 import org.rouse.coordinator.catalog.Directories;
-import org.rouse.coordinator.history.History;
+import org.rouse.coordinator.history.DecisionHistory;
 import org.rouse.coordinator.history.OtherHistories;
 import org.rouse.coordinator.history.SharedHistory;
-import org.rouse.coordinator.peers.Caller;
 import org.rouse.coordinator.peers.GatewayDesk;
 import org.rouse.coordinator.peers.GuardedTransport;
-import org.rouse.coordinator.peers.Peers;
+import org.rouse.coordinator.peers.LeaderCaller;
+import org.rouse.coordinator.peers.NodeHeartbeats;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.Lead;
@@ -50,7 +50,7 @@ import org.rouse.shard.state.Heap;
  * Keeps a node's groups in step with its copy of the directory. It runs on the node's first loop, with the catalog;
  * what it knows may be read from any thread.
  */
-final class Hosting implements Peers.Node, CatalogHost, ShardHost {
+final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     private static final long FINDING_OTHERS_US = 15_000_000;
     private static final long INSTALL_LIMIT_US = 30_000_000;
     /** Each is about 1 MiB. */
@@ -64,7 +64,7 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
     private final Loop loop;
     private final Directory founding;
     private final GuardedTransport transport;
-    private final Peers peers;
+    private final NodeHeartbeats peers;
     private final Heap heap;
     private final long startedUs;
     private final Group.Node shared;
@@ -91,7 +91,7 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
         loadByLoop = new long[resources.loops().size()];
         random = new SplittableRandom(resources.random().nextLong());
         transport = new GuardedTransport(resources.transport(), this::isCoordinator);
-        peers = new Peers(resources.standIn(), resources.loops(), resources.machineUs(), transport, this);
+        peers = new NodeHeartbeats(resources.standIn(), resources.loops(), resources.machineUs(), transport, this);
         shared = new Group.Node(
                 transport,
                 new ReplicaNode(
@@ -234,7 +234,7 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
                 () -> new ShardService(
                         new Shard(name, own, leaders, transport, this, seeds.split()),
                         new SharedHistory(
-                                new History(name, own, resources.disk(), resources.background(), HISTORY_FILES),
+                                new DecisionHistory(name, own, resources.disk(), resources.background(), HISTORY_FILES),
                                 new OtherHistories(name, own, transport, () -> members(name)),
                                 own),
                         own,
@@ -303,7 +303,7 @@ final class Hosting implements Peers.Node, CatalogHost, ShardHost {
         Group group = group(building);
         Consumer<Result> back = result -> loop.execute(() -> answer.accept(result));
         if (group == null) {
-            back.accept(Caller.unavailable("the directory with " + building + " is not on disk yet"));
+            back.accept(LeaderCaller.unavailable("the directory with " + building + " is not on disk yet"));
         } else {
             group.call(question, INSTALL_LIMIT_US, back);
         }

@@ -4,7 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.rouse.coordinator.peers.Peers;
+import org.rouse.coordinator.peers.NodeHeartbeats;
 import org.rouse.coordinator.peers.ReplicatedService;
 import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.Lead;
@@ -37,7 +37,7 @@ final class Steering {
 
     private final Group group;
     private final Loop loop;
-    private final Peers peers;
+    private final NodeHeartbeats peers;
     private final Transport transport;
     private final String self;
     private final Member member;

@@ -44,9 +44,9 @@ final class Election {
     private final Boot boot;
     private final Raft raft;
     private final GroupStore store;
-    private final Outbox outbox;
+    private final MemberSender outbox;
     private final Winner winner;
-    private final Patience patience;
+    private final RaftTimeouts patience;
     /** Those who granted the current ask, and whether they have rejoined. */
     private final TreeMap<String, Boolean> grants = new TreeMap<>();
 
@@ -71,14 +71,14 @@ final class Election {
         void won(boolean recovering);
     }
 
-    Election(Outbox outbox, GroupStore store, Winner winner) {
+    Election(MemberSender outbox, GroupStore store, Winner winner) {
         this.outbox = outbox;
         this.store = store;
         this.winner = winner;
         seat = outbox.seat();
         boot = outbox.boot();
         raft = outbox.raft();
-        patience = new Patience(seat, raft, store);
+        patience = new RaftTimeouts(seat, raft, store);
         lastLedTerm = raft.term();
         if (seat.initial().getVotersCount() == 1 || raft.voters().size() == 1) {
             dueUs = seat.nowUs() + LONE_LISTEN_US;
@@ -99,7 +99,7 @@ final class Election {
         dueUs = leaderHeardUs + patience.silenceUs() + turnUs(JITTER_US / 4);
     }
 
-    Patience patience() {
+    RaftTimeouts patience() {
         return patience;
     }
 

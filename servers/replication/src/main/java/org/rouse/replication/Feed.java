@@ -31,7 +31,7 @@ final class Feed {
     private static final int NEARLY_CURRENT_ENTRIES = 2_000;
 
     private final String node;
-    private final Outbox outbox;
+    private final MemberSender outbox;
     private final Seat seat;
     private final Raft raft;
     private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
@@ -48,7 +48,7 @@ final class Feed {
     private long durableIndex;
     private boolean rejoined;
 
-    Feed(String node, Outbox outbox) {
+    Feed(String node, MemberSender outbox) {
         this.node = node;
         this.outbox = outbox;
         seat = outbox.seat();

@@ -24,7 +24,7 @@ final class Follower {
 
     private final String leader;
     private final int term;
-    private final Outbox outbox;
+    private final MemberSender outbox;
     private final Raft raft;
     private final GroupStore store;
     private final ObjLongConsumer<Snapshot> installer;
@@ -37,7 +37,7 @@ final class Follower {
     private long remindedUs = Long.MIN_VALUE;
 
     /** The installer is given a snapshot that the log does not reach, and the file that it is saved in. */
-    Follower(String leader, int term, Outbox outbox, GroupStore store, ObjLongConsumer<Snapshot> installer) {
+    Follower(String leader, int term, MemberSender outbox, GroupStore store, ObjLongConsumer<Snapshot> installer) {
         this.leader = leader;
         this.term = term;
         this.outbox = outbox;

@@ -66,7 +66,7 @@ final class GroupMember implements Member {
 
     @Override
     public void propose(long term, byte[] entry) {
-        Leader leader = roles.serving();
+        RaftLeader leader = roles.serving();
         if (leader != null && leader.term() == term) {
             leader.propose(entry);
             if (!inStep && !stepQueued) {
@@ -104,9 +104,9 @@ final class GroupMember implements Member {
     @Override
     public void transferLeadership(String node) {
         later(() -> {
-            Leader leader = roles.serving();
+            RaftLeader leader = roles.serving();
             if (leader != null) {
-                leader.handOver(node, Leader.Haste.ONCE_COMMITTED);
+                leader.handOver(node, RaftLeader.Haste.ONCE_COMMITTED);
             }
         });
     }
@@ -118,9 +118,9 @@ final class GroupMember implements Member {
                 .after(
                         0,
                         () -> step(() -> {
-                            Leader leader = roles.serving();
+                            RaftLeader leader = roles.serving();
                             if (leader != null) {
-                                leader.handOver(node, Leader.Haste.AT_ONCE);
+                                leader.handOver(node, RaftLeader.Haste.AT_ONCE);
                             }
                         }));
     }
@@ -128,7 +128,7 @@ final class GroupMember implements Member {
     @Override
     public void changeMembers(List<String> voters) {
         ReplicaNode.checkMembers(seat.group(), voters);
-        Leader leader = roles.serving();
+        RaftLeader leader = roles.serving();
         if (leader != null) {
             leader.want(List.copyOf(voters));
         }
@@ -141,7 +141,7 @@ final class GroupMember implements Member {
 
     @Override
     public void raiseFence(long to) {
-        Leader leader = roles.serving();
+        RaftLeader leader = roles.serving();
         if (leader != null && to > fence()) {
             leader.raiseFence(to);
         }

@@ -33,7 +33,7 @@ final class Inbox {
         }
         try {
             Envelope envelope = Envelope.parseFrom(bytes);
-            if (envelope.getVersion() != Outbox.VERSION) {
+            if (envelope.getVersion() != MemberSender.VERSION) {
                 return drop(from, "has version " + envelope.getVersion());
             }
             return isSound(envelope) ? envelope : drop(from, "makes no sense");

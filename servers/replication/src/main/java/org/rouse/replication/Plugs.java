@@ -48,7 +48,7 @@ final class Plugs {
             task.run();
         }
 
-        /** Its timers count whole seconds. {@link Election} and {@link Leader} keep the time instead. */
+        /** Its timers count whole seconds. {@link Election} and {@link RaftLeader} keep the time instead. */
         @Override
         public void schedule(@Nullable Runnable task, long delay, TimeUnit unit) {}
 
@@ -168,7 +168,7 @@ final class Plugs {
             throw new IllegalStateException("a snapshot is installed by building MicroRaft's node anew");
         }
 
-        /** None, because a lone voter would commit it before it is synced. {@link Leader} appends its own. */
+        /** None, because a lone voter would commit it before it is synced. {@link RaftLeader} appends its own. */
         @Override
         public @Nullable Object getNewTermOperation() {
             return null;

@@ -29,11 +29,11 @@ final class Roles {
     private final GroupStore store;
     private final Applier applier;
     private final Raft raft;
-    private final Outbox outbox;
+    private final MemberSender outbox;
     private final Election election;
     private final StandIn standIn;
     private final Consumer<StoredLog> replace;
-    private @Nullable Leader leader;
+    private @Nullable RaftLeader leader;
     private @Nullable Follower follower;
     private boolean serving;
     private boolean closed;
@@ -54,7 +54,7 @@ final class Roles {
         this.replace = replace;
         applier = new Applier(seat, machine, store, boot);
         raft = new Raft(seat, store, stored, this::apply);
-        outbox = new Outbox(seat, boot, raft);
+        outbox = new MemberSender(seat, boot, raft);
         election = new Election(outbox, store, this::won);
     }
 
@@ -82,7 +82,7 @@ final class Roles {
 
     /** Null unless the machine has been told that it leads. */
     @Nullable
-    Leader serving() {
+    RaftLeader serving() {
         return serving ? leader : null;
     }
 
@@ -239,7 +239,7 @@ final class Roles {
                 raft.term(),
                 recovering ? ", having compared logs with members that had just started" : "");
         follower = null;
-        leader = new Leader(outbox, store, election.patience(), recovering);
+        leader = new RaftLeader(outbox, store, election.patience(), recovering);
         briefStandIn();
     }
 

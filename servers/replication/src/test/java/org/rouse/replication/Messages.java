@@ -8,7 +8,7 @@ final class Messages {
     private Messages() {}
 
     static Envelope.Builder inTerm(int term) {
-        return Envelope.newBuilder().setVersion(Outbox.VERSION).setTerm(term);
+        return Envelope.newBuilder().setVersion(MemberSender.VERSION).setTerm(term);
     }
 
     static byte[] refusal(int term) {

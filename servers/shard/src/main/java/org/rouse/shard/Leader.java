@@ -14,7 +14,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.RuleText;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.clients.Explainer;
-import org.rouse.shard.clients.Health;
+import org.rouse.shard.clients.LeaderHealth;
 import org.rouse.shard.clients.Reads;
 import org.rouse.shard.clients.Replies;
 import org.rouse.shard.clients.Submissions;
@@ -65,7 +65,7 @@ final class Leader {
     private final HealthBag healthBag;
     private final Submissions submissions;
     private final Reads reads;
-    private final Health health;
+    private final LeaderHealth health;
     private final Explainer explainer;
     private final Inspector inspector;
     private final Mender mender;
@@ -102,7 +102,7 @@ final class Leader {
         reads = new Reads(tenure);
         explainer = new Explainer(tenure, participant, home, ledger.recent());
         inspector = new Inspector(tenure, participant, firings, cells);
-        health = new Health(tenure, cells, firings, home);
+        health = new LeaderHealth(tenure, cells, firings, home);
     }
 
     /** Clients are served once the aborts of the last leader's transactions are in the key book. */

@@ -32,7 +32,7 @@ final class Ledger implements ShardState.Listener {
     private final Loop loop;
     private final ShardHost host;
     private final RecentDecisions recent;
-    private final Showings showings;
+    private final VisibilityReports visibility;
     private final Indexer indexer;
     private ShardState state = new ShardState();
     private volatile KeyBook keys = new KeyBook();
@@ -52,7 +52,7 @@ final class Ledger implements ShardState.Listener {
         this.host = host;
         recent = new RecentDecisions(loop);
         indexer = new Indexer(() -> state.shelves(), loop::after, bag -> {});
-        showings = new Showings(host);
+        visibility = new VisibilityReports(host);
         appliedUs = loop.nowUs();
     }
 
@@ -64,8 +64,8 @@ final class Ledger implements ShardState.Listener {
         return keys;
     }
 
-    Showings showings() {
-        return showings;
+    VisibilityReports visibility() {
+        return visibility;
     }
 
     RecentDecisions recent() {
@@ -96,7 +96,7 @@ final class Ledger implements ShardState.Listener {
         reach(entry.getFormat(), entry.getSteadyUs(), entry.getWallUs());
         recent.trim(building, host.heap().outcomes());
         for (Fact fact : entry.getFactsList()) {
-            showings.note(fact, state);
+            visibility.note(fact, state);
             state.apply(fact, this);
             if (fact.getNumbered().hasTxn()) {
                 host.numbered(fact.getNumbered().getTxn(), fact.getNumbered().getPartsList());

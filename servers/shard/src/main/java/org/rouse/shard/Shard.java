@@ -25,7 +25,7 @@ import org.rouse.shard.state.Capture;
 import org.rouse.shard.state.Epoch;
 
 /**
- * One replica of a building's shard: its {@link Ledger} always, and a {@link Leader} in its {@link Office} while it
+ * One replica of a building's shard: its {@link Ledger} always, and a {@link Leader} in its {@link LeaderRunner} while it
  * leads. All calls and replies are made on the log's loop.
  */
 public final class Shard implements Replica.Machine {
@@ -37,14 +37,14 @@ public final class Shard implements Replica.Machine {
     private final ShardHost host;
     private final RandomGenerator random;
     private final Ledger ledger;
-    private final Office office;
+    private final LeaderRunner runner;
     /** What the leader has proposed and is not yet applied, which need not be parsed again. */
     private final ArrayDeque<LogEntry> proposed = new ArrayDeque<>();
 
     private @Nullable Replica replica;
     /** The term in which this member leads, or zero. */
     private long leadingTerm;
-    /** The order that is being logged while this member leads with its office closed. */
+    /** The order that is being logged while this member leads with no leader running. */
     private @Nullable Overhaul overhaul;
 
     private boolean overridden;
@@ -64,22 +64,22 @@ public final class Shard implements Replica.Machine {
         this.host = host;
         this.random = random;
         ledger = new Ledger(building, loop, host);
-        office = new Office(building, loop, leadersLoop, transport);
+        runner = new LeaderRunner(building, loop, leadersLoop, transport);
     }
 
     /** Starts listening. */
     public void attach(Replica member) {
         replica = member;
-        office.listen((gateway, message) -> office.handBack(() -> redirect(gateway, message)));
+        runner.listen((gateway, message) -> runner.handBack(() -> redirect(gateway, message)));
     }
 
     public boolean isLeading() {
-        return leadingTerm != 0 && office.isServing();
+        return leadingTerm != 0 && runner.isServing();
     }
 
     /** Does nothing unless this replica leads and the plan is newer than its own. */
     public void install(BuildingPlan plan) {
-        office.tell(leader -> leader.install(plan));
+        runner.tell(leader -> leader.install(plan));
     }
 
     /** The version of the site that is committed here. */
@@ -97,8 +97,8 @@ public final class Shard implements Replica.Machine {
      * enough. The answer may be that to the call before, so keep asking.
      */
     public boolean drain() {
-        office.tell(
-                leader -> drainedUntilUs = leader.drain() ? office.loop().nowUs() + DRAINED_FOR_US : Long.MIN_VALUE);
+        runner.tell(
+                leader -> drainedUntilUs = leader.drain() ? runner.loop().nowUs() + DRAINED_FOR_US : Long.MIN_VALUE);
         return !isLeading() || loop.nowUs() < drainedUntilUs;
     }
 
@@ -108,15 +108,15 @@ public final class Shard implements Replica.Machine {
     }
 
     public void request(ShardRequest request, Consumer<ShardReply> reply) {
-        Consumer<ShardReply> back = answer -> office.handBack(() -> reply.accept(answer));
+        Consumer<ShardReply> back = answer -> runner.handBack(() -> reply.accept(answer));
         if (!isLeading()) {
-            reply.accept(office.notLeading());
+            reply.accept(runner.notLeading());
         } else if (request.hasWatch()) {
             ledger.recent().watch(request.getWatch(), request.getMostBytes(), reply);
         } else if (Overhaul.isOne(request.getMend())) {
-            office.ask(back, leader -> overhaul(leader, new Overhaul(request.getMend(), back)));
+            runner.ask(back, leader -> overhaul(leader, new Overhaul(request.getMend(), back)));
         } else {
-            office.ask(back, leader -> leader.request(request, back));
+            runner.ask(back, leader -> leader.request(request, back));
         }
     }
 
@@ -133,10 +133,10 @@ public final class Shard implements Replica.Machine {
             host.beforeTelling();
         }
         if (own != null) {
-            office.tell(Leader::entryCommitted);
+            runner.tell(Leader::entryCommitted);
         }
         ledger.recent().publish();
-        ledger.showings().endEntry(own != null);
+        ledger.visibility().endEntry(own != null);
         Overhaul logged = overhaul;
         if (logged != null && ledger.state().epoch().termOffset() != before.termOffset()) {
             overhaul = null;
@@ -165,9 +165,9 @@ public final class Shard implements Replica.Machine {
         }
         Capture committed = new Capture(ledger.state());
         long steadyOffsetUs = ledger.steadyUs() - loop.nowUs();
-        Consumer<LogEntry> log = entry -> office.handBack(() -> propose(term, entry));
-        Loop own = office.loop();
-        office.open(
+        Consumer<LogEntry> log = entry -> runner.handBack(() -> propose(term, entry));
+        Loop own = runner.loop();
+        runner.open(
                 () -> new Leader(
                         building,
                         term,
@@ -190,20 +190,20 @@ public final class Shard implements Replica.Machine {
         }
         leadingTerm = 0;
         proposed.clear();
-        office.close();
+        runner.close();
     }
 
     /** On the leader's loop. */
     private void overhaul(Leader former, Overhaul order) {
         ShardReply refusal =
-                order.refusal(building, former.tenure().state(), office.loop().wallUs());
+                order.refusal(building, former.tenure().state(), runner.loop().wallUs());
         if (refusal != null) {
             order.reply().accept(refusal);
             return;
         }
-        office.dismiss(former);
+        runner.dismiss(former);
         long steadyUs = former.tenure().steadyUs();
-        office.handBack(() -> propose(order, former.term(), steadyUs));
+        runner.handBack(() -> propose(order, former.term(), steadyUs));
     }
 
     /** The entry is encoded here because the leader's loop, where it has its own, is by far the busier. */
@@ -224,7 +224,7 @@ public final class Shard implements Replica.Machine {
                             ledger.stamped(order.entry(building, term, steadyUs, loop.wallUs()))
                                     .toByteArray());
         } else {
-            order.reply().accept(office.notLeading());
+            order.reply().accept(runner.notLeading());
         }
     }
 

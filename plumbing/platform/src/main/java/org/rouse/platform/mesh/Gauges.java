@@ -43,11 +43,11 @@ final class Gauges {
         }
     }
 
-    void read(List<Link> links, long nowUs) {
+    void read(List<MeshRoute> links, long nowUs) {
         listeningSinceUs = nowUs - readUs > SILENCE_US / 2 ? nowUs : listeningSinceUs;
         readUs = nowUs;
         long commonUs = commonStallUs(links, nowUs);
-        for (Link link : links) {
+        for (MeshRoute link : links) {
             long jitterUs = Math.min(MOST_JITTER_US, STALL_MARGIN * Math.max(commonUs, link.briefStallUs(nowUs)));
             ArrayDeque<Long> trips = tripsUs.get(link.node);
             long heardUs = link.heardUs();
@@ -64,15 +64,15 @@ final class Gauges {
         return reading == null ? Delays.NONE : reading.delays;
     }
 
-    boolean isSilent(Link link) {
+    boolean isSilent(MeshRoute link) {
         Reading reading = readings.get(link.node);
         return reading != null && reading.silent && reading.heardUs == link.heardUs();
     }
 
-    private static long commonStallUs(List<Link> links, long nowUs) {
+    private static long commonStallUs(List<MeshRoute> links, long nowUs) {
         long[] stallsUs = new long[links.size()];
         int live = 0;
-        for (Link link : links) {
+        for (MeshRoute link : links) {
             if (nowUs - link.heardUs() < MOST_JITTER_US) {
                 stallsUs[live++] = link.usualStallUs(nowUs);
             }

@@ -45,8 +45,8 @@ public final class Mesh implements Transport {
     private final int life;
     private final String self;
     private final boolean coordinator;
-    private final Map<String, Link> links = new ConcurrentHashMap<>();
-    private final Map<String, Link> coordinators = new ConcurrentSkipListMap<>();
+    private final Map<String, MeshRoute> links = new ConcurrentHashMap<>();
+    private final Map<String, MeshRoute> coordinators = new ConcurrentSkipListMap<>();
     private final Gauges gauges = new Gauges();
     private int relayTurn;
 
@@ -87,9 +87,9 @@ public final class Mesh implements Transport {
             return;
         }
         long nowUs = loop.nowUs();
-        Link link = link(node);
+        MeshRoute link = link(node);
         link.use(nowUs);
-        Link.Stamped stamped = link.stamp(message, life, nowUs);
+        MeshRoute.Stamped stamped = link.stamp(message, life, nowUs);
         send(stamped.relay(), node, mailbox, stamped.bytes());
     }
 
@@ -108,13 +108,13 @@ public final class Mesh implements Transport {
 
     @Override
     public boolean isGone(String node) {
-        Link link = links.get(node);
+        MeshRoute link = links.get(node);
         return wire.isGone(node) && (link == null || link.relay() == null);
     }
 
     @Override
     public boolean isSilent(String node) {
-        Link link = links.get(node);
+        MeshRoute link = links.get(node);
         return link != null && gauges.isSilent(link);
     }
 
@@ -134,7 +134,7 @@ public final class Mesh implements Transport {
     }
 
     private interface Arrival {
-        void take(Link link, @Nullable String relay, Stamp stamp, byte[] bytes);
+        void take(MeshRoute link, @Nullable String relay, Stamp stamp, byte[] bytes);
     }
 
     private void receive(String from, byte[] bytes, Arrival arrival) {
@@ -147,7 +147,7 @@ public final class Mesh implements Transport {
         if (origin != null && !isTrusted(from, nowUs)) {
             return;
         }
-        Link link = link(origin == null ? from : origin);
+        MeshRoute link = link(origin == null ? from : origin);
         String relay = origin == null ? null : from;
         if (link.accept(stamp, relay, nowUs)) {
             arrival.take(link, relay, stamp, bytes);
@@ -155,11 +155,11 @@ public final class Mesh implements Transport {
     }
 
     private boolean isTrusted(String relay, long nowUs) {
-        Link link = links.get(relay);
+        MeshRoute link = links.get(relay);
         return link != null && link.toCoordinator && link.wasUsedSince(nowUs - KNOWN_US);
     }
 
-    private void signalled(Link link, @Nullable String relay, Stamp stamp, byte[] bytes) {
+    private void signalled(MeshRoute link, @Nullable String relay, Stamp stamp, byte[] bytes) {
         long nowUs = loop.nowUs();
         if (bytes[0] == PROBE) {
             probe(link, relay, RETURN);
@@ -177,8 +177,8 @@ public final class Mesh implements Transport {
         long nowUs = loop.nowUs();
         long periodUs = coordinator ? BEAT_US : PROBE_EVERY_US;
         loop.after(periodUs - Math.floorMod(nowUs + life, periodUs), this::tick);
-        List<Link> known = new ArrayList<>(coordinators.size());
-        for (Link link : coordinators.values()) {
+        List<MeshRoute> known = new ArrayList<>(coordinators.size());
+        for (MeshRoute link : coordinators.values()) {
             if (link.wasUsedSince(nowUs - KNOWN_US)) {
                 known.add(link);
             }
@@ -187,7 +187,7 @@ public final class Mesh implements Transport {
             known.forEach(link -> beat(link, nowUs));
             gauges.read(known, nowUs);
         }
-        for (Link link : known) {
+        for (MeshRoute link : known) {
             if (!link.wasUsedSince(nowUs - IN_USE_US)) {
                 link.rest();
             } else if (link.relay() != null
@@ -199,8 +199,8 @@ public final class Mesh implements Transport {
     }
 
     /** It says how long its echo has waited here, which is no part of the round trip. */
-    private void beat(Link link, long nowUs) {
-        Link.Stamped stamped = link.stampBeat(
+    private void beat(MeshRoute link, long nowUs) {
+        MeshRoute.Stamped stamped = link.stampBeat(
                 heldUs -> ByteBuffer.allocate(1 + Long.BYTES)
                         .put(BEAT)
                         .putLong(heldUs)
@@ -210,7 +210,7 @@ public final class Mesh implements Transport {
         send(stamped.relay(), link.node, MAILBOX, stamped.bytes());
     }
 
-    private void seek(Link link, List<Link> known, long nowUs) {
+    private void seek(MeshRoute link, List<MeshRoute> known, long nowUs) {
         if (!link.beginProbes(PROBE_EVERY_US / 2 + delays(link.node).roundTripUs(), nowUs)) {
             return;
         }
@@ -220,7 +220,7 @@ public final class Mesh implements Transport {
             probe(link, present, PROBE);
         }
         if (isLost(link, nowUs)) {
-            List<Link> others = known.stream()
+            List<MeshRoute> others = known.stream()
                     .filter(other -> other != link && !other.node.equals(present))
                     .toList();
             for (int tried = 0; tried < Math.min(RELAYS_A_ROUND, others.size()); tried++) {
@@ -229,11 +229,11 @@ public final class Mesh implements Transport {
         }
     }
 
-    private boolean isLost(Link link, long nowUs) {
+    private boolean isLost(MeshRoute link, long nowUs) {
         return link.unansweredUs(nowUs) >= LOST_AFTER_US + delays(link.node).answerUs();
     }
 
-    private void probe(Link link, @Nullable String relay, byte kind) {
+    private void probe(MeshRoute link, @Nullable String relay, byte kind) {
         send(relay, link.node, MAILBOX, Stamp.add(new byte[] {kind}, life, Stamp.PROBE, 0, 0));
     }
 
@@ -245,10 +245,10 @@ public final class Mesh implements Transport {
         }
     }
 
-    private Link link(String node) {
-        Link link = links.get(node);
+    private MeshRoute link(String node) {
+        MeshRoute link = links.get(node);
         if (link == null) {
-            link = links.computeIfAbsent(node, Link::new);
+            link = links.computeIfAbsent(node, MeshRoute::new);
             if (link.toCoordinator) {
                 coordinators.put(node, link);
             }

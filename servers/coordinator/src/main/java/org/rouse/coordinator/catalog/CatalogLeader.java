@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.rouse.coordinator.peers.Caller;
+import org.rouse.coordinator.peers.LeaderCaller;
 import org.rouse.coordinator.proto.CatalogFact;
 import org.rouse.coordinator.proto.CatalogReply;
 import org.rouse.coordinator.proto.CatalogRequest;
@@ -111,7 +111,7 @@ final class CatalogLeader {
 
     private void change(Change change) {
         if (queue.size() >= MOST_QUEUED) {
-            change.logged.accept(Caller.unavailable("the catalog has too many changes waiting; ask again"));
+            change.logged.accept(LeaderCaller.unavailable("the catalog has too many changes waiting; ask again"));
             return;
         }
         queue.add(change);

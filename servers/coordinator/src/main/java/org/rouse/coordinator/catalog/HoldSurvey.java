@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
-import org.rouse.coordinator.peers.Caller;
+import org.rouse.coordinator.peers.LeaderCaller;
 import org.rouse.coordinator.plans.Strandings;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
@@ -60,7 +60,7 @@ final class HoldSurvey {
     private void answered(String building, Result result) {
         if (!result.getShard().hasInspection()) {
             refusal.accept(
-                    Caller.unavailable(building + " has no leader to tell which holds this change would strand"));
+                    LeaderCaller.unavailable(building + " has no leader to tell which holds this change would strand"));
             return;
         }
         List<HoldRow> holds = result.getShard().getInspection().getHoldsList();

@@ -8,7 +8,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.rouse.coordinator.peers.Caller;
+import org.rouse.coordinator.peers.LeaderCaller;
 import org.rouse.coordinator.plans.CompiledSite;
 import org.rouse.coordinator.plans.Packing;
 import org.rouse.coordinator.plans.PlanCompiler;
@@ -63,7 +63,7 @@ final class SiteEditor {
 
     void apply(long request, StoredSite site, Consumer<Result> answer) {
         if (queue.size() + installing >= MOST_OPEN) {
-            answer.accept(Caller.unavailable(
+            answer.accept(LeaderCaller.unavailable(
                     "earlier sites are still being installed; see the status for a shard without a leader"));
             return;
         }

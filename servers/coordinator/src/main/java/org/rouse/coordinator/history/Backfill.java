@@ -27,7 +27,7 @@ final class Backfill {
     /** Looking over what is here reads some megabytes a step, and is never urgent. */
     private static final long SKIM_STEP_US = 500_000;
 
-    private final History own;
+    private final DecisionHistory own;
     private final OtherHistories others;
     private final Loop loop;
     /** The blocks for the next file, oldest first. */
@@ -37,7 +37,7 @@ final class Backfill {
     private boolean walking;
     private boolean wantsAnotherWalk;
 
-    Backfill(History own, OtherHistories others, Loop loop) {
+    Backfill(DecisionHistory own, OtherHistories others, Loop loop) {
         this.own = own;
         this.others = others;
         this.loop = loop;
@@ -120,7 +120,7 @@ final class Backfill {
                         .build(),
                 packed -> {
                     copied.addFirst(ByteBuffer.wrap(packed.bytes()));
-                    if (copied.stream().mapToLong(ByteBuffer::remaining).sum() >= History.FILE_BYTES) {
+                    if (copied.stream().mapToLong(ByteBuffer::remaining).sum() >= DecisionHistory.FILE_BYTES) {
                         writeFrom(packed.first());
                     }
                     loop.after(STEP_US, () -> copy(packed.first(), gap));

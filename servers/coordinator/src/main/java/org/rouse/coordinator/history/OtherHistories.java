@@ -43,7 +43,7 @@ public final class OtherHistories {
         return stretch.getComplete() || stretch.getReached() < query.getRecall().getBefore();
     }
 
-    void serve(History own) {
+    void serve(DecisionHistory own) {
         post.listen(loop, (from, message) -> {
             if (message.hasQuery()) {
                 own.search(

@@ -35,7 +35,7 @@ final class Packed {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         try {
             HistoryBlock.newBuilder()
-                    .setFormat(History.FORMAT)
+                    .setFormat(DecisionHistory.FORMAT)
                     .setDecisions(Packing.deflate(block))
                     .setFirst(first())
                     .setLast(block.getCursor())

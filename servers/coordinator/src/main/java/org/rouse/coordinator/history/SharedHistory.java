@@ -12,10 +12,10 @@ import org.rouse.platform.Loop;
  * that this one lacks can come from another.
  */
 public final class SharedHistory {
-    private final History own;
+    private final DecisionHistory own;
     private final OtherHistories others;
 
-    public SharedHistory(History own, OtherHistories others, Loop loop) {
+    public SharedHistory(DecisionHistory own, OtherHistories others, Loop loop) {
         this.own = own;
         this.others = others;
         others.serve(own);

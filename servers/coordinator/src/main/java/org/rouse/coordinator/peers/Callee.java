@@ -9,7 +9,7 @@ import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.Return;
 import org.rouse.platform.Loop;
 
-/** The leader's end of a {@link Caller}. It runs on the group's loop. */
+/** The leader's end of a {@link LeaderCaller}. It runs on the group's loop. */
 public final class Callee {
     static final String CALLS = "calls/";
     static final String RETURNS = "returns/";
@@ -47,7 +47,7 @@ public final class Callee {
         } else {
             open.add(origin);
             if (open.size() > MOST_CALLS) {
-                finish(origin, Caller.unavailable("the leader of " + group + " is too busy; ask again"), back);
+                finish(origin, LeaderCaller.unavailable("the leader of " + group + " is too busy; ask again"), back);
             } else {
                 service.answer(call.getQuestion(), result -> finish(origin, result, back));
             }

@@ -24,7 +24,7 @@ final class LoopWatch {
     private final Loop loop;
     private final Runnable starvedNow;
     private final ArrayDeque<Sample> newestFirst = new ArrayDeque<>();
-    private volatile Fitness.Processor state = Fitness.Processor.PROMPT;
+    private volatile LeadingFitness.Processor state = LeadingFitness.Processor.PROMPT;
 
     private boolean probing;
     private long probedUs;
@@ -42,7 +42,7 @@ final class LoopWatch {
     }
 
     /** Any thread may ask. */
-    Fitness.Processor state() {
+    LeadingFitness.Processor state() {
         return state;
     }
 
@@ -72,16 +72,16 @@ final class LoopWatch {
         }
         Sample oldest = newestFirst.removeLast();
         boolean full = sample.processorUs - oldest.processorUs > FULL_SHARE * (sample.atUs - oldest.atUs);
-        boolean wasStarved = state == Fitness.Processor.STARVED;
+        boolean wasStarved = state == LeadingFitness.Processor.STARVED;
         if (!full && late(SAMPLES, STARVED_US) > SAMPLES / 2) {
-            state = Fitness.Processor.STARVED;
+            state = LeadingFitness.Processor.STARVED;
             if (!wasStarved) {
                 starvedNow.run();
             }
         } else {
             state = late(LATEST_SAMPLES, LAGGING_US) >= LATEST_SAMPLES / 2
-                    ? Fitness.Processor.LAGGING
-                    : Fitness.Processor.PROMPT;
+                    ? LeadingFitness.Processor.LAGGING
+                    : LeadingFitness.Processor.PROMPT;
         }
     }
 

@@ -27,7 +27,7 @@ class HistoryTest {
     void aReplayAfterACrashLeavesEachDecisionThereOnce() {
         add(open(100), 1, 100_000);
         disk.crash();
-        History restarted = open(100);
+        DecisionHistory restarted = open(100);
         add(restarted, 70_001, 120_000);
 
         assertThat(recall(restarted, Recall.newBuilder()))
@@ -40,7 +40,7 @@ class HistoryTest {
 
     @Test
     void aNameAndTimesNarrowIt() {
-        History history = open(100);
+        DecisionHistory history = open(100);
         add(history, 1, 5_000);
 
         assertThat(recall(
@@ -51,7 +51,7 @@ class HistoryTest {
 
     @Test
     void blocksThatArePassedOverUnreadAreNotCountedAsMissed() {
-        History history = open(100);
+        DecisionHistory history = open(100);
         add(history, 1, 5_000);
         history.add(Decisions.newBuilder()
                 .addDecisions(Decision.newBuilder()
@@ -70,7 +70,7 @@ class HistoryTest {
 
     @Test
     void theOldestFilesGoAndAreReportedAsMissed() {
-        History history = open(2);
+        DecisionHistory history = open(2);
         add(history, 1, 200_000);
 
         int kept = recall(history, Recall.newBuilder()).size();
@@ -80,23 +80,23 @@ class HistoryTest {
 
     @Test
     void whatIsWrittenBeforeASnapshotDoesNotWaitForTheThreadThatPacks() {
-        History history = new History("b1", clock, disk, neverRun -> {}, 100);
+        DecisionHistory history = new DecisionHistory("b1", clock, disk, neverRun -> {}, 100);
         add(history, 1, 10_000);
         history.write();
         clock.advance(1_000_000);
         disk.crash();
-        History restarted = open(100);
+        DecisionHistory restarted = open(100);
         add(restarted, 10_001, 10_001);
 
         assertThat(recall(restarted, Recall.newBuilder())).hasSize(10_001);
         assertThat(missed).isZero();
     }
 
-    private History open(int files) {
-        return new History("b1", clock, disk, clock::execute, files);
+    private DecisionHistory open(int files) {
+        return new DecisionHistory("b1", clock, disk, clock::execute, files);
     }
 
-    private void add(History history, long first, long last) {
+    private void add(DecisionHistory history, long first, long last) {
         for (long number = first; number <= last; number++) {
             Decision.Builder decision = Decision.newBuilder()
                     .setRule("rule-" + number % 100 + ":lab")
@@ -110,7 +110,7 @@ class HistoryTest {
         }
     }
 
-    private List<Long> recall(History history, Recall.Builder recall) {
+    private List<Long> recall(DecisionHistory history, Recall.Builder recall) {
         List<Long> numbers = new ArrayList<>();
         Transport alone = new Transport() {
             @Override

@@ -42,7 +42,7 @@ final class LogContents {
 
     private void readSegment(Disk disk, long segment, byte[] bytes) throws IOException {
         String file = Format.SEGMENT.file(segment);
-        Frames frames = Frames.read(file, bytes);
+        FileFrames frames = FileFrames.read(file, bytes);
         List<ByteBuffer> payloads = frames.payloads();
         if (IntStream.range(frames.soundBytes(), bytes.length).anyMatch(at -> bytes[at] != 0)) {
             LOG.warn(

@@ -144,11 +144,11 @@ public final class NodeLog {
             if (!segmentOpen || offset >= segmentBytes) {
                 segmentOpen = true;
                 contents.segments.add(contents.segments.isEmpty() ? 1 : contents.segments.getLast() + 1);
-                offset = Frames.add(bytes, 0, contents.end.build().toByteArray());
+                offset = FileFrames.add(bytes, 0, contents.end.build().toByteArray());
             }
             segment = contents.segments.getLast();
         }
-        long end = Frames.add(bytes, offset, sync.batch.build().toByteArray());
+        long end = FileFrames.add(bytes, offset, sync.batch.build().toByteArray());
         disk.append(Disk.Lane.LOG, Format.SEGMENT.file(segment), bytes, failure -> {
             if (failure != null) {
                 halt.cannotWrite(disk, failure);

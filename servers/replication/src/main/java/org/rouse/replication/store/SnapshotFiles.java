@@ -35,7 +35,7 @@ final class SnapshotFiles {
     Snapshot read(long number) throws IOException {
         String file = Format.SNAPSHOT.file(number);
         List<Piece> pieces = new ArrayList<>();
-        for (ByteBuffer payload : Frames.read(file, disk.read(file)).payloads()) {
+        for (ByteBuffer payload : FileFrames.read(file, disk.read(file)).payloads()) {
             pieces.add(Piece.parseFrom(payload));
         }
         if (pieces.isEmpty() || pieces.get(0).getHeader().getPieces() != pieces.size()) {
@@ -55,7 +55,7 @@ final class SnapshotFiles {
         int count = 0;
         long end = offset;
         while (count < pieces.size() && end - offset < WRITE_BYTES) {
-            end = Frames.add(bytes, end, pieces.get(count++).toByteArray());
+            end = FileFrames.add(bytes, end, pieces.get(count++).toByteArray());
         }
         List<Piece> rest = pieces.subList(count, pieces.size());
         long restOffset = end;

@@ -20,7 +20,8 @@ class NodeLogTest {
     @Test
     void aLaterFormatIsRefusedByName() {
         List<ByteBuffer> bytes = new ArrayList<>();
-        Frames.add(bytes, 0, SegmentHeader.newBuilder().setVersion(2).build().toByteArray());
+        FileFrames.add(
+                bytes, 0, SegmentHeader.newBuilder().setVersion(2).build().toByteArray());
         disk.append(Lane.LOG, Format.SEGMENT.file(1), bytes, failure -> {});
         open();
         assertThat(fatals).singleElement().asString().contains("log-000000000001 has format version 2");
@@ -38,10 +39,10 @@ class NodeLogTest {
     @Test
     void aBadRecordBeforeASoundOneInTheLastSegmentStopsTheNode() {
         List<ByteBuffer> bytes = new ArrayList<>();
-        long offset = Frames.add(
+        long offset = FileFrames.add(
                 bytes, 0, SegmentHeader.newBuilder().setVersion(1).build().toByteArray());
         bytes.add(ByteBuffer.allocate(20));
-        Frames.add(bytes, offset + 20, new byte[] {1});
+        FileFrames.add(bytes, offset + 20, new byte[] {1});
         disk.append(Lane.LOG, Format.SEGMENT.file(1), bytes, failure -> {});
         open();
         assertThat(fatals).singleElement().asString().contains("has a corrupt record at byte " + offset);

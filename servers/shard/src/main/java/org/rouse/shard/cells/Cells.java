@@ -26,7 +26,7 @@ public final class Cells {
     private final Transport transport;
     private final RandomGenerator random;
     private final Witnesses witnesses = new Witnesses();
-    private final Map<String, Cell> cells = new LinkedHashMap<>();
+    private final Map<String, CellSession> cells = new LinkedHashMap<>();
 
     /** The shard's side of the talk with devices. */
     public interface Listener {
@@ -53,12 +53,12 @@ public final class Cells {
         for (DeviceSpec device : tenure.plan().devices().values()) {
             members.computeIfAbsent(device.getCell(), any -> new ArrayList<>()).add(device);
         }
-        Map<String, Cell> before = new LinkedHashMap<>(cells);
+        Map<String, CellSession> before = new LinkedHashMap<>(cells);
         cells.clear();
         for (CellSpec spec : tenure.plan().source().getCellsList()) {
-            Cell cell = before.remove(spec.getGateway());
+            CellSession cell = before.remove(spec.getGateway());
             if (cell == null) {
-                cell = new Cell(tenure, transport, random, spec);
+                cell = new CellSession(tenure, transport, random, spec);
                 cell.announce();
             }
             cell.install(spec, members.getOrDefault(spec.getGateway(), List.of()));
@@ -68,7 +68,7 @@ public final class Cells {
     }
 
     public void tick() {
-        cells.values().forEach(Cell::tick);
+        cells.values().forEach(CellSession::tick);
         if (!witnesses.devices().isEmpty()) {
             cells.forEach((name, cell) -> {
                 Witnesses.Server server = cell.server();
@@ -80,7 +80,7 @@ public final class Cells {
     }
 
     public void receive(String gateway, FromGateway message, Listener listener) {
-        Cell cell = cells.get(message.getCell());
+        CellSession cell = cells.get(message.getCell());
         if (cell != null) {
             cell.receive(gateway, message, listener);
         }
@@ -88,7 +88,7 @@ public final class Cells {
 
     /** It is dropped if there is no session. */
     public void send(DeviceSpec device, ShardItem.Builder item) {
-        Cell cell = cells.get(device.getCell());
+        CellSession cell = cells.get(device.getCell());
         if (cell != null) {
             cell.send(item.setDevice(device.getAddress()).build());
         }
@@ -96,7 +96,7 @@ public final class Cells {
 
     /** The cell's gateway gets a new roster when it is next heard. */
     public void reopen(String name) {
-        Cell cell = cells.get(name);
+        CellSession cell = cells.get(name);
         if (cell != null) {
             cell.reopen();
         }
@@ -104,13 +104,13 @@ public final class Cells {
 
     /** What a gateway has told this leader of the way to the device. It has no hops if none has. */
     public RadioPath path(DeviceSpec device) {
-        Cell cell = cells.get(device.getCell());
+        CellSession cell = cells.get(device.getCell());
         return cell == null ? RadioPath.getDefaultInstance() : cell.path(device);
     }
 
     /** The version of the radio protocol in which the device was last heard, or zero. */
     public int radioVersion(DeviceSpec device) {
-        Cell cell = cells.get(device.getCell());
+        CellSession cell = cells.get(device.getCell());
         return cell == null ? 0 : cell.versions.radioVersion(device.getAddress());
     }
 
@@ -120,7 +120,7 @@ public final class Cells {
 
     /** The device knows of transactions that the log lacks. A deposed leader hears this too, but its barrier never commits. */
     public void showsMoreThanTheLog(DeviceSpec device) {
-        Cell cell = cells.get(device.getCell());
+        CellSession cell = cells.get(device.getCell());
         Witnesses.Server server = cell == null ? null : cell.server();
         if (server != null) {
             tenure.log().afterBarrier(() -> {
@@ -143,7 +143,7 @@ public final class Cells {
     }
 
     public boolean isServed(String name) {
-        Cell cell = cells.get(name);
+        CellSession cell = cells.get(name);
         return cell != null && cell.isServed();
     }
 

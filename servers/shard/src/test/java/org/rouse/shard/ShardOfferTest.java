@@ -11,7 +11,7 @@ import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardItem;
 import org.rouse.tuples.Value;
 
-class OfferTest {
+class ShardOfferTest {
     private final TestCampus campus = new TestCampus(
             "rule high\nwhen\nrd a/co2 (\"v\", > 10)\ndo\nput a/fan (\"v\", 80)\nend",
             "rule look\nwhen\nrd a/reader (\"v\", _)\ndo\nput a/lamp (\"v\", 1)\nend");

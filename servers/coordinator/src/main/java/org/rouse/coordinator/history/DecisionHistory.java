@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
  * One member's copy of a building's decisions, in files that only grow, the oldest of which are deleted. A file is named after the number
  * of its first decision. The log is what keeps a decision safe; a replay of it fills in what a crash cut from here.
  */
-public final class History {
-    private static final Logger LOG = LoggerFactory.getLogger(History.class);
+public final class DecisionHistory {
+    private static final Logger LOG = LoggerFactory.getLogger(DecisionHistory.class);
     static final int FORMAT = 1;
     private static final int BLOCK_DECISIONS = 512;
     private static final long WRITE_WITHIN_US = 5_000_000;
@@ -54,7 +54,7 @@ public final class History {
     private long file;
     private int fileBytes = FILE_BYTES;
 
-    public History(String building, Loop loop, Disk disk, Executor background, int mostFiles) {
+    public DecisionHistory(String building, Loop loop, Disk disk, Executor background, int mostFiles) {
         this.prefix = "history-" + HexFormat.of().toHexDigits(Hashes.of(building)) + "-";
         this.loop = loop;
         this.disk = disk;

@@ -7,7 +7,7 @@ import org.rouse.replication.store.GroupStore;
  * Every wait of a member for the others. Each is what suffices on a good network, plus what this node has measured of its
  * links and its disk. No safety rests on them.
  */
-final class Patience {
+final class RaftTimeouts {
     /** A leader sends something every 100 ms, and its {@link StandIn} may take 150 ms more to step in. */
     private static final long SILENCE_US = 400_000;
 
@@ -20,7 +20,7 @@ final class Patience {
     private final Raft raft;
     private final GroupStore store;
 
-    Patience(Seat seat, Raft raft, GroupStore store) {
+    RaftTimeouts(Seat seat, Raft raft, GroupStore store) {
         this.seat = seat;
         this.raft = raft;
         this.store = store;

@@ -16,7 +16,7 @@ import org.rouse.platform.Transport;
  *
  * <p>The receiver drops what still comes by an earlier route, so a change may lose messages but cannot reorder them.
  */
-final class Link {
+final class MeshRoute {
     private static final long NEVER = Long.MIN_VALUE / 2;
     private static final long NOTHING_OWED = Long.MAX_VALUE / 2;
     private static final int PROBES_TO_RETURN = 5;
@@ -44,7 +44,7 @@ final class Link {
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record Stamped(@Nullable String relay, byte[] bytes) {}
 
-    Link(String node) {
+    MeshRoute(String node) {
         this.node = node;
         toCoordinator = Transport.isCoordinator(node);
     }

@@ -25,7 +25,7 @@ import org.rouse.rules.Limits;
  *
  * Every question is safe to repeat, so a call may reach several leaders. The first result is the answer.
  */
-public final class Caller {
+public final class LeaderCaller {
     private static final int MOST_CALLS = 50_000;
     private static final long LEAST_DEADLINE_MS = 1_000;
     private static final long TICK_US = 50_000;
@@ -48,7 +48,7 @@ public final class Caller {
     private boolean ticking;
 
     /** {@code firstId} must be random, so that a result meant for this node's last life is not taken for another. */
-    public Caller(
+    public LeaderCaller(
             String group,
             Loop loop,
             GuardedTransport transport,

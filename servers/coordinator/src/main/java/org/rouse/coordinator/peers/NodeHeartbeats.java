@@ -18,7 +18,7 @@ import org.rouse.platform.Loop;
  * Heartbeats between all coordinators. They say who is up, who leads what and who is unfit to, and a node that hears of a newer
  * directory fetches it from the sender, so none of this needs the catalog. It runs on a loop that has no other work, so that a node that is far behind can still say so.
  */
-public final class Peers {
+public final class NodeHeartbeats {
     private static final long BEAT_US = 300_000;
     private static final long DOWN_AFTER_US = 1_500_000;
 
@@ -28,7 +28,7 @@ public final class Peers {
     private final Map<String, Heard> heard = new ConcurrentHashMap<>();
     private final String self;
     private final GuardedTransport transport;
-    private final Fitness fitness;
+    private final LeadingFitness fitness;
     private long mayFetchUs = Long.MIN_VALUE;
     private boolean beatQueued;
     private volatile String apiUrl = "";
@@ -51,10 +51,10 @@ public final class Peers {
     }
 
     /** {@code loops} are the ones that do the work. */
-    public Peers(Loop loop, List<Loop> loops, LongSupplier machineUs, GuardedTransport transport, Node node) {
+    public NodeHeartbeats(Loop loop, List<Loop> loops, LongSupplier machineUs, GuardedTransport transport, Node node) {
         this.transport = transport;
         this.loop = loop;
-        fitness = new Fitness(transport, loops, machineUs, this::announce);
+        fitness = new LeadingFitness(transport, loops, machineUs, this::announce);
         this.node = node;
         self = transport.self();
         post = new Post<>(transport, "peers", Gossip.parser());

@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
  * log's calls take effect in order, and at once if the loop is the same. A leader thus hears a little late that its term is
  * over, which is no worse than being cut off: nothing that it proposes meanwhile is taken.
  */
-final class Office {
-    private static final Logger LOG = LoggerFactory.getLogger(Office.class);
+final class LeaderRunner {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderRunner.class);
 
     private final String building;
     private final Loop loop;
@@ -34,7 +34,7 @@ final class Office {
     private volatile @Nullable Leader leader;
     private long malformed;
 
-    Office(String building, Loop logsLoop, @Nullable Loop own, Transport transport) {
+    LeaderRunner(String building, Loop logsLoop, @Nullable Loop own, Transport transport) {
         this.building = building;
         loop = own != null ? own : logsLoop;
         in = own != null ? own::execute : Runnable::run;

@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
  * entry of this term is committed when it is on the disks of a {@link Quorum}, which need not include the leader's.
  * Only a leader that was elected by a recovery quorum may commit with one, and only until a majority has rejoined.
  */
-final class Leader {
-    private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+final class RaftLeader {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftLeader.class);
     private static final long STALL_US = 300_000;
     private static final long MAX_QUEUED_BYTES = 256L << 20;
 
@@ -36,8 +36,8 @@ final class Leader {
     private final Boot boot;
     private final Raft raft;
     private final GroupStore store;
-    private final Outbox outbox;
-    private final Patience patience;
+    private final MemberSender outbox;
+    private final RaftTimeouts patience;
     private final int term;
     private final long openingIndex;
     private final TreeMap<String, Feed> feeds = new TreeMap<>();
@@ -64,7 +64,7 @@ final class Leader {
         AT_ONCE
     }
 
-    Leader(Outbox outbox, GroupStore store, Patience patience, boolean recovering) {
+    RaftLeader(MemberSender outbox, GroupStore store, RaftTimeouts patience, boolean recovering) {
         this.patience = patience;
         this.outbox = outbox;
         this.store = store;

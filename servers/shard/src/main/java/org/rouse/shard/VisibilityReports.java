@@ -11,13 +11,13 @@ import org.rouse.tuples.DeviceTupleIds;
  * Tells the host when clients can see a sample or an applied part. Only a leader does. A follower keeps the latest, since
  * its leader may die before telling of them, and tells of those if it takes over.
  */
-final class Showings {
+final class VisibilityReports {
     private static final int MOST_UNTOLD = 1_024;
 
     private final ShardHost host;
     private final ArrayDeque<Runnable> untold = new ArrayDeque<>();
 
-    Showings(ShardHost host) {
+    VisibilityReports(ShardHost host) {
         this.host = host;
     }
 

@@ -19,7 +19,7 @@ import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.DeviceState;
 
 /** A leader's counts and alarms. Apart from those that were raised, an alarm is a condition that clears by itself. */
-public final class Health {
+public final class LeaderHealth {
     private static final long WAITING_ALARM_US = 15_000_000;
 
     private final Tenure tenure;
@@ -29,7 +29,7 @@ public final class Health {
     private final Firings firings;
     private final Home home;
 
-    public Health(Tenure tenure, Cells cells, Firings firings, Home home) {
+    public LeaderHealth(Tenure tenure, Cells cells, Firings firings, Home home) {
         this.tenure = tenure;
         this.cells = cells;
         this.deviceAlarms = new DeviceAlarms(tenure);

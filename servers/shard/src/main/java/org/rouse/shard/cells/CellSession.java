@@ -25,7 +25,7 @@ import org.rouse.shard.leading.Tenure;
  * The session with whichever gateway serves one cell. It opens with a roster, and opens again after a lost batch or a
  * change of gateway, so neither side has to remember what the other has had.
  */
-final class Cell {
+final class CellSession {
     private static final long ROSTER_IN_FLIGHT_US = 300_000;
     private static final long HEARTBEAT_US = 100_000;
     private static final long UNSERVED_AFTER_US = 1_500_000;
@@ -71,7 +71,7 @@ final class Cell {
         }
     }
 
-    Cell(Tenure tenure, Transport transport, RandomGenerator random, CellSpec spec) {
+    CellSession(Tenure tenure, Transport transport, RandomGenerator random, CellSpec spec) {
         this.random = random;
         this.tenure = tenure;
         this.transport = transport;

@@ -10,7 +10,7 @@ import java.util.zip.CRC32C;
  * The sound frames at the start of a file. A frame is its length, its payload's checksum, a checksum of those two and
  * of its place in the file, and the payload. With the place in it, a payload that looks like a frame is not one.
  */
-record Frames(List<ByteBuffer> payloads, int soundBytes) {
+record FileFrames(List<ByteBuffer> payloads, int soundBytes) {
     private static final int HEADER_BYTES = 12;
 
     /** Adds a frame that will stand at {@code offset}, and returns the offset after it. */
@@ -26,7 +26,7 @@ record Frames(List<ByteBuffer> payloads, int soundBytes) {
     }
 
     /** A bad last frame may be a torn write, and is left out. A bad frame before a sound one is damage. */
-    static Frames read(String name, byte[] bytes) throws IOException {
+    static FileFrames read(String name, byte[] bytes) throws IOException {
         ByteBuffer file = ByteBuffer.wrap(bytes);
         List<ByteBuffer> payloads = new ArrayList<>();
         int offset = 0;
@@ -40,7 +40,7 @@ record Frames(List<ByteBuffer> payloads, int soundBytes) {
                 throw new IOException(name + " has a corrupt record at byte " + offset);
             }
         }
-        return new Frames(payloads, offset);
+        return new FileFrames(payloads, offset);
     }
 
     private static boolean isSound(ByteBuffer file, int offset) {

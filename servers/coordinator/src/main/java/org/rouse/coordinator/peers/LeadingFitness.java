@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
  * Judges whether this node is too slow to lead, by its link or by its processor. It is slow only beside others that are not:
  * when all are far or starved, a change of leader would cost work and gain nothing. It runs on the heartbeats' loop.
  */
-final class Fitness {
-    private static final Logger LOG = LoggerFactory.getLogger(Fitness.class);
+final class LeadingFitness {
+    private static final Logger LOG = LoggerFactory.getLogger(LeadingFitness.class);
 
     /** Below this, a change of leader would cost more than it saves. */
     private static final long TOLERATED_TRIP_US = 15_000;
@@ -62,7 +62,7 @@ final class Fitness {
         STARVED
     }
 
-    Fitness(Transport transport, List<Loop> loops, LongSupplier machineUs, Runnable starvedNow) {
+    LeadingFitness(Transport transport, List<Loop> loops, LongSupplier machineUs, Runnable starvedNow) {
         this.machineUs = machineUs;
         this.transport = transport;
         this.loops = loops.stream()

@@ -3,7 +3,7 @@ package org.rouse.replication;
 import org.rouse.replication.proto.Envelope;
 
 /** Sends to other members, with the sender's term and standing as they are at that moment. */
-record Outbox(Seat seat, Boot boot, Raft raft) {
+record MemberSender(Seat seat, Boot boot, Raft raft) {
     static final int VERSION = 1;
 
     void send(String node, Envelope.Builder message) {
