@@ -2,6 +2,7 @@
 
 import collections
 import functools
+import itertools
 import json
 import os
 import re
@@ -18,9 +19,12 @@ from campus import MOSQUITTO, ROOT, ROUSE, DemoCase, Program, free_port, until
 PAGES = [ROOT / "README.md", *ROOT.glob("docs/*.md"), ROOT / "examples/hospital/README.md"]
 
 
+def all_blocks(page):
+    return re.findall(r"^```(\w*)\n(.*?)^```", (ROOT / page).read_text(), re.M | re.S)
+
+
 def blocks(page, language="sh"):
-    return [text for named, text in re.findall(r"^```(\w*)\n(.*?)^```", (ROOT / page).read_text(), re.M | re.S)
-            if named == language]
+    return [text for named, text in all_blocks(page) if named == language]
 
 
 class Reader:
@@ -32,6 +36,7 @@ class Reader:
         self.test, self.folder = test, Path(scratch.name)
         for name in "rouse", "examples":
             (self.folder / name).symlink_to(ROOT / name)
+        self.shells = itertools.count()
         self.ports = collections.defaultdict(lambda: str(free_port()))
         self.environment = {name: value for name, value in os.environ.items() if not name.startswith("ROUSE_")}
         self.environment |= {"PATH": f"{self.folder}:{os.environ['PATH']}", "no_proxy": "*", **environment}
@@ -39,9 +44,12 @@ class Reader:
     def start(self, page, words):
         """Starts the one example of the page that has these words."""
         (script,) = (text for text in blocks(page) if words in text)
+        return self.type(script)
+
+    def type(self, script):
         script = re.sub(r"\b(7[456]\d\d|1883)\b", lambda port: self.ports[port[0]], script)
         script = script.replace("/tmp/", f"{self.folder}/")
-        shell = Program(self.folder / "shell.log", ["sh", "-ec", script], cwd=self.folder, env=self.environment,
+        shell = Program(self.folder / f"shell-{next(self.shells)}.out", ["sh", "-ec", script], cwd=self.folder, env=self.environment,
                         stdin=subprocess.PIPE, start_new_session=True)
         self.test.addCleanup(self.end, shell)
         return shell
@@ -106,6 +114,30 @@ class WithoutAClusterTest(unittest.TestCase):
         shell.process.stdin.write(b"h/lab-1/co2 ppm 1200\n")
         shell.process.stdin.flush()
         shell.printed(r'h/lab-1/fan \w+ \("speed", 80\)')
+
+    def test_each_step_of_the_first_site_prints_what_the_page_shows(self):
+        reader = Reader(self)
+        shell = devices = None
+        for language, text in all_blocks("docs/first-site.md"):
+            if language == "typed":
+                devices.process.stdin.write(text.encode())
+                devices.process.stdin.flush()
+                shell = devices
+            elif language == "text":
+                for line in text.splitlines():
+                    shell.printed(re.escape(line))
+            elif text.startswith("rouse devices"):
+                shell = devices = reader.type(text)
+            else:
+                shell = reader.type(text)
+                self.assertEqual(shell.process.wait(), 0, shell.text())
+        self.assertIn('act ("speed", 0)', devices.text())
+
+    def test_every_class_that_is_named_with_its_package_exists(self):
+        for page in PAGES:
+            for name in re.findall(r"`(?:org\.rouse\.)?((?:[a-z]+\.)+[A-Z]\w+)`", page.read_text()):
+                with self.subTest(page=page.name, name=name):
+                    self.assertTrue(list(ROOT.glob(f"*/*/src/*/java/org/rouse/{name.replace('.', '/')}.java")))
 
     def test_every_whole_rule_is_well_formed(self):
         with tempfile.TemporaryDirectory() as site:
