@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.rouse.device.Fitness;
+import org.rouse.device.BoardCondition;
 import org.rouse.platform.Loop;
 import org.rouse.tuples.Value;
 import org.slf4j.Logger;
@@ -45,7 +45,7 @@ final class Driver {
     private long writtenUs = NOT_WRITTEN;
     private @Nullable String writeRefusal;
     private List<List<Integer>> words = List.of();
-    private Fitness fitness = Fitness.OK;
+    private BoardCondition fitness = BoardCondition.OK;
     private int failures;
     private long roundsBegun;
     private long roundsEnded;
@@ -130,7 +130,7 @@ final class Driver {
         return owed.isEmpty() && outputs.areConfirmed();
     }
 
-    Fitness fitness() {
+    BoardCondition fitness() {
         return fitness;
     }
 
@@ -150,7 +150,7 @@ final class Driver {
     }
 
     private long periodUs() {
-        if (failures > 0 || writeRefusal != null || fitness == Fitness.FAULT) {
+        if (failures > 0 || writeRefusal != null || fitness == BoardCondition.FAULT) {
             return failures == 1 ? 0 : WATCHFUL_PERIOD_US * 2;
         }
         if (!owed.isEmpty()) {
@@ -204,7 +204,7 @@ final class Driver {
             }
         } else if (result.last() instanceof Bus.Refused refused) {
             failures = 0;
-            become(Fitness.FAULT, "it refuses to be read: " + refused.why());
+            become(BoardCondition.FAULT, "it refuses to be read: " + refused.why());
         } else {
             failures = 0;
             words = result.words();
@@ -233,20 +233,20 @@ final class Driver {
                 .filter(point -> owed.stream().noneMatch(write -> write.point == point))
                 .findFirst();
         if (writeRefusal != null) {
-            become(Fitness.FAULT, writeRefusal);
+            become(BoardCondition.FAULT, writeRefusal);
         } else if (changed.isPresent()) {
             int point = changed.get();
             Register register = registers.get(point);
             become(
-                    Fitness.OVERRIDE,
+                    BoardCondition.OVERRIDE,
                     register.spec().getPoint() + " is " + register.decode(words.get(point))
                             + ", and was last commanded to " + outputs.at(point).orElseThrow());
         } else {
-            become(Fitness.OK, "it holds what it was commanded");
+            become(BoardCondition.OK, "it holds what it was commanded");
         }
     }
 
-    private void become(Fitness now, String why) {
+    private void become(BoardCondition now, String why) {
         if (fitness != now) {
             fitness = now;
             LOG.warn("{} is {}: {}", name, now, why);

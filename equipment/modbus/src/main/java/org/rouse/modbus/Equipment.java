@@ -4,7 +4,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
-import org.rouse.device.Point;
+import org.rouse.device.DevicePoint;
 import org.rouse.device.Provisioning;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceSpec;
@@ -25,7 +25,7 @@ record Equipment(ModbusSpec modbus, Provisioning provisioning, List<Register> re
         List<Register> registers = spec.getPointsList().stream()
                 .map(point -> new Register(registerOf(spec, point), point.getType() == PointSpec.Type.BOOLEAN))
                 .toList();
-        List<Point> points = spec.getPointsList().stream()
+        List<DevicePoint> points = spec.getPointsList().stream()
                 .map(point -> point(point, registerOf(spec, point)))
                 .toList();
         return new Equipment(
@@ -57,11 +57,11 @@ record Equipment(ModbusSpec modbus, Provisioning provisioning, List<Register> re
                 .orElseThrow();
     }
 
-    private static Point point(PointSpec point, RegisterSpec register) {
-        return new Point(
+    private static DevicePoint point(PointSpec point, RegisterSpec register) {
+        return new DevicePoint(
                 point.getName(),
-                Point.Role.valueOf(point.getRole().name()),
-                Point.Type.valueOf(point.getType().name()),
+                DevicePoint.Role.valueOf(point.getRole().name()),
+                DevicePoint.Type.valueOf(point.getType().name()),
                 number(point.hasMin(), point.getMin()),
                 number(point.hasMax(), point.getMax()),
                 point.hasInitial() ? Protos.value(point.getInitial()) : null,

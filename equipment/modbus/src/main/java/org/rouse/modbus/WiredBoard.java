@@ -1,9 +1,9 @@
 package org.rouse.modbus;
 
 import java.util.Optional;
+import org.rouse.device.BoardCondition;
 import org.rouse.device.Chassis;
 import org.rouse.device.DeviceLog;
-import org.rouse.device.Fitness;
 import org.rouse.device.Provisioning;
 import org.rouse.device.Reading;
 import org.rouse.platform.Loop;
@@ -81,7 +81,7 @@ final class WiredBoard implements Chassis {
     }
 
     @Override
-    public Fitness fitness() {
+    public BoardCondition fitness() {
         return driver.fitness();
     }
 

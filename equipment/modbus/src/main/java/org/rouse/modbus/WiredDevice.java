@@ -6,7 +6,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.rouse.device.Point;
+import org.rouse.device.DevicePoint;
 import org.rouse.device.Reading;
 import org.rouse.device.Uptime;
 import org.rouse.device.commit.Notice;
@@ -185,7 +185,7 @@ final class WiredDevice {
 
     private void surveyed() {
         for (int point = 0; point < memory.points().size(); point++) {
-            if (memory.points().get(point).role() == Point.Role.SENSOR) {
+            if (memory.points().get(point).role() == DevicePoint.Role.SENSOR) {
                 board.sense(point)
                         .filter(reading -> !reading.equals(sensed.put(reading.point(), reading)))
                         .ifPresent(sampler::sampled);

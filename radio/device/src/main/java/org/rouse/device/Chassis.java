@@ -32,7 +32,7 @@ public interface Chassis {
     /** Where an actuator's output stands, if it has a position. */
     Optional<Value> position(int point);
 
-    Fitness fitness();
+    BoardCondition fitness();
 
     /** False while the device is faulty or in manual override. */
     default boolean isFit() {

@@ -14,7 +14,7 @@ import org.rouse.wire.DeviceKeys;
 public record Provisioning(
         String name,
         long hardwareId,
-        List<Point> points,
+        List<DevicePoint> points,
         long wakePeriodUs,
         boolean onDemand,
         double allowanceUa,

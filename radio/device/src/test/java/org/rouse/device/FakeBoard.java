@@ -37,7 +37,7 @@ final class FakeBoard implements Board {
     final List<Integer> writeSizes = new ArrayList<>();
     Consumer<Frame> air = frame -> {};
     List<Integer> groups = List.of();
-    Fitness fitness = Fitness.OK;
+    BoardCondition fitness = BoardCondition.OK;
     boolean listening;
     int cuts;
     long nowUs;
@@ -236,7 +236,7 @@ final class FakeBoard implements Board {
     }
 
     @Override
-    public Fitness fitness() {
+    public BoardCondition fitness() {
         return fitness;
     }
 

@@ -167,7 +167,7 @@ class ReadyTest {
     }
 
     private void breakDown() {
-        rig.board.fitness = Fitness.FAULT;
+        rig.board.fitness = BoardCondition.FAULT;
         rig.board.firmware().fitnessChanged();
         rig.board.runMs(20);
     }

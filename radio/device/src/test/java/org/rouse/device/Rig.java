@@ -39,19 +39,19 @@ final class Rig {
             new Downlink.Held(DAMPER, DeviceTupleIds.initial(DAMPER), Value.of(20)),
             new Downlink.Held(COUNT, DeviceTupleIds.initial(COUNT), Value.of(0)));
 
-    private static final List<Point> POINTS = List.of(
-            new Point("ppm", Point.Role.SENSOR, Point.Type.NUMBER, null, null, null, 0),
-            new Point(
+    private static final List<DevicePoint> POINTS = List.of(
+            new DevicePoint("ppm", DevicePoint.Role.SENSOR, DevicePoint.Type.NUMBER, null, null, null, 0),
+            new DevicePoint(
                     "position",
-                    Point.Role.ACTUATOR,
-                    Point.Type.NUMBER,
+                    DevicePoint.Role.ACTUATOR,
+                    DevicePoint.Type.NUMBER,
                     BigDecimal.ZERO,
                     BigDecimal.valueOf(100),
                     Value.of(20),
                     0),
-            new Point("badge", Point.Role.EVENT, Point.Type.NUMBER, null, null, null, 60_000),
-            new Point("count", Point.Role.SLOT, Point.Type.NUMBER, null, null, Value.of(0), 0),
-            new Point("note", Point.Role.SLOT, Point.Type.STRING, null, null, null, 0));
+            new DevicePoint("badge", DevicePoint.Role.EVENT, DevicePoint.Type.NUMBER, null, null, null, 60_000),
+            new DevicePoint("count", DevicePoint.Role.SLOT, DevicePoint.Type.NUMBER, null, null, Value.of(0), 0),
+            new DevicePoint("note", DevicePoint.Role.SLOT, DevicePoint.Type.STRING, null, null, null, 0));
 
     final FakeBoard board =
             new FakeBoard(new Provisioning("lab/all", 99, POINTS, 10_000_000, true, 6, SECRET.keysOf(99)));

@@ -227,7 +227,7 @@ class SamplesTest {
     }
 
     private void setFit(boolean fit) {
-        rig.board.fitness = fit ? Fitness.OK : Fitness.FAULT;
+        rig.board.fitness = fit ? BoardCondition.OK : BoardCondition.FAULT;
         rig.board.firmware().fitnessChanged();
         rig.board.runMs(20);
     }

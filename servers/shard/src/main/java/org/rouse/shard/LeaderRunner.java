@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Holds a replica's {@link Leader} on a loop that need not be the log's, so that a busy shard can use two cores. The
+ * Holds a replica's {@link ShardLeader} on a loop that need not be the log's, so that a busy shard can use two cores. The
  * log's calls take effect in order, and at once if the loop is the same. A leader thus hears a little late that its term is
  * over, which is no worse than being cut off: nothing that it proposes meanwhile is taken.
  */
@@ -31,7 +31,7 @@ final class LeaderRunner {
     private final Executor in;
     private final Executor out;
     private final Transport transport;
-    private volatile @Nullable Leader leader;
+    private volatile @Nullable ShardLeader leader;
     private long malformed;
 
     LeaderRunner(String building, Loop logsLoop, @Nullable Loop own, Transport transport) {
@@ -48,7 +48,7 @@ final class LeaderRunner {
                 Cells.mailbox(building),
                 loop,
                 (from, bytes) -> read(from, FromGateway.parser(), bytes, message -> {
-                    Leader leading = leader;
+                    ShardLeader leading = leader;
                     if (leading != null) {
                         leading.fromGateway(from, message);
                     } else {
@@ -56,7 +56,7 @@ final class LeaderRunner {
                     }
                 }));
         transport.listen(Peers.mailbox(building), loop, (from, bytes) -> {
-            Leader leading = leader;
+            ShardLeader leading = leader;
             if (leading != null) {
                 read(from, PeerBatch.parser(), bytes, batch -> leading.fromNode(from, batch));
             }
@@ -73,13 +73,13 @@ final class LeaderRunner {
     }
 
     boolean isServing() {
-        Leader leading = leader;
+        ShardLeader leading = leader;
         return leading != null && leading.isServing();
     }
 
-    void open(Supplier<Leader> elected, long outageUs) {
+    void open(Supplier<ShardLeader> elected, long outageUs) {
         in.execute(() -> {
-            Leader opened = elected.get();
+            ShardLeader opened = elected.get();
             leader = opened;
             opened.takeOver(outageUs);
         });
@@ -90,15 +90,15 @@ final class LeaderRunner {
     }
 
     /** Only from a task that was given this leader. */
-    void dismiss(Leader former) {
+    void dismiss(ShardLeader former) {
         leader = null;
         former.stop();
     }
 
     /** Does nothing if there is no leader by then. */
-    void tell(Consumer<Leader> task) {
+    void tell(Consumer<ShardLeader> task) {
         in.execute(() -> {
-            Leader leading = leader;
+            ShardLeader leading = leader;
             if (leading != null) {
                 task.accept(leading);
             }
@@ -106,9 +106,9 @@ final class LeaderRunner {
     }
 
     /** Replies in the task's place if there is no leader that serves by then. */
-    void ask(Consumer<ShardReply> reply, Consumer<Leader> task) {
+    void ask(Consumer<ShardReply> reply, Consumer<ShardLeader> task) {
         in.execute(() -> {
-            Leader leading = leader;
+            ShardLeader leading = leader;
             if (leading != null && leading.isServing()) {
                 task.accept(leading);
             } else {

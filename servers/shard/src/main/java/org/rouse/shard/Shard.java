@@ -25,7 +25,7 @@ import org.rouse.shard.state.Capture;
 import org.rouse.shard.state.Epoch;
 
 /**
- * One replica of a building's shard: its {@link Ledger} always, and a {@link Leader} in its {@link LeaderRunner} while it
+ * One replica of a building's shard: its {@link Ledger} always, and a {@link ShardLeader} in its {@link LeaderRunner} while it
  * leads. All calls and replies are made on the log's loop.
  */
 public final class Shard implements Replica.Machine {
@@ -133,7 +133,7 @@ public final class Shard implements Replica.Machine {
             host.beforeTelling();
         }
         if (own != null) {
-            runner.tell(Leader::entryCommitted);
+            runner.tell(ShardLeader::entryCommitted);
         }
         ledger.recent().publish();
         ledger.visibility().endEntry(own != null);
@@ -168,7 +168,7 @@ public final class Shard implements Replica.Machine {
         Consumer<LogEntry> log = entry -> runner.handBack(() -> propose(term, entry));
         Loop own = runner.loop();
         runner.open(
-                () -> new Leader(
+                () -> new ShardLeader(
                         building,
                         term,
                         own,
@@ -194,7 +194,7 @@ public final class Shard implements Replica.Machine {
     }
 
     /** On the leader's loop. */
-    private void overhaul(Leader former, Overhaul order) {
+    private void overhaul(ShardLeader former, Overhaul order) {
         ShardReply refusal =
                 order.refusal(building, former.tenure().state(), runner.loop().wallUs());
         if (refusal != null) {

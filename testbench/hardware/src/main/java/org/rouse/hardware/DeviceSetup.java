@@ -5,7 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import org.rouse.device.Point;
+import org.rouse.device.DevicePoint;
 import org.rouse.device.Provisioning;
 import org.rouse.device.Reading;
 import org.rouse.scenario.Link;
@@ -34,20 +34,20 @@ public record DeviceSetup(Provisioning provisioning, Link link, List<Reading> fi
 
     /** The same for a later unit, which replaces the device's first. */
     public static DeviceSetup of(SiteDevice device, int unit, Link link, CellSecret secret) {
-        List<Point> points = new ArrayList<>();
+        List<DevicePoint> points = new ArrayList<>();
         List<Reading> firstSamples = new ArrayList<>();
         for (org.rouse.site.Point point : device.points()) {
-            Point.Role role = Point.Role.valueOf(point.role().name());
-            if (role == Point.Role.SENSOR && point.initial() != null) {
+            DevicePoint.Role role = DevicePoint.Role.valueOf(point.role().name());
+            if (role == DevicePoint.Role.SENSOR && point.initial() != null) {
                 firstSamples.add(new Reading(points.size(), point.initial(), 0));
             }
-            points.add(new Point(
+            points.add(new DevicePoint(
                     point.name(),
                     role,
-                    Point.Type.valueOf(point.type().name()),
+                    DevicePoint.Type.valueOf(point.type().name()),
                     point.min(),
                     point.max(),
-                    role == Point.Role.SENSOR ? null : point.initial(),
+                    role == DevicePoint.Role.SENSOR ? null : point.initial(),
                     point.expiry() == null ? 0 : Math.max(1, point.expiry().toMillis()),
                     point.deadband()));
         }

@@ -8,9 +8,9 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.Board;
+import org.rouse.device.BoardCondition;
 import org.rouse.device.DeviceLog;
 import org.rouse.device.Firmware;
-import org.rouse.device.Fitness;
 import org.rouse.device.Provisioning;
 import org.rouse.device.Reading;
 import org.rouse.platform.Loop;
@@ -281,7 +281,7 @@ final class PoweredBoard implements Board {
     }
 
     @Override
-    public Fitness fitness() {
+    public BoardCondition fitness() {
         return device.fitness();
     }
 

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.Board;
-import org.rouse.device.Fitness;
-import org.rouse.device.Point;
+import org.rouse.device.BoardCondition;
+import org.rouse.device.DevicePoint;
 import org.rouse.device.Provisioning;
 import org.rouse.device.Reading;
 import org.rouse.record.DeviceLine;
@@ -36,7 +36,7 @@ final class SimulatedDevice implements Station {
     private @Nullable PoweredBoard board;
     private int powerCuts = 1;
     private int jams;
-    private final List<Fitness> troubles = new ArrayList<>(0);
+    private final List<BoardCondition> troubles = new ArrayList<>(0);
 
     /** It has no power until {@link #restorePower}. */
     SimulatedDevice(Agenda agenda, DeviceSetup setup, Bench bench, FrameFormat format, Antenna antenna) {
@@ -58,7 +58,8 @@ final class SimulatedDevice implements Station {
     /** Burns other settings in, with the power off. Its flash stays, and so do the room and the outputs that it still has. */
     void reinstall(DeviceSetup setup) {
         cutPower(false);
-        List<String> names = provisioning.points().stream().map(Point::name).toList();
+        List<String> names =
+                provisioning.points().stream().map(DevicePoint::name).toList();
         @Nullable Reading[] oldRoom = room;
         @Nullable Value[] oldOutputs = outputs;
         if (provisioning.flashDigest() != setup.provisioning().flashDigest()) {
@@ -82,23 +83,23 @@ final class SimulatedDevice implements Station {
     }
 
     private void connect(DeviceSetup setup) {
-        List<Point> points = provisioning.points();
+        List<DevicePoint> points = provisioning.points();
         room = new Reading[points.size()];
         outputs = new Value[points.size()];
         setup.firstSamples().forEach(sample -> room[sample.point()] = sample);
         for (int point = 0; point < points.size(); point++) {
-            if (points.get(point).role() == Point.Role.ACTUATOR) {
+            if (points.get(point).role() == DevicePoint.Role.ACTUATOR) {
                 outputs[point] = points.get(point).initial();
             }
         }
     }
 
     void stimulate(String pointName, Value value, int row) {
-        List<Point> points = provisioning.points();
+        List<DevicePoint> points = provisioning.points();
         for (int point = 0; point < points.size(); point++) {
             if (points.get(point).name().equals(pointName)) {
                 Reading reading = new Reading(point, value, row);
-                boolean lasts = points.get(point).role() == Point.Role.SENSOR;
+                boolean lasts = points.get(point).role() == DevicePoint.Role.SENSOR;
                 if (lasts) {
                     room[point] = reading;
                 }
@@ -124,8 +125,8 @@ final class SimulatedDevice implements Station {
             }
             case JAM -> jams = Math.max(0, jams + (begins ? 1 : -1));
             case OVERRIDE, FAULT, LOW_BATTERY -> {
-                Fitness before = fitness();
-                Fitness trouble = Fitness.valueOf(action.name());
+                BoardCondition before = fitness();
+                BoardCondition trouble = BoardCondition.valueOf(action.name());
                 if (begins) {
                     troubles.add(trouble);
                 } else {
@@ -229,8 +230,8 @@ final class SimulatedDevice implements Station {
         return jams > 0;
     }
 
-    Fitness fitness() {
-        return troubles.isEmpty() ? Fitness.OK : Collections.max(troubles);
+    BoardCondition fitness() {
+        return troubles.isEmpty() ? BoardCondition.OK : Collections.max(troubles);
     }
 
     Provisioning provisioning() {

@@ -9,8 +9,8 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.rouse.device.Board;
+import org.rouse.device.DevicePoint;
 import org.rouse.device.Firmware;
-import org.rouse.device.Point;
 import org.rouse.device.Provisioning;
 import org.rouse.device.Reading;
 import org.rouse.platform.VirtualClock;
@@ -66,10 +66,11 @@ final class ProbedCell implements FirmwareImage {
     }
 
     static DeviceSetup setup(int index, Link link, long periodUs, boolean onDemand) {
-        List<Point> points = List.of(
-                new Point("ppm", Point.Role.SENSOR, Point.Type.NUMBER, null, null, null, 0),
-                new Point("speed", Point.Role.ACTUATOR, Point.Type.NUMBER, null, null, Value.of(0), 0),
-                new Point("badge", Point.Role.EVENT, Point.Type.NUMBER, null, null, null, 0));
+        List<DevicePoint> points = List.of(
+                new DevicePoint("ppm", DevicePoint.Role.SENSOR, DevicePoint.Type.NUMBER, null, null, null, 0),
+                new DevicePoint(
+                        "speed", DevicePoint.Role.ACTUATOR, DevicePoint.Type.NUMBER, null, null, Value.of(0), 0),
+                new DevicePoint("badge", DevicePoint.Role.EVENT, DevicePoint.Type.NUMBER, null, null, null, 0));
         Provisioning provisioning = new Provisioning(
                 "d" + index, id(index), points, periodUs, onDemand, 6, new CellSecret(new byte[16]).keysOf(id(index)));
         return new DeviceSetup(provisioning, link, List.of(new Reading(SENSOR, Value.of(600), 0)));

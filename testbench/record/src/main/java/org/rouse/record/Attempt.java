@@ -22,7 +22,7 @@ public record Attempt(
         Outcome outcome,
         @Nullable String reason,
         @Nullable String bag,
-        List<Op> ops,
+        List<RecordedOp> ops,
         @Nullable Stage follows)
         implements RecordLine {
     public Attempt(
@@ -34,7 +34,7 @@ public record Attempt(
             Outcome outcome,
             @Nullable String reason,
             @Nullable String bag,
-            List<Op> ops) {
+            List<RecordedOp> ops) {
         this(txn, rule, key, begunUs, decidedUs, outcome, reason, bag, ops, null);
     }
 

@@ -90,15 +90,16 @@ final class LineParser {
     }
 
     private Attempt attempt(JsonNode line) {
-        List<Op> ops = new ArrayList<>();
+        List<RecordedOp> ops = new ArrayList<>();
         for (JsonNode op : line.path("ops")) {
-            Op.Verb verb = word(op, "op", Op.Verb.class);
-            Tuple tuple = verb == Op.Verb.NONE ? null : tuple(op.path("tuple"));
+            RecordedOp.Verb verb = word(op, "op", RecordedOp.Verb.class);
+            Tuple tuple = verb == RecordedOp.Verb.NONE ? null : tuple(op.path("tuple"));
             long number = op.path("number").asLong();
-            Op.Claim claim = verb == Op.Verb.HOLD || verb == Op.Verb.RELEASE
-                    ? new Op.Claim(name(op, "priority"), op.path("owner").asText(), time(op, "lasts"))
+            RecordedOp.Claim claim = verb == RecordedOp.Verb.HOLD || verb == RecordedOp.Verb.RELEASE
+                    ? new RecordedOp.Claim(
+                            name(op, "priority"), op.path("owner").asText(), time(op, "lasts"))
                     : null;
-            ops.add(new Op(
+            ops.add(new RecordedOp(
                     verb,
                     name(op, "bag"),
                     tuple,

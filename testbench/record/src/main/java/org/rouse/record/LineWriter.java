@@ -119,7 +119,7 @@ public final class LineWriter implements Closeable {
         json.writeStringField("reason", attempt.reason());
         optional("bag", attempt.bag());
         json.writeArrayFieldStart("ops");
-        for (Op op : attempt.ops()) {
+        for (RecordedOp op : attempt.ops()) {
             json.writeStartObject();
             word("op", op.verb());
             json.writeStringField("bag", op.bag());

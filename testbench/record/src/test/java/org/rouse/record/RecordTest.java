@@ -111,7 +111,7 @@ class RecordTest {
     }
 
     private static Attempt commit(long decidedUs) {
-        List<Op> ops = List.of(new Op(Op.Verb.RD, "d", TUPLE, -3, "(_, > 0)", 4));
+        List<RecordedOp> ops = List.of(new RecordedOp(RecordedOp.Verb.RD, "d", TUPLE, -3, "(_, > 0)", 4));
         return new Attempt("b.1.1", "purge", null, 1_000_000, decidedUs, Outcome.COMMITTED, null, null, ops);
     }
 }

@@ -12,8 +12,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.record.Attempt;
 import org.rouse.record.ClientAnswer;
 import org.rouse.record.DeviceLine;
-import org.rouse.record.Op;
 import org.rouse.record.Outcome;
+import org.rouse.record.RecordedOp;
 import org.rouse.verification.Verifier;
 
 class HoldTest {
@@ -167,17 +167,17 @@ class HoldTest {
     }
 
     private static Attempt madeBy(String owner, Attempt attempt) {
-        List<Op> ops = attempt.ops().stream()
+        List<RecordedOp> ops = attempt.ops().stream()
                 .map(op -> op.claim() == null
                         ? op
-                        : new Op(
+                        : new RecordedOp(
                                 op.verb(),
                                 op.bag(),
                                 op.tuple(),
                                 op.id(),
                                 null,
                                 op.number(),
-                                new Op.Claim("safety", owner, 0),
+                                new RecordedOp.Claim("safety", owner, 0),
                                 0))
                 .toList();
         return new Attempt(

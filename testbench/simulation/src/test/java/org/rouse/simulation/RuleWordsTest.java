@@ -11,7 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.record.Attempt;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 import org.rouse.rules.Rule;
 
 class RuleWordsTest {
@@ -55,7 +55,7 @@ class RuleWordsTest {
 
         assertThat(ward.secondsOf("fire")).containsExactly(1L, 60L);
         assertThat(ward.commits("fire").get(0).ops())
-                .extracting(Op::bag)
+                .extracting(RecordedOp::bag)
                 .containsExactly("b1/ward/smoke-2", "b1/ward/fan-1");
         assertThat(ward.violationsWith(ward.commits("fire").subList(0, 1), ward.record.bags()))
                 .contains("no-match-forgotten");

@@ -9,10 +9,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
-import org.rouse.record.Op;
 import org.rouse.record.Outcome;
 import org.rouse.record.RecordLine;
 import org.rouse.record.RecordMerge;
+import org.rouse.record.RecordedOp;
 import org.rouse.tuples.Entry;
 import org.rouse.verification.checks.Check;
 
@@ -48,7 +48,7 @@ class SharedLocksTest {
     }
 
     private Story share(String device, Entry read, boolean marked, double secondMs) {
-        List<Op> ops = List.of(new Op(Op.Verb.RD, device, read.tuple(), read.id(), null, 1));
+        List<RecordedOp> ops = List.of(new RecordedOp(RecordedOp.Verb.RD, device, read.tuple(), read.id(), null, 1));
         return story.line(new RecordLine.Numbered("a.1.1", device, 1))
                 .line(new RecordLine.Numbered("a.1.2", device, 1, marked))
                 .line(DeviceLine.lock(us(1_000), device, 1))

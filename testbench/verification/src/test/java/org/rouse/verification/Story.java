@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine;
-import org.rouse.record.Op;
 import org.rouse.record.Outcome;
 import org.rouse.record.RecordLine;
 import org.rouse.record.RecordMerge;
+import org.rouse.record.RecordedOp;
 import org.rouse.rules.Priority;
 import org.rouse.scenario.Link;
 import org.rouse.scenario.Request;
@@ -228,7 +228,7 @@ final class Story {
     final class Txn {
         final String id;
         private final double decidedMs;
-        private final List<Op> ops = new ArrayList<>();
+        private final List<RecordedOp> ops = new ArrayList<>();
         private final Map<String, Long> parts = new LinkedHashMap<>();
         private final Map<String, Double> appliedMs = new HashMap<>();
         private double begunMs;
@@ -262,19 +262,19 @@ final class Story {
         }
 
         Txn rd(String bag, Entry entry, String pattern) {
-            return op(Op.Verb.RD, bag, entry, pattern);
+            return op(RecordedOp.Verb.RD, bag, entry, pattern);
         }
 
         Txn get(String bag, Entry entry) {
-            return op(Op.Verb.GET, bag, entry, null);
+            return op(RecordedOp.Verb.GET, bag, entry, null);
         }
 
         Txn put(String bag, Entry entry) {
-            return op(Op.Verb.PUT, bag, entry, null);
+            return op(RecordedOp.Verb.PUT, bag, entry, null);
         }
 
         Txn none(String bag, String pattern) {
-            ops.add(new Op(Op.Verb.NONE, bag, null, 0, pattern, number(bag)));
+            ops.add(new RecordedOp(RecordedOp.Verb.NONE, bag, null, 0, pattern, number(bag)));
             return this;
         }
 
@@ -288,8 +288,8 @@ final class Story {
             return playDevices(List.of());
         }
 
-        private Txn op(Op.Verb verb, String bag, Entry entry, @Nullable String pattern) {
-            ops.add(new Op(verb, bag, entry.tuple(), entry.id(), pattern, number(bag)));
+        private Txn op(RecordedOp.Verb verb, String bag, Entry entry, @Nullable String pattern) {
+            ops.add(new RecordedOp(verb, bag, entry.tuple(), entry.id(), pattern, number(bag)));
             return this;
         }
 
@@ -300,7 +300,7 @@ final class Story {
             return parts.computeIfAbsent(bag, device -> numbers.merge(device, 1L, Long::sum));
         }
 
-        private Txn playDevices(List<Op> applied) {
+        private Txn playDevices(List<RecordedOp> applied) {
             parts.forEach((device, number) -> {
                 long atUs = us(appliedMs.getOrDefault(device, decidedMs + 10));
                 line(new RecordLine.Numbered(id, device, number));
@@ -313,9 +313,9 @@ final class Story {
             return this;
         }
 
-        private DeviceLine change(Op op, long atUs) {
+        private DeviceLine change(RecordedOp op, long atUs) {
             Tuple tuple = requireNonNull(op.tuple());
-            if (op.verb() == Op.Verb.GET) {
+            if (op.verb() == RecordedOp.Verb.GET) {
                 return DeviceLine.take(atUs, op.bag(), op.number(), tuple, op.id());
             }
             return op.bag().equals(SLOT)

@@ -1,8 +1,8 @@
 package org.rouse.device.commit;
 
 import java.util.List;
-import org.rouse.device.Point;
-import org.rouse.device.memory.Bag;
+import org.rouse.device.DevicePoint;
+import org.rouse.device.memory.DeviceBag;
 import org.rouse.device.memory.Lock;
 import org.rouse.device.memory.Memory;
 import org.rouse.device.memory.Room;
@@ -24,7 +24,7 @@ final class Checker {
         if (ops.stream().anyMatch(op -> memory.heldAt(op.point()) > 0 || isTakenByALock(op))) {
             return Answer.RETRY;
         }
-        Bag bag = memory.bag().copy();
+        DeviceBag bag = memory.bag().copy();
         memory.locks().stream().filter(lock -> lock.number() < number).forEach(lock -> overfills(bag, lock.ops()));
         // Above the floor, a lower part may have yet to arrive, or be over without the device knowing.
         boolean mayChange = number > memory.floor();
@@ -51,7 +51,7 @@ final class Checker {
 
     /** Whether every tuple that the lock takes is there. */
     boolean canApply(Lock lock) {
-        Bag bag = memory.bag().copy();
+        DeviceBag bag = memory.bag().copy();
         for (Op op : lock.ops()) {
             if (op.writes() && !bag.meets(op)) {
                 return false;
@@ -61,7 +61,7 @@ final class Checker {
         return true;
     }
 
-    private static boolean overfills(Bag bag, List<Op> ops) {
+    private static boolean overfills(DeviceBag bag, List<Op> ops) {
         boolean overfull = false;
         for (Op op : ops) {
             bag.perform(0, 0, op);
@@ -100,22 +100,23 @@ final class Checker {
         if (op.point() >= memory.points().size()) {
             return false;
         }
-        Point point = memory.points().get(op.point());
+        DevicePoint point = memory.points().get(op.point());
         if (memory.hasNoReadingAt(op.point())) {
             return false;
         } else if (op instanceof Op.Put put) {
-            return (point.role() == Point.Role.ACTUATOR || point.role() == Point.Role.SLOT) && point.takes(put.value());
+            return (point.role() == DevicePoint.Role.ACTUATOR || point.role() == DevicePoint.Role.SLOT)
+                    && point.takes(put.value());
         } else if (op instanceof Op.Hold hold) {
             // Without a base value the output would stay where it is when the hold ends.
-            return point.role() == Point.Role.ACTUATOR
+            return point.role() == DevicePoint.Role.ACTUATOR
                     && !memory.bag().of(op.point()).isEmpty()
                     && point.takes(hold.value());
         } else if (op instanceof Op.Release) {
-            return point.role() == Point.Role.ACTUATOR;
+            return point.role() == DevicePoint.Role.ACTUATOR;
         } else if (op instanceof Op.Get) {
-            return point.role() == Point.Role.SLOT;
+            return point.role() == DevicePoint.Role.SLOT;
         } else if (op instanceof Op.GetEvent || op instanceof Op.RdEvent) {
-            return point.role() == Point.Role.EVENT;
+            return point.role() == DevicePoint.Role.EVENT;
         }
         return true;
     }

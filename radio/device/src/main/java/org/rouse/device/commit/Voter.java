@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.rouse.device.Point;
+import org.rouse.device.DevicePoint;
 import org.rouse.device.Reading;
 import org.rouse.device.memory.Change;
 import org.rouse.device.memory.ChangeLog;
@@ -95,7 +95,7 @@ public final class Voter {
             return;
         }
         List<Op> ops = List.of(
-                memory.points().get(reading.point()).role() == Point.Role.EVENT
+                memory.points().get(reading.point()).role() == DevicePoint.Role.EVENT
                         ? new Op.GetEvent(reading.point(), sample)
                         : new Op.Rd(reading.point(), Condition.equalTo(reading.value())));
         if (judge(number, ops) == Answer.OK) {
@@ -151,7 +151,7 @@ public final class Voter {
 
     /** Withdraws the votes that this reading makes untrue. */
     public void sensed(Reading reading) {
-        Point.Role role = memory.points().get(reading.point()).role();
+        DevicePoint.Role role = memory.points().get(reading.point()).role();
         withdraw(lock -> lock.isBrokenBy(reading.point(), role, reading.value()));
     }
 

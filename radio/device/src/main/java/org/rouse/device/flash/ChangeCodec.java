@@ -2,7 +2,7 @@ package org.rouse.device.flash;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.rouse.device.Fitness;
+import org.rouse.device.BoardCondition;
 import org.rouse.device.memory.Change;
 import org.rouse.device.memory.Stored;
 import org.rouse.tuples.Value;
@@ -61,8 +61,8 @@ final class ChangeCodec {
             Kind.LOW_BATTERY,
             Kind.NO_READING);
 
-    private static final List<Fitness> FITNESSES =
-            List.of(Fitness.OK, Fitness.FAULT, Fitness.OVERRIDE, Fitness.LOW_BATTERY);
+    private static final List<BoardCondition> FITNESSES =
+            List.of(BoardCondition.OK, BoardCondition.FAULT, BoardCondition.OVERRIDE, BoardCondition.LOW_BATTERY);
 
     private ChangeCodec() {}
 

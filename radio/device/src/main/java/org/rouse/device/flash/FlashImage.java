@@ -11,8 +11,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.rouse.device.Provisioning;
 import org.rouse.device.memory.Change;
-import org.rouse.device.memory.Effect;
 import org.rouse.device.memory.Memory;
+import org.rouse.device.memory.OutsideEffect;
 import org.rouse.tuples.Entry;
 import org.rouse.wire.ByteReader;
 import org.rouse.wire.ByteWriter;
@@ -33,7 +33,7 @@ public final class FlashImage {
     long checkpointPosition;
     long endPosition;
     /** What the last record set off, which a power cut may or may not have let happen. */
-    List<Effect> lastEffects = List.of();
+    List<OutsideEffect> lastEffects = List.of();
 
     long lastStamp;
 
@@ -44,7 +44,7 @@ public final class FlashImage {
         endPosition = checkpointPosition;
         readRecords(batches);
         for (int index = firstSinceInstalled(batches, provisioning.flashDigest()); index < batches.size(); index++) {
-            List<Effect> effects = new ArrayList<>();
+            List<OutsideEffect> effects = new ArrayList<>();
             batches.get(index).forEach(change -> memory.apply(change, effects));
             lastEffects = index == 0 ? List.of() : effects;
         }

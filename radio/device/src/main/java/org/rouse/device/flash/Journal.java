@@ -11,11 +11,11 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.Chassis;
-import org.rouse.device.Point;
+import org.rouse.device.DevicePoint;
 import org.rouse.device.memory.Change;
 import org.rouse.device.memory.ChangeLog;
-import org.rouse.device.memory.Effect;
 import org.rouse.device.memory.Memory;
+import org.rouse.device.memory.OutsideEffect;
 import org.rouse.device.memory.Room;
 import org.rouse.device.memory.Stored;
 import org.rouse.tuples.Value;
@@ -42,7 +42,8 @@ public final class Journal implements ChangeLog {
     private static final int WAITING_BYTES = 16;
 
     @SuppressWarnings("ArrayRecordComponent") // Private, and never compared or changed.
-    private record Sealed(long position, byte[] bytes, long stamp, List<Effect> effects, List<Runnable> afterwards) {
+    private record Sealed(
+            long position, byte[] bytes, long stamp, List<OutsideEffect> effects, List<Runnable> afterwards) {
         long end() {
             return position + bytes.length;
         }
@@ -53,13 +54,13 @@ public final class Journal implements ChangeLog {
 
     private final Chassis board;
     private final Memory memory;
-    private final List<Effect> lastEffects;
+    private final List<OutsideEffect> lastEffects;
     private final long lastStamp;
     private final ArrayDeque<Sealed> sealed = new ArrayDeque<>(2);
     private final ArrayDeque<Checkpoint> checkpoints = new ArrayDeque<>(1);
 
     private final ByteWriter open = new ByteWriter();
-    private List<Effect> openEffects = new ArrayList<>();
+    private List<OutsideEffect> openEffects = new ArrayList<>();
     private List<Runnable> openAfterwards = new ArrayList<>();
     private boolean urgent;
 
@@ -220,10 +221,10 @@ public final class Journal implements ChangeLog {
         if (!record.effects.isEmpty()) {
             board.log().batch(record.stamp, false);
         }
-        for (Effect effect : record.effects) {
-            if (effect instanceof Effect.Act act) {
+        for (OutsideEffect effect : record.effects) {
+            if (effect instanceof OutsideEffect.Act act) {
                 board.drive(act.point(), act.tuple().value());
-            } else if (effect instanceof Effect.Restore restore) {
+            } else if (effect instanceof OutsideEffect.Restore restore) {
                 restore.uppermost().forEach(tuple -> align(tuple.point(), tuple.value()));
             }
             effect.log(board.log());
@@ -232,7 +233,7 @@ public final class Journal implements ChangeLog {
     }
 
     private void align(int point, Value value) {
-        if (memory.points().get(point).role() == Point.Role.ACTUATOR
+        if (memory.points().get(point).role() == DevicePoint.Role.ACTUATOR
                 && !board.position(point).equals(Optional.of(value))) {
             board.drive(point, value);
         }

@@ -5,7 +5,7 @@ import static org.rouse.device.Uptime.NEVER;
 import java.util.ArrayList;
 import java.util.List;
 import org.rouse.device.Board;
-import org.rouse.device.Point;
+import org.rouse.device.DevicePoint;
 import org.rouse.device.Uptime;
 import org.rouse.device.memory.Room;
 import org.rouse.device.memory.Stored;
@@ -78,7 +78,7 @@ final class Joiner {
     }
 
     boolean accepts(Downlink.Welcome welcome) {
-        List<Point> points = board.provisioning().points();
+        List<DevicePoint> points = board.provisioning().points();
         int[][] counts = new int[points.size()][Op.HIGHEST_LEVEL + 1];
         for (Downlink.Held tuple : welcome.tuples()) {
             if (tuple.point() >= points.size()) {

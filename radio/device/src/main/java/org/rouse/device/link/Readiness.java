@@ -6,7 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.rouse.device.Board;
-import org.rouse.device.Point;
+import org.rouse.device.DevicePoint;
 import org.rouse.device.memory.Memory;
 import org.rouse.device.memory.Stored;
 import org.rouse.tuples.Condition;
@@ -38,7 +38,7 @@ final class Readiness {
     /** The device has said ok to this part. */
     void prepared(List<Op> ops) {
         Op op = ops.get(0);
-        Point.Role fitting = op instanceof Op.Put ? Point.Role.ACTUATOR : Point.Role.SENSOR;
+        DevicePoint.Role fitting = op instanceof Op.Put ? DevicePoint.Role.ACTUATOR : DevicePoint.Role.SENSOR;
         point = Cover.couldCover(ops) && memory.points().get(op.point()).role() == fitting ? op.point() : NO_POINT;
     }
 
@@ -59,7 +59,7 @@ final class Readiness {
         if (point == NO_POINT) {
             return Optional.empty();
         }
-        Point guessed = memory.points().get(point);
+        DevicePoint guessed = memory.points().get(point);
         Optional<Op> op =
                 switch (guessed.role()) {
                     case ACTUATOR -> standIn(guessed).map(value -> new Op.Put(point, value));
@@ -75,7 +75,7 @@ final class Readiness {
         return op.map(List::of);
     }
 
-    private static Optional<Value> standIn(Point actuator) {
+    private static Optional<Value> standIn(DevicePoint actuator) {
         List<Value> ends = Stream.of(actuator.min(), actuator.max())
                 .filter(Objects::nonNull)
                 .<Value>map(Value::of)

@@ -2,7 +2,7 @@ package org.rouse.device.memory;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.rouse.device.Fitness;
+import org.rouse.device.BoardCondition;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Op;
@@ -89,7 +89,7 @@ public sealed interface Change {
     }
 
     /** In a checkpoint: what the samples that are logged already have left behind. */
-    record Counted(long logged, long loggedAtMs, Fitness fitness) implements Change {}
+    record Counted(long logged, long loggedAtMs, BoardCondition fitness) implements Change {}
 
     /** In a checkpoint: takes the next sample number for a sample that has had its effect on the bag. */
     record Unlogged(Sampled sample) implements Change {}

@@ -1,7 +1,7 @@
 package org.rouse.device.memory;
 
 import java.util.List;
-import org.rouse.device.Point;
+import org.rouse.device.DevicePoint;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Cover;
@@ -31,13 +31,13 @@ public record Lock(long number, List<Op> ops, Basis basis, long sample, boolean 
 
     /** For a wake call, and for any one part that the cover covers. A put among its ops only stands in for that part's. */
     public record Ready(Cover cover) implements Basis {
-        static Ready of(List<Point> points, Op op) {
+        static Ready of(List<DevicePoint> points, Op op) {
             if (op instanceof Op.Rd rd && rd.condition() instanceof Condition.Compare equal) {
                 return new Ready(new Cover.Reading(op.point(), equal.operand()));
             }
-            Point actuator = points.get(op.point());
+            DevicePoint actuator = points.get(op.point());
             return new Ready(
-                    actuator.type() == Point.Type.BOOLEAN
+                    actuator.type() == DevicePoint.Type.BOOLEAN
                             ? new Cover.Switch(op.point())
                             : new Cover.Range(op.point(), actuator.min(), actuator.max()));
         }
@@ -60,7 +60,7 @@ public record Lock(long number, List<Op> ops, Basis basis, long sample, boolean 
     }
 
     /** Whether publishing this reading would make untrue something that the lock vouches for. */
-    public boolean isBrokenBy(int point, Point.Role role, Value value) {
+    public boolean isBrokenBy(int point, DevicePoint.Role role, Value value) {
         for (Op op : ops) {
             if (op.point() != point) {
                 continue;
@@ -69,7 +69,7 @@ public record Lock(long number, List<Op> ops, Basis basis, long sample, boolean 
                 return true;
             }
             if (op instanceof Op.Rd rd
-                    && role == Point.Role.SENSOR
+                    && role == DevicePoint.Role.SENSOR
                     && !rd.condition().accepts(value)) {
                 return true;
             }
@@ -78,7 +78,7 @@ public record Lock(long number, List<Op> ops, Basis basis, long sample, boolean 
     }
 
     /** Whether this reading has to wait for the lock to end. */
-    boolean holdsBack(int point, Point.Role role, Value value) {
+    boolean holdsBack(int point, DevicePoint.Role role, Value value) {
         return isBrokenBy(point, role, value)
                 || ops.stream().anyMatch(op -> op instanceof Op.Rd rd && rd.pins() && rd.point() == point);
     }

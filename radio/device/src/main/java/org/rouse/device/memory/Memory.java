@@ -7,8 +7,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import org.rouse.device.Fitness;
-import org.rouse.device.Point;
+import org.rouse.device.BoardCondition;
+import org.rouse.device.DevicePoint;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Op;
@@ -29,7 +29,7 @@ import org.rouse.wire.Uplink;
  * A number never moves left, so a late or repeated frame finds nothing to change.
  */
 public final class Memory {
-    private final List<Point> points;
+    private final List<DevicePoint> points;
     private final NavigableMap<Long, Lock> locks = new TreeMap<>();
     private final TreeSet<Long> finished = new TreeSet<>();
     private final LinkMemory link = new LinkMemory();
@@ -44,17 +44,17 @@ public final class Memory {
     private int checkpointedBytes;
     private int retainedBytes;
 
-    private Fitness fitness = Fitness.OK;
+    private BoardCondition fitness = BoardCondition.OK;
     private long spentMs;
     private Change.@Nullable Installed installed;
 
-    public Memory(List<Point> points) {
+    public Memory(List<DevicePoint> points) {
         this.points = points;
         this.plant = new Plant(points, List.of());
     }
 
     /** Adds to {@code effects} what is to happen once the change is in flash. */
-    public void apply(Change change, List<Effect> effects) {
+    public void apply(Change change, List<OutsideEffect> effects) {
         boolean retains = retainedBytes < checkpointedBytes;
         int beforeBytes = retains ? liveBytes() : 0;
         alter(change, effects);
@@ -63,7 +63,7 @@ public final class Memory {
         }
     }
 
-    private void alter(Change change, List<Effect> effects) {
+    private void alter(Change change, List<OutsideEffect> effects) {
         if (change instanceof Change.Joined joined) {
             join(joined, effects);
         } else if (change instanceof Change.Sampled sampled) {
@@ -71,13 +71,13 @@ public final class Memory {
         } else if (change instanceof Change.Locked locked) {
             long number = locked.number();
             locks.put(number, new Lock(number, locked.ops(), new Lock.Asked(locked.ask()), locked.sample(), false));
-            effects.add(new Effect.Locked(number));
+            effects.add(new OutsideEffect.Locked(number));
         } else if (change instanceof Change.Offered offer) {
             locks.computeIfPresent(offer.number(), (n, lock) -> lock.on(new Lock.Offered()));
         } else if (change instanceof Change.Readied readied) {
             Lock.Ready ready = Lock.Ready.of(points, readied.ops().get(0));
             locks.put(readied.number(), new Lock(readied.number(), readied.ops(), ready, readied.sample(), false));
-            effects.add(new Effect.Readied(readied.number()));
+            effects.add(new OutsideEffect.Readied(readied.number()));
         } else if (change instanceof Change.Narrowed narrowed) {
             narrow(narrowed.ops(), effects);
         } else if (change instanceof Change.Retracted retracted) {
@@ -102,7 +102,7 @@ public final class Memory {
         } else if (change instanceof Change.Expired expired) {
             plant.bag
                     .perform(0, 0, new Op.GetEvent(expired.point(), expired.sample()))
-                    .ifPresent(event -> effects.add(new Effect.Expire(expired.point(), event)));
+                    .ifPresent(event -> effects.add(new OutsideEffect.Expire(expired.point(), event)));
         } else {
             set(change);
         }
@@ -154,7 +154,7 @@ public final class Memory {
         return checked;
     }
 
-    public List<Point> points() {
+    public List<DevicePoint> points() {
         return points;
     }
 
@@ -206,7 +206,7 @@ public final class Memory {
         return locks.values();
     }
 
-    public Bag bag() {
+    public DeviceBag bag() {
         return plant.bag;
     }
 
@@ -269,7 +269,7 @@ public final class Memory {
     }
 
     /** The newest word on it in the samples. */
-    public Fitness fitness() {
+    public BoardCondition fitness() {
         return fitness;
     }
 
@@ -325,8 +325,8 @@ public final class Memory {
         }
     }
 
-    private void join(Change.Joined joined, List<Effect> effects) {
-        locks.keySet().forEach(number -> effects.add(new Effect.Unlocked(number)));
+    private void join(Change.Joined joined, List<OutsideEffect> effects) {
+        locks.keySet().forEach(number -> effects.add(new OutsideEffect.Unlocked(number)));
         locks.clear();
         finished.clear();
         held.clear();
@@ -336,16 +336,16 @@ public final class Memory {
         address = joined.address();
         incarnation = joined.incarnation();
         floor = joined.floor();
-        fitness = Fitness.OK;
+        fitness = BoardCondition.OK;
         link.joined();
         if (!isBlank()) {
-            effects.add(new Effect.Restore(floor, joined.tuples()));
+            effects.add(new OutsideEffect.Restore(floor, joined.tuples()));
         }
     }
 
-    private void sample(Change.Sampled sampled, List<Effect> effects) {
+    private void sample(Change.Sampled sampled, List<OutsideEffect> effects) {
         backlog.add(sampled);
-        for (Fitness told : Fitness.values()) {
+        for (BoardCondition told : BoardCondition.values()) {
             fitness = told.sample() == sampled.kind() ? told : fitness;
         }
         Value value = sampled.value();
@@ -354,7 +354,7 @@ public final class Memory {
             publishUnblocked(effects);
         } else if (value != null) {
             unreadable.remove(sampled.point());
-            long atMs = points.get(sampled.point()).role() == Point.Role.EVENT ? sampled.atMs() : 0;
+            long atMs = points.get(sampled.point()).role() == DevicePoint.Role.EVENT ? sampled.atMs() : 0;
             Stored tuple = new Stored(DeviceTupleIds.sampled(incarnation, backlog.newest()), value, atMs);
             held.add(new Change.Kept(sampled.point(), tuple, true));
             publishUnblocked(effects);
@@ -362,7 +362,7 @@ public final class Memory {
     }
 
     /** A part that pins begins to do so only now, so the readings that the ready lock has held back come first. */
-    private void narrow(List<Op> part, List<Effect> effects) {
+    private void narrow(List<Op> part, List<OutsideEffect> effects) {
         for (Lock lock : List.copyOf(locks.values())) {
             if (lock.basis() instanceof Lock.Ready) {
                 List<Op> unpinned = part.stream()
@@ -375,7 +375,7 @@ public final class Memory {
         }
     }
 
-    private void perform(long number, List<Effect> effects) {
+    private void perform(long number, List<OutsideEffect> effects) {
         Lock lock = locks.get(number);
         if (lock == null) {
             throw new IllegalStateException("part " + number + " is applied without its lock");
@@ -383,35 +383,35 @@ public final class Memory {
         plant.perform(lock, effects);
     }
 
-    private void finish(long number, List<Effect> effects) {
+    private void finish(long number, List<OutsideEffect> effects) {
         finished.add(number);
         unlock(number, effects);
     }
 
-    private void unlock(long number, List<Effect> effects) {
+    private void unlock(long number, List<OutsideEffect> effects) {
         if (locks.remove(number) != null) {
-            effects.add(new Effect.Unlocked(number));
+            effects.add(new OutsideEffect.Unlocked(number));
             publishUnblocked(effects);
         }
     }
 
-    private void publishUnblocked(List<Effect> effects) {
+    private void publishUnblocked(List<OutsideEffect> effects) {
         boolean[] blocked = new boolean[points.size()];
         for (var samples = held.iterator(); samples.hasNext(); ) {
             Change.Kept sample = samples.next();
             int point = sample.point();
-            Point.Role role = points.get(point).role();
+            DevicePoint.Role role = points.get(point).role();
             blocked[point] |= locks().stream()
                     .anyMatch(lock -> lock.holdsBack(point, role, sample.tuple().value()));
             if (!blocked[point]) {
                 samples.remove();
                 plant.bag.add(point, sample.tuple());
-                effects.add(new Effect.Publish(point, sample.tuple()));
+                effects.add(new OutsideEffect.Publish(point, sample.tuple()));
             }
         }
         for (int point : unreadable) {
             if (locks().stream().noneMatch(lock -> lock.reads(point))) {
-                plant.bag.of(point).forEach(reading -> effects.add(new Effect.Expire(point, reading)));
+                plant.bag.of(point).forEach(reading -> effects.add(new OutsideEffect.Expire(point, reading)));
                 plant.bag.of(point).clear();
             }
         }

@@ -4,21 +4,21 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.rouse.device.Point;
+import org.rouse.device.DevicePoint;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Op;
 
 /** A device's bag together with its holds: what a committed part does to them, and which outputs move for it. */
 final class Plant {
-    final Bag bag;
+    final DeviceBag bag;
     final Holds holds = new Holds();
-    private final List<Point> points;
+    private final List<DevicePoint> points;
 
     /** From a snapshot. */
-    Plant(List<Point> points, List<Downlink.Held> tuples) {
+    Plant(List<DevicePoint> points, List<Downlink.Held> tuples) {
         this.points = points;
-        this.bag = new Bag(points);
+        this.bag = new DeviceBag(points);
         for (Downlink.Held tuple : tuples) {
             if (tuple.level() == 0) {
                 bag.add(tuple.point(), new Stored(tuple.id(), tuple.value(), 0));
@@ -37,7 +37,7 @@ final class Plant {
         return hold != null || bag.of(point).isEmpty() ? hold : bag.of(point).get(0);
     }
 
-    void perform(Lock lock, List<Effect> effects) {
+    void perform(Lock lock, List<OutsideEffect> effects) {
         long number = lock.number();
         for (int index = 0; index < lock.ops().size(); index++) {
             Op op = lock.ops().get(index);
@@ -46,11 +46,11 @@ final class Plant {
             if (op instanceof Op.Hold hold) {
                 holds.remove(op.point(), hold.level(), hold.owner());
                 holds.add(new Change.Holding(id, hold));
-                effects.add(new Effect.Hold(number, op.point(), new Stored(id, hold.value(), 0)));
+                effects.add(new OutsideEffect.Hold(number, op.point(), new Stored(id, hold.value(), 0)));
                 follow(number, op.point(), before, effects);
             } else if (op instanceof Op.Release release) {
                 holds.release(op.point(), release.level(), release.owner());
-                effects.add(new Effect.Release(number, op.point(), id));
+                effects.add(new OutsideEffect.Release(number, op.point(), id));
                 follow(number, op.point(), before, effects);
             } else {
                 bag.perform(number, index, op).ifPresent(tuple -> effects.add(effectOf(number, op, tuple)));
@@ -58,30 +58,30 @@ final class Plant {
         }
     }
 
-    void lapse(Change.Lapsed lapsed, List<Effect> effects) {
+    void lapse(Change.Lapsed lapsed, List<OutsideEffect> effects) {
         Stored before = output(lapsed.point());
         Change.Holding hold = requireNonNull(holds.remove(lapsed.point(), lapsed.level(), lapsed.owner()));
-        effects.add(new Effect.Lapse(lapsed.point(), hold.tuple()));
+        effects.add(new OutsideEffect.Lapse(lapsed.point(), hold.tuple()));
         follow(0, lapsed.point(), before, effects);
     }
 
     /** Moves the output if something else drives it now. */
-    private void follow(long number, int point, @Nullable Stored before, List<Effect> effects) {
+    private void follow(long number, int point, @Nullable Stored before, List<OutsideEffect> effects) {
         Stored now = output(point);
         if (now != null && !now.equals(before)) {
-            effects.add(new Effect.Act(number, point, now));
+            effects.add(new OutsideEffect.Act(number, point, now));
         }
     }
 
-    private Effect effectOf(long number, Op op, Stored tuple) {
+    private OutsideEffect effectOf(long number, Op op, Stored tuple) {
         if (!(op instanceof Op.Put)) {
-            return new Effect.Take(number, op.point(), tuple);
+            return new OutsideEffect.Take(number, op.point(), tuple);
         }
         if (holds.highest(op.point()) != null) {
-            return new Effect.Base(number, op.point(), tuple);
+            return new OutsideEffect.Base(number, op.point(), tuple);
         }
-        return points.get(op.point()).role() == Point.Role.ACTUATOR
-                ? new Effect.Act(number, op.point(), tuple)
-                : new Effect.Add(number, op.point(), tuple);
+        return points.get(op.point()).role() == DevicePoint.Role.ACTUATOR
+                ? new OutsideEffect.Act(number, op.point(), tuple)
+                : new OutsideEffect.Add(number, op.point(), tuple);
     }
 }

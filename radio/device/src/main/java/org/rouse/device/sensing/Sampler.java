@@ -8,9 +8,9 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.rouse.device.BoardCondition;
 import org.rouse.device.Chassis;
-import org.rouse.device.Fitness;
-import org.rouse.device.Point;
+import org.rouse.device.DevicePoint;
 import org.rouse.device.Reading;
 import org.rouse.device.Uptime;
 import org.rouse.device.commit.Voter;
@@ -79,7 +79,7 @@ public final class Sampler {
         }
         fitnessChanged();
         for (int point = 0; point < memory.points().size(); point++) {
-            if (roleOf(point) == Point.Role.SENSOR) {
+            if (roleOf(point) == DevicePoint.Role.SENSOR) {
                 board.sense(point).ifPresent(this::sampled);
             }
         }
@@ -87,9 +87,9 @@ public final class Sampler {
 
     public void sampled(Reading sensed) {
         Reading reading = rounded(sensed);
-        if (roleOf(reading.point()) == Point.Role.EVENT) {
+        if (roleOf(reading.point()) == DevicePoint.Role.EVENT) {
             occurred(reading);
-        } else if (roleOf(reading.point()) == Point.Role.SENSOR && !memory.isBlank()) {
+        } else if (roleOf(reading.point()) == DevicePoint.Role.SENSOR && !memory.isBlank()) {
             measured(reading);
         }
     }
@@ -185,7 +185,8 @@ public final class Sampler {
     }
 
     private List<Stored> expiring(int point) {
-        if (roleOf(point) != Point.Role.EVENT || memory.points().get(point).expiresMs() == 0) {
+        if (roleOf(point) != DevicePoint.Role.EVENT
+                || memory.points().get(point).expiresMs() == 0) {
             return List.of();
         }
         return memory.bag().of(point).stream()
@@ -201,8 +202,8 @@ public final class Sampler {
             return;
         }
         // A shard may take BOOT to mean fit, so a fault that outlasts a power cut is told again.
-        Fitness fitness = board.fitness();
-        boolean tellsFitness = fitness != memory.fitness() || (owesBoot && fitness != Fitness.OK);
+        BoardCondition fitness = board.fitness();
+        boolean tellsFitness = fitness != memory.fitness() || (owesBoot && fitness != BoardCondition.OK);
         owesBoot = false;
         if (tellsFitness) {
             number(fitness.sample(), 0, null, nowUs);
@@ -271,7 +272,7 @@ public final class Sampler {
         return 8 * Uptime.MINUTE + Math.floorMod((salt * 0x9e3779b97f4a7c15L) >>> 20, 2 * Uptime.MINUTE);
     }
 
-    private Point.Role roleOf(int point) {
+    private DevicePoint.Role roleOf(int point) {
         return memory.points().get(point).role();
     }
 }

@@ -12,9 +12,9 @@ import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.record.Attempt;
-import org.rouse.record.Op;
 import org.rouse.record.Outcome;
 import org.rouse.record.RecordLine;
+import org.rouse.record.RecordedOp;
 import org.rouse.record.Recorder;
 
 /** Writes a coordinator's part of the record. */
@@ -99,19 +99,19 @@ public final class RecordingListener implements NodeListener {
         return reason == Reason.NO_REASON ? null : reason.name().toLowerCase(Locale.ROOT);
     }
 
-    private static Op op(org.rouse.messages.proto.Op op) {
-        Op.Verb verb = Op.Verb.valueOf(op.getVerb().name());
-        return new Op(
+    private static RecordedOp op(org.rouse.messages.proto.Op op) {
+        RecordedOp.Verb verb = RecordedOp.Verb.valueOf(op.getVerb().name());
+        return new RecordedOp(
                 verb,
                 op.getBag(),
                 op.hasEntry() ? Protos.tuple(op.getEntry().getTuple()) : null,
                 op.getEntry().getId(),
-                verb == Op.Verb.RD || verb == Op.Verb.NONE
+                verb == RecordedOp.Verb.RD || verb == RecordedOp.Verb.NONE
                         ? Protos.pattern(op.getPatternList()).toString()
                         : null,
                 op.getNumber(),
-                verb == Op.Verb.HOLD || verb == Op.Verb.RELEASE
-                        ? new Op.Claim(
+                verb == RecordedOp.Verb.HOLD || verb == RecordedOp.Verb.RELEASE
+                        ? new RecordedOp.Claim(
                                 op.getPriority().name().toLowerCase(Locale.ROOT), op.getOwner(), op.getLastsMs() * 1000)
                         : null,
                 op.getStage());

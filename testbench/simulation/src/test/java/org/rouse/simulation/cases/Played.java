@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.Energy;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 import org.rouse.record.RunRecord;
 import org.rouse.scenario.Scenario;
 import org.rouse.tuples.Tuple;
@@ -42,7 +42,7 @@ record Played(Scenario scenario, RunRecord record) {
     /** What a client's transaction read and took, in the order of its lines. Nothing, if it aborted. */
     List<Long> seenBy(String key) {
         return values(result(key).ops().stream()
-                .filter(op -> op.verb() == Op.Verb.RD || op.verb() == Op.Verb.GET)
+                .filter(op -> op.verb() == RecordedOp.Verb.RD || op.verb() == RecordedOp.Verb.GET)
                 .map(op -> requireNonNull(op.tuple())));
     }
 

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.rouse.record.Attempt;
-import org.rouse.record.Op;
 import org.rouse.record.RecordLine;
+import org.rouse.record.RecordedOp;
 import org.rouse.rules.AlarmText;
 import org.rouse.rules.Names;
 import org.rouse.tuples.Tuple;
@@ -28,7 +28,7 @@ final class AlarmsKept {
         Map<Alarm, List<Commit>> raised = new LinkedHashMap<>();
         for (Commit commit : history.commits()) {
             Attempt attempt = commit.attempt();
-            for (Op op : commit.ops()) {
+            for (RecordedOp op : commit.ops()) {
                 if (op.bag().equals(Names.ALARMS) && op.tuple() != null) {
                     String subject = attempt.rule() != null ? attempt.rule() : requireNonNull(attempt.key());
                     raised.computeIfAbsent(

@@ -12,14 +12,14 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
 import org.rouse.record.Energy;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 import org.rouse.site.Point;
 import org.rouse.site.SiteDevice;
 import org.rouse.verification.history.Commit;
+import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.LockSpan;
-import org.rouse.verification.history.Part;
 import org.rouse.verification.history.Times;
 
 /**
@@ -58,7 +58,7 @@ final class BatteryBound {
                 .sorted()
                 .toList();
         commandsUs = device.parts().stream()
-                .map(Part::commit)
+                .map(CommittedPart::commit)
                 .filter(commit -> !isOnReadings(history, commit))
                 .map(Commit::decidedUs)
                 .sorted()
@@ -128,9 +128,9 @@ final class BatteryBound {
 
     private static boolean isOnReadings(History history, Commit commit) {
         boolean readsASensor = false;
-        for (Op op : commit.ops()) {
+        for (RecordedOp op : commit.ops()) {
             DeviceHistory device = history.device(op.bag());
-            if (op.verb() == Op.Verb.GET) {
+            if (op.verb() == RecordedOp.Verb.GET) {
                 return false;
             }
             readsASensor |= device != null && device.role(op.tuple()) == Point.Role.SENSOR;

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
@@ -31,20 +31,20 @@ import org.rouse.verification.history.Times;
  * @param flaw why the ops are not what the lines say, or null
  */
 record Binding(
-        Map<Integer, Op> ops,
+        Map<Integer, RecordedOp> ops,
         Map<String, Value> values,
         @Nullable String flaw) {
 
     static Binding of(List<Line> lines, Commit commit) {
-        Map<String, Deque<Op>> unused = new LinkedHashMap<>();
+        Map<String, Deque<RecordedOp>> unused = new LinkedHashMap<>();
         commit.attempt().ops().forEach(op -> unused.computeIfAbsent(op.bag(), bag -> new ArrayDeque<>(2))
                 .add(op));
-        Map<Integer, Op> ops = new HashMap<>();
+        Map<Integer, RecordedOp> ops = new HashMap<>();
         Map<String, Value> values = new HashMap<>();
         for (int index = 0; index < lines.size(); index++) {
             Line line = lines.get(index);
-            Deque<Op> ofBag = unused.get(line.bag());
-            Op op = ofBag == null ? null : ofBag.poll();
+            Deque<RecordedOp> ofBag = unused.get(line.bag());
+            RecordedOp op = ofBag == null ? null : ofBag.poll();
             if (op != null) {
                 ops.put(index, op);
             }
@@ -103,7 +103,7 @@ record Binding(
         return some;
     }
 
-    private static boolean follows(Line line, @Nullable Op op, Map<String, Value> values) {
+    private static boolean follows(Line line, @Nullable RecordedOp op, Map<String, Value> values) {
         if (line instanceof Line.Seek seek) {
             return op == null ? seek.bag().equals(Names.CLOCK) : found(seek, op, values);
         }
@@ -126,7 +126,7 @@ record Binding(
         }
     }
 
-    private static boolean isWrittenAs(Line.Put line, Op op) {
+    private static boolean isWrittenAs(Line.Put line, RecordedOp op) {
         return op.verb().name().equals(line.write().name())
                 && op.stage() == line.stage()
                 && (op.claim() == null
@@ -135,10 +135,10 @@ record Binding(
                 && (op.claim() == null ? 0 : op.claim().lastsUs()) == Times.micros(line.lasts());
     }
 
-    private static boolean found(Line.Seek line, Op op, Map<String, Value> values) {
+    private static boolean found(Line.Seek line, RecordedOp op, Map<String, Value> values) {
         Tuple tuple = op.tuple();
         if (line.verb() == Line.Verb.DROP) {
-            return op.verb() == Op.Verb.NONE || found(line.as(Line.Verb.GET), op, new HashMap<>(values));
+            return op.verb() == RecordedOp.Verb.NONE || found(line.as(Line.Verb.GET), op, new HashMap<>(values));
         }
         if (!op.verb().name().equals(line.verb().name())) {
             return false;

@@ -12,7 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.rouse.record.Attempt;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
@@ -64,7 +64,7 @@ final class BlockedBags {
     }
 
     private void follow(Attempt attempt) {
-        for (Op op : attempt.ops()) {
+        for (RecordedOp op : attempt.ops()) {
             if (op.stage() > 0) {
                 promisedUntilUs.put(op.bag(), attempt.decidedUs() + TimeBounds.LOCK_US);
             }

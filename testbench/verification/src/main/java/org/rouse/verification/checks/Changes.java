@@ -14,9 +14,9 @@ import org.rouse.site.Point;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 import org.rouse.verification.history.Commit;
+import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
-import org.rouse.verification.history.Part;
 import org.rouse.verification.history.Times;
 
 /** The checks that set devices' {@code act}, {@code add} and {@code take} lines against the decisions. */
@@ -25,7 +25,7 @@ final class Changes {
 
     static void allOrNothing(History history, Findings findings) {
         for (Commit commit : history.commits()) {
-            for (Part part : commit.parts()) {
+            for (CommittedPart part : commit.parts()) {
                 if (!part.applied() && !mayStillBePending(history, part)) {
                     List<RecordLine> proof = new ArrayList<>(List.of(commit.attempt()));
                     commit.parts().forEach(other -> proof.addAll(other.changes()));
@@ -40,7 +40,7 @@ final class Changes {
 
     static void exactlyOnce(History history, Findings findings) {
         for (DeviceHistory device : history.devices()) {
-            for (Part part : device.parts()) {
+            for (CommittedPart part : device.parts()) {
                 Attempt attempt = part.commit().attempt();
                 if (!part.surplus().isEmpty()) {
                     findings.add(
@@ -89,7 +89,7 @@ final class Changes {
 
     static void nothingBeforeCommit(History history, Findings findings) {
         for (DeviceHistory device : history.devices()) {
-            for (Part part : device.parts()) {
+            for (CommittedPart part : device.parts()) {
                 Attempt attempt = part.commit().attempt();
                 for (DeviceLine change : part.changes()) {
                     if (change.atUs() + history.slackUs() < attempt.decidedUs()) {
@@ -118,7 +118,7 @@ final class Changes {
     }
 
     /** A run without faults that ended before its limit did so because everything had settled. */
-    private static boolean mayStillBePending(History history, Part part) {
+    private static boolean mayStillBePending(History history, CommittedPart part) {
         long limitUs = Times.micros(history.scenario().settings().duration().plus(Settings.SETTLING));
         boolean settled = !history.hadFaults()
                 && history.endUs() < limitUs - Times.SECOND_US

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine;
-import org.rouse.record.Op;
 import org.rouse.record.RecordLine;
+import org.rouse.record.RecordedOp;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
@@ -64,7 +64,7 @@ final class EndedMatches {
                 .forEach(line -> loggedUs.put(new Id(line.device(), line.id()), line.atUs()));
         history.commits().stream()
                 .flatMap(commit -> commit.ops().stream())
-                .filter(op -> op.verb() == Op.Verb.GET)
+                .filter(op -> op.verb() == RecordedOp.Verb.GET)
                 .forEach(op -> taken.add(new Id(op.bag(), op.id())));
         leadersFailed =
                 history.record().faults().stream().anyMatch(fault -> fault.target() == FaultLine.Target.COORDINATOR);

@@ -12,16 +12,16 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
-import org.rouse.record.Op;
 import org.rouse.record.RecordLine;
+import org.rouse.record.RecordedOp;
 import org.rouse.site.Point;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 import org.rouse.verification.history.BagHistory;
+import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Life;
-import org.rouse.verification.history.Part;
 import org.rouse.verification.history.Times;
 
 /** What bags hold at the end, and what snapshots give to wiped devices, is what the commits and the room left there. */
@@ -76,7 +76,7 @@ final class FinalBags {
                 break;
             }
             if (use.op().writes()) {
-                count(difference, requireNonNull(use.op().tuple()), use.op().verb() == Op.Verb.PUT ? 1 : -1);
+                count(difference, requireNonNull(use.op().tuple()), use.op().verb() == RecordedOp.Verb.PUT ? 1 : -1);
             }
         }
         if (!difference.isEmpty()) {
@@ -89,7 +89,7 @@ final class FinalBags {
                 line.tuples().stream().filter(tuple -> !device.senses(tuple)).toList();
         List<Tuple> expected = tuples(bag, life -> life.remover() == null);
         // A part that is still on its way is judged by the time bounds.
-        if (device.parts().stream().allMatch(Part::applied)) {
+        if (device.parts().stream().allMatch(CommittedPart::applied)) {
             compare(bag.name(), held, expected, line, lastCommit(bag));
         }
     }

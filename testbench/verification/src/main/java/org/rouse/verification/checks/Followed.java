@@ -7,7 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 import org.rouse.rules.Line;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Alternatives;
@@ -35,7 +35,7 @@ final class Followed {
         List<Line> read = group.stream()
                 .filter(line -> commit.ops().stream()
                         .anyMatch(op -> line instanceof Line.Seek seek
-                                && op.verb() == Op.Verb.RD
+                                && op.verb() == RecordedOp.Verb.RD
                                 && Alternatives.finds(seek, op.bag(), requireNonNull(op.tuple()), Map.of())))
                 .toList();
         return read.isEmpty() ? group.subList(0, 1) : read;

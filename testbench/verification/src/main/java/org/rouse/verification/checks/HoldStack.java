@@ -8,7 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.BadRecordException;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 import org.rouse.rules.Names;
 import org.rouse.rules.Priority;
 
@@ -22,7 +22,7 @@ final class HoldStack {
      * @param decidedUs when it was committed
      * @param appliedUs when the device took it, from its part or from a snapshot
      */
-    record Hold(Op op, long decidedUs, long appliedUs) {
+    record Hold(RecordedOp op, long decidedUs, long appliedUs) {
         long lastsUs() {
             return requireNonNull(op.claim()).lastsUs();
         }
@@ -40,7 +40,7 @@ final class HoldStack {
         }
     }
 
-    static Priority priority(Op op) {
+    static Priority priority(RecordedOp op) {
         String word = requireNonNull(op.claim()).priority();
         return Arrays.stream(Priority.values())
                 .filter(priority -> priority.name().equalsIgnoreCase(word))
@@ -54,15 +54,15 @@ final class HoldStack {
     }
 
     /** Takes a hold or a release, and gives the holds that it ends: its owner's, and for a release one that has no owner. */
-    List<Hold> claim(Op op, long decidedUs, long appliedUs) {
+    List<Hold> claim(RecordedOp op, long decidedUs, long appliedUs) {
         String owner = requireNonNull(op.claim()).owner();
         List<Hold> ended = holds.stream()
                 .filter(hold -> priority(hold.op) == priority(op)
-                        && ((hold.owner().isEmpty() && op.verb() == Op.Verb.RELEASE)
+                        && ((hold.owner().isEmpty() && op.verb() == RecordedOp.Verb.RELEASE)
                                 || hold.owner().equals(owner)))
                 .toList();
         holds.removeAll(ended);
-        if (op.verb() == Op.Verb.HOLD) {
+        if (op.verb() == RecordedOp.Verb.HOLD) {
             holds.add(new Hold(op, decidedUs, appliedUs));
         }
         return ended;

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.DeviceLine;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 import org.rouse.rules.Line;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Alternatives;
@@ -15,10 +15,10 @@ import org.rouse.tuples.Condition;
 import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Value;
 import org.rouse.verification.history.Commit;
+import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.LockSpan;
-import org.rouse.verification.history.Part;
 import org.rouse.verification.history.Times;
 
 /** A rule takes events in the order they came, and {@code when for} and {@code at most every} wait their time. */
@@ -45,7 +45,7 @@ final class MatchTiming {
         Commit previous = null;
         DeviceLine previousEvent = null;
         for (Commit commit : history.firings(rule)) {
-            Op op = Binding.of(rule.when(), commit).ops().get(0);
+            RecordedOp op = Binding.of(rule.when(), commit).ops().get(0);
             DeviceLine event = device == null || op == null ? null : device.published(op.id());
             if (event != null
                     && previous != null
@@ -87,10 +87,10 @@ final class MatchTiming {
         Binding binding = Binding.of(Followed.by(commit, rule).lines(), commit);
         List<List<Line>> groups = Alternatives.groups(rule.when());
         for (int index = 0; index < groups.size(); index++) {
-            Op op = binding.ops().get(index);
+            RecordedOp op = binding.ops().get(index);
             // Alternatives can take turns to keep a match going.
             if (op != null
-                    && op.verb() != Op.Verb.NONE
+                    && op.verb() != RecordedOp.Verb.NONE
                     && groups.get(index).size() == 1
                     && groups.get(index).get(0) instanceof Line.Seek line) {
                 observed(history, rule, commit, op, latestStartUs, findings);
@@ -106,7 +106,7 @@ final class MatchTiming {
 
     /** Time in which a sensor had no power does not count, unless the match had fired before and only its values are new. */
     private static void observed(
-            History history, Rule rule, Commit commit, Op op, long latestStartUs, Findings findings) {
+            History history, Rule rule, Commit commit, RecordedOp op, long latestStartUs, Findings findings) {
         DeviceHistory device = history.device(op.bag());
         if (device == null
                 || !device.interrupted()
@@ -114,7 +114,7 @@ final class MatchTiming {
                 || !Binding.signature(rule).isEmpty()) {
             return;
         }
-        Part part = history.part(commit.attempt().txn(), device.name());
+        CommittedPart part = history.part(commit.attempt().txn(), device.name());
         LockSpan lock = part == null ? null : part.lock();
         // The shard cannot know of a boot that came after the vote.
         long votedUs = lock == null ? Long.MIN_VALUE : lock.taken().atUs();
@@ -129,7 +129,7 @@ final class MatchTiming {
     }
 
     /** The first of the unbroken run of fitting readings up to the one that the op read, if that can be told. */
-    private static @Nullable DeviceLine startOfFit(History history, Op op, Line.Seek line) {
+    private static @Nullable DeviceLine startOfFit(History history, RecordedOp op, Line.Seek line) {
         DeviceHistory device = history.device(op.bag());
         DeviceLine read = device == null ? null : device.published(op.id());
         // A power cut blurs the ages of samples, and with an open first field another point may have fitted meanwhile.

@@ -54,7 +54,7 @@ final class NoMatchForgotten {
                 .filter(NoMatchForgotten::mayKeepAgelessEvents)
                 .forEach(device -> unpredictable.add(device.name()));
         history.scenario().site().buildings().forEach(building -> unpredictable.add(Names.health(building)));
-        if (history.hadFaults() || ClockBag.isSetBackOrForward(history.scenario(), history.endUs())) {
+        if (history.hadFaults() || ExpectedClock.isSetBackOrForward(history.scenario(), history.endUs())) {
             unpredictable.add(Names.CLOCK);
         }
         for (Rule rule : history.scenario().site().rules()) {

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.rouse.record.DeviceLine;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
@@ -18,10 +18,10 @@ import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 import org.rouse.verification.history.BagHistory;
 import org.rouse.verification.history.Commit;
+import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Life;
-import org.rouse.verification.history.Part;
 import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
 
@@ -123,7 +123,7 @@ final class OnceAMatch {
 
     private boolean mayHaveEnded(int index, Line.Seek line, Map<String, Value> pinned, boolean joins) {
         BagHistory bag = history.bag(line.bag());
-        Op op = before.ops().get(index);
+        RecordedOp op = before.ops().get(index);
         if (bag == null || op == null) {
             return Names.isHealth(line.bag()) || clockMayHaveTicked(line);
         }
@@ -137,7 +137,7 @@ final class OnceAMatch {
             return true;
         }
         if (role == Point.Role.EVENT) {
-            Op again = after.ops().get(index);
+            RecordedOp again = after.ops().get(index);
             return again == null || again.id() != op.id() || !again.bag().equals(op.bag());
         }
         return (device != null && role == Point.Role.SENSOR)
@@ -145,7 +145,7 @@ final class OnceAMatch {
                 : tupleLeft(bag, op, pattern, pinned.isEmpty());
     }
 
-    private boolean readingLeft(DeviceHistory device, Op op, Pattern pattern) {
+    private boolean readingLeft(DeviceHistory device, RecordedOp op, Pattern pattern) {
         DeviceLine read = device.published(op.id());
         if (read == null) {
             return true;
@@ -159,7 +159,7 @@ final class OnceAMatch {
      * Follows the tuple through commits that swap it for one that still fits. Where its values matter, a swap can hand
      * the match to another tuple that is now the oldest, so any swap counts.
      */
-    private boolean tupleLeft(BagHistory bag, Op op, Pattern pattern, boolean anyWillDo) {
+    private boolean tupleLeft(BagHistory bag, RecordedOp op, Pattern pattern, boolean anyWillDo) {
         Life life = bag.life(op);
         for (int swaps = 0; life != null && swaps < bag.lives().size(); swaps++) {
             Commit remover = life.remover();
@@ -167,8 +167,9 @@ final class OnceAMatch {
                 return false;
             }
             life = remover.ops().stream()
-                    .filter(put ->
-                            anyWillDo && put.verb() == Op.Verb.PUT && put.bag().equals(bag.name()))
+                    .filter(put -> anyWillDo
+                            && put.verb() == RecordedOp.Verb.PUT
+                            && put.bag().equals(bag.name()))
                     .map(bag::life)
                     .filter(next -> next != null && pattern.fits(next.tuple()) && !remover.equals(next.remover()))
                     .findFirst()
@@ -179,7 +180,7 @@ final class OnceAMatch {
 
     private boolean gained(BagHistory bag, Pattern pattern) {
         long fromUs = first.begunUs() - history.slackUs();
-        for (Part part : first.parts()) {
+        for (CommittedPart part : first.parts()) {
             fromUs = part.lock() == null
                     ? fromUs
                     : Math.min(fromUs, part.lock().taken().atUs());
@@ -191,8 +192,8 @@ final class OnceAMatch {
                 : device.spec().points().stream().flatMap(point -> sensed(device, point.name(), sinceUs));
         Stream<Tuple> fromCommits =
                 Times.between(bag.uses(), use -> use.commit().decidedUs(), sinceUs, untilUs).stream()
-                        .filter(use ->
-                                use.op().verb() == Op.Verb.PUT && use.commit().index() != second.index())
+                        .filter(use -> use.op().verb() == RecordedOp.Verb.PUT
+                                && use.commit().index() != second.index())
                         .map(use -> requireNonNull(use.op().tuple()));
         return Stream.concat(fromRoom, fromCommits).anyMatch(pattern::fits);
     }
@@ -207,12 +208,12 @@ final class OnceAMatch {
     private boolean clockMayHaveTicked(Line.Seek line) {
         Pattern pattern = Binding.pattern(line, Map.of());
         long fromUs = first.begunUs() - 5 * Times.SECOND_US;
-        List<Tuple> start = ClockBag.at(history.scenario(), fromUs).stream()
+        List<Tuple> start = ExpectedClock.at(history.scenario(), fromUs).stream()
                 .filter(pattern::fits)
                 .toList();
         for (long atUs = fromUs; !history.hadFaults(); atUs += MINUTE_US) {
             long probeUs = Math.min(atUs, untilUs + 5 * Times.SECOND_US);
-            List<Tuple> now = ClockBag.at(history.scenario(), probeUs);
+            List<Tuple> now = ExpectedClock.at(history.scenario(), probeUs);
             if (!now.stream().filter(pattern::fits).toList().equals(start)) {
                 return true;
             }

@@ -14,7 +14,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 import org.rouse.rules.Names;
 import org.rouse.rules.Owners;
 import org.rouse.rules.Priority;
@@ -25,9 +25,9 @@ import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 import org.rouse.verification.checks.HoldStack.Hold;
 import org.rouse.verification.history.Commit;
+import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
-import org.rouse.verification.history.Part;
 import org.rouse.verification.history.Times;
 
 /**
@@ -79,7 +79,7 @@ final class PriorityArray {
 
     private static void checkPriorities(History history, Commit commit, Findings findings) {
         Rule rule = history.rule(commit.attempt().rule());
-        for (Op op : commit.attempt().ops()) {
+        for (RecordedOp op : commit.attempt().ops()) {
             if (op.claim() != null
                     && (rule != null
                             ? rule.priority() != HoldStack.priority(op)
@@ -127,7 +127,7 @@ final class PriorityArray {
 
     private void change(DeviceLine line) {
         changed = line;
-        Op claim = device.claim(line.id());
+        RecordedOp claim = device.claim(line.id());
         switch (line.event()) {
             case HOLD, RELEASE -> {
                 if (claim != null) {
@@ -146,8 +146,8 @@ final class PriorityArray {
         }
     }
 
-    private void claim(DeviceLine line, Op claim) {
-        Part part = line.txn() == null ? null : history.part(line.txn(), device.name());
+    private void claim(DeviceLine line, RecordedOp claim) {
+        CommittedPart part = line.txn() == null ? null : history.part(line.txn(), device.name());
         long decidedUs = part == null ? line.atUs() : part.commit().decidedUs();
         List<Hold> ended = holds.claim(claim, decidedUs, line.atUs());
         if (part != null && requireNonNull(claim.claim()).owner().isEmpty()) {
@@ -155,7 +155,7 @@ final class PriorityArray {
         }
         if (part != null
                 && Owners.TIME_IS_UP.equals(part.commit().attempt().rule())
-                && (claim.verb() != Op.Verb.RELEASE
+                && (claim.verb() != RecordedOp.Verb.RELEASE
                         || ended.stream().anyMatch(hold -> !hold.isLong() || !mayBeOver(hold, decidedUs)))) {
             findings.add(
                     "the shard ended a hold on " + device.name() + " whose time was not up",
@@ -164,9 +164,9 @@ final class PriorityArray {
     }
 
     /** In a record from before holds had owners, one release ended the holds of all the rules of its priority. */
-    private void claimWithoutOwner(Op claim, Attempt attempt) {
+    private void claimWithoutOwner(RecordedOp claim, Attempt attempt) {
         Set<String> holders = ownerless.computeIfAbsent(HoldStack.priority(claim), any -> new TreeSet<>());
-        if (claim.verb() == Op.Verb.RELEASE) {
+        if (claim.verb() == RecordedOp.Verb.RELEASE) {
             if (holders.size() > 1) {
                 findings.add("one release ended the holds of " + holders + " on " + device.name(), attempt);
             }
@@ -191,8 +191,9 @@ final class PriorityArray {
     }
 
     private boolean isOwnPut(DeviceLine act) {
-        Part part = act.txn() == null ? null : history.part(act.txn(), device.name());
-        return part != null && part.ops().stream().anyMatch(op -> op.verb() == Op.Verb.PUT && op.id() == act.id());
+        CommittedPart part = act.txn() == null ? null : history.part(act.txn(), device.name());
+        return part != null
+                && part.ops().stream().anyMatch(op -> op.verb() == RecordedOp.Verb.PUT && op.id() == act.id());
     }
 
     private void lapse(DeviceLine line, @Nullable Hold hold) {
@@ -208,9 +209,10 @@ final class PriorityArray {
     private void restore(DeviceLine line) {
         changed = line;
         holds.all().clear();
-        for (Part part :
-                device.parts().stream().sorted(comparingLong(Part::number)).toList()) {
-            for (Op op : part.number() < line.number() ? part.ops() : List.<Op>of()) {
+        for (CommittedPart part : device.parts().stream()
+                .sorted(comparingLong(CommittedPart::number))
+                .toList()) {
+            for (RecordedOp op : part.number() < line.number() ? part.ops() : List.<RecordedOp>of()) {
                 if (op.claim() != null && DeviceHistory.point(op.tuple()).equals(point)) {
                     holds.claim(op, part.commit().decidedUs(), line.atUs());
                 }

@@ -9,14 +9,14 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 import org.rouse.site.Point;
 import org.rouse.tuples.Pattern;
 import org.rouse.verification.history.Commit;
+import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.LockSpan;
-import org.rouse.verification.history.Part;
 
 /** The half of {@link ValidAtDecision} that is about one device's readings and events. */
 final class SensedAtDecision {
@@ -35,25 +35,25 @@ final class SensedAtDecision {
     }
 
     void check() {
-        for (Part part : device.parts()) {
+        for (CommittedPart part : device.parts()) {
             part.ops().stream()
-                    .filter(op -> op.verb() == Op.Verb.GET && device.senses(op.tuple()))
+                    .filter(op -> op.verb() == RecordedOp.Verb.GET && device.senses(op.tuple()))
                     .forEach(op -> takers.putIfAbsent(op.id(), part.commit()));
         }
-        for (Part part : device.parts()) {
-            for (Op op : part.ops()) {
-                if (op.verb() == Op.Verb.NONE) {
+        for (CommittedPart part : device.parts()) {
+            for (RecordedOp op : part.ops()) {
+                if (op.verb() == RecordedOp.Verb.NONE) {
                     absent(part, op);
-                } else if (op.verb() != Op.Verb.PUT && device.role(op.tuple()) == Point.Role.EVENT) {
+                } else if (op.verb() != RecordedOp.Verb.PUT && device.role(op.tuple()) == Point.Role.EVENT) {
                     event(part, op);
-                } else if (op.verb() == Op.Verb.RD && device.role(op.tuple()) == Point.Role.SENSOR) {
+                } else if (op.verb() == RecordedOp.Verb.RD && device.role(op.tuple()) == Point.Role.SENSOR) {
                     reading(part, op);
                 }
             }
         }
     }
 
-    private void reading(Part part, Op op) {
+    private void reading(CommittedPart part, RecordedOp op) {
         Attempt attempt = part.commit().attempt();
         String point = DeviceHistory.point(op.tuple());
         DeviceLine named = device.published(op.id());
@@ -71,7 +71,7 @@ final class SensedAtDecision {
         }
     }
 
-    private void event(Part part, Op op) {
+    private void event(CommittedPart part, RecordedOp op) {
         Commit commit = part.commit();
         DeviceLine published = device.published(op.id());
         DeviceLine expired = device.expired(op.id());
@@ -87,7 +87,7 @@ final class SensedAtDecision {
         }
     }
 
-    private void absent(Part part, Op op) {
+    private void absent(CommittedPart part, RecordedOp op) {
         Pattern pattern = history.pattern(op);
         long atUs = vouchedUs(part);
         long wipedUs = lastWipeUs(atUs);
@@ -106,20 +106,20 @@ final class SensedAtDecision {
         }
     }
 
-    private boolean hadLeft(DeviceLine published, Part part, Op none) {
+    private boolean hadLeft(DeviceLine published, CommittedPart part, RecordedOp none) {
         Commit commit = part.commit();
         DeviceLine expired = device.expired(published.id());
         Commit taker = takers.get(published.id());
         if (taker != null && taker.index() == commit.index()) {
             return part.ops().subList(0, part.ops().lastIndexOf(none)).stream()
-                    .anyMatch(earlier -> earlier.verb() == Op.Verb.GET && earlier.id() == published.id());
+                    .anyMatch(earlier -> earlier.verb() == RecordedOp.Verb.GET && earlier.id() == published.id());
         }
         return (expired != null && expired.atUs() <= commit.decidedUs() + history.slackUs())
                 || (taker != null && !history.surelyBefore(commit, taker));
     }
 
     /** A moment at which the device's bag is the one that the decision rested on. */
-    private long vouchedUs(Part part) {
+    private long vouchedUs(CommittedPart part) {
         long atUs = part.commit().decidedUs() - history.slackUs() - 1;
         LockSpan lock = part.lock();
         if (lock == null) {

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 import org.rouse.verification.history.BagHistory;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.History;
@@ -50,20 +50,20 @@ final class SerialOrder {
         bag.lives().forEach(life -> precedes(life.putter(), life.remover()));
         Map<Long, Commit> eventTakers = new HashMap<>();
         for (BagHistory.Use use : bag.uses()) {
-            if (use.op().verb() == Op.Verb.GET && bag.isSensed(use.op())) {
+            if (use.op().verb() == RecordedOp.Verb.GET && bag.isSensed(use.op())) {
                 eventTakers.putIfAbsent(use.op().id(), use.commit());
             }
         }
         for (BagHistory.Use use : bag.uses()) {
-            Op op = use.op();
+            RecordedOp op = use.op();
             Life life = bag.life(op);
-            if (life != null && op.verb() != Op.Verb.PUT) {
+            if (life != null && op.verb() != RecordedOp.Verb.PUT) {
                 precedes(life.putter(), use.commit());
                 precedes(use.commit(), life.remover());
-                if (op.verb() == Op.Verb.GET) {
+                if (op.verb() == RecordedOp.Verb.GET) {
                     precedes(life.remover(), use.commit());
                 }
-            } else if (op.verb() == Op.Verb.RD) {
+            } else if (op.verb() == RecordedOp.Verb.RD) {
                 precedes(use.commit(), eventTakers.get(op.id()));
             }
         }

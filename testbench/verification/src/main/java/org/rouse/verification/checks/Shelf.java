@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.rouse.record.DeviceLine;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 import org.rouse.site.Point;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Entry;
@@ -38,12 +38,12 @@ final class Shelf {
     }
 
     /** Applies a committed op. Returns the tuples that it removed. */
-    List<Tuple> apply(Op op) {
+    List<Tuple> apply(RecordedOp op) {
         if (!op.writes() || op.claim() != null) {
             return List.of();
         }
         Life life = history.life(op);
-        if (op.verb() == Op.Verb.GET) {
+        if (op.verb() == RecordedOp.Verb.GET) {
             return life == null ? remove(op.id()) : remove(ids.getOrDefault(life, 0L));
         }
         List<Tuple> replaced = clearIfSingle(requireNonNull(op.tuple()));

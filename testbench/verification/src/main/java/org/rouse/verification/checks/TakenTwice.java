@@ -5,7 +5,7 @@ import java.util.Map;
 import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.LineWriter;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 import org.rouse.site.Point;
 import org.rouse.verification.history.BagHistory;
 import org.rouse.verification.history.DeviceHistory;
@@ -20,7 +20,7 @@ final class TakenTwice {
             Map<Long, Attempt> takers = new HashMap<>();
             for (BagHistory.Use use : bag.uses()) {
                 Attempt taker = use.commit().attempt();
-                Attempt first = use.op().verb() == Op.Verb.GET
+                Attempt first = use.op().verb() == RecordedOp.Verb.GET
                         ? takers.putIfAbsent(use.op().id(), taker)
                         : null;
                 if (first != null) {

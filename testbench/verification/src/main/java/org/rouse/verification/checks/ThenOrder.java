@@ -13,16 +13,16 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.site.Point;
 import org.rouse.verification.history.BagHistory;
 import org.rouse.verification.history.Commit;
+import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
-import org.rouse.verification.history.Part;
 import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
 
@@ -39,7 +39,7 @@ final class ThenOrder {
     private static final long PATIENCE_AFTER_FAULTS_US = 45 * Times.SECOND_US;
 
     /** A write that a commit made, and the commit and number with which it was first decided. */
-    private record Write(Commit commit, Op op, Commit origin, long decidedUnder) {}
+    private record Write(Commit commit, RecordedOp op, Commit origin, long decidedUnder) {}
 
     private final History history;
     private final Findings findings;
@@ -82,7 +82,7 @@ final class ThenOrder {
         long overUs = commit.parts().stream().mapToLong(ThenOrder::appliedUs).reduce(commit.decidedUs(), Math::max);
         for (int stage = 1; stage <= Limits.STAGES; stage++) {
             long openUs = overUs;
-            for (Op op : commit.attempt().ops()) {
+            for (RecordedOp op : commit.attempt().ops()) {
                 if (op.stage() == stage) {
                     Write carried = unclaimed.stream()
                             .filter(write -> carriesOut(write, op))
@@ -100,7 +100,7 @@ final class ThenOrder {
     }
 
     /** Returns when the op was over. */
-    private long judge(Commit commit, Op op, @Nullable Write carried, long openUs) {
+    private long judge(Commit commit, RecordedOp op, @Nullable Write carried, long openUs) {
         if (history.device(op.bag()) != null
                 && !lockers.contains(List.of(op.bag(), commit.attempt().txn()))) {
             findings.add(op.bag() + " never voted on what was promised to it", commit.attempt());
@@ -122,7 +122,7 @@ final class ThenOrder {
         return carried == null ? Spans.FOREVER_US : appliedUs(carried);
     }
 
-    private void judgeSuperseded(Commit commit, Op op, Write superseder, @Nullable Write carried) {
+    private void judgeSuperseded(Commit commit, RecordedOp op, Write superseder, @Nullable Write carried) {
         Attempt later = superseder.commit.attempt();
         if (carried != null) {
             findings.add(
@@ -147,7 +147,7 @@ final class ThenOrder {
     }
 
     /** The first write to the op's place that was decided after it and reached the device before its follow-up. */
-    private @Nullable Write superseder(Op op, @Nullable Write carried) {
+    private @Nullable Write superseder(RecordedOp op, @Nullable Write carried) {
         BagHistory bag = history.bag(op.bag());
         if (bag == null || bag.device() == null || bag.device().role(op.tuple()) != Point.Role.ACTUATOR) {
             return null;
@@ -163,7 +163,7 @@ final class ThenOrder {
     }
 
     /** A device that refuses or has no charge may hold its part up for good, and an alarm says so. */
-    private boolean isLate(Commit commit, Op op, long openUs, long untilUs) {
+    private boolean isLate(Commit commit, RecordedOp op, long openUs, long untilUs) {
         List<DeviceHistory> devices = commit.attempt().ops().stream()
                 .map(each -> history.device(each.bag()))
                 .filter(Objects::nonNull)
@@ -180,16 +180,16 @@ final class ThenOrder {
                         .noneMatch(failure -> op.bag().equals(failure.bag()) && !SUPERSEDED.equals(failure.reason()));
     }
 
-    private Stream<Attempt> failuresOf(Commit commit, Op op) {
+    private Stream<Attempt> failuresOf(Commit commit, RecordedOp op) {
         return failures.getOrDefault(new Attempt.Stage(commit.attempt().txn(), op.stage()), List.of()).stream();
     }
 
-    private Write write(Commit commit, Op op) {
+    private Write write(Commit commit, RecordedOp op) {
         Attempt.Stage follows = commit.attempt().follows();
         Commit origin = follows == null ? commit : origins.getOrDefault(follows.txn(), commit);
         long under = origin.attempt().ops().stream()
                 .filter(first -> first.bag().equals(op.bag()))
-                .mapToLong(Op::number)
+                .mapToLong(RecordedOp::number)
                 .findFirst()
                 .orElse(0);
         return new Write(commit, op, origin, under);
@@ -205,15 +205,15 @@ final class ThenOrder {
     }
 
     private long appliedUs(Write write) {
-        Part part = history.part(write.commit.attempt().txn(), write.op.bag());
+        CommittedPart part = history.part(write.commit.attempt().txn(), write.op.bag());
         return part == null ? write.commit.decidedUs() : appliedUs(part);
     }
 
-    private static long appliedUs(Part part) {
+    private static long appliedUs(CommittedPart part) {
         return part.applied() ? part.appliedUs() : Spans.FOREVER_US;
     }
 
-    private static boolean carriesOut(Write write, Op promised) {
+    private static boolean carriesOut(Write write, RecordedOp promised) {
         return requireNonNull(write.commit.attempt().follows()).number() == promised.stage()
                 && write.op.verb() == promised.verb()
                 && write.op.bag().equals(promised.bag())
@@ -221,7 +221,7 @@ final class ThenOrder {
                 && Objects.equals(write.op.claim(), promised.claim());
     }
 
-    private static List<String> place(Op op) {
+    private static List<String> place(RecordedOp op) {
         return List.of(
                 DeviceHistory.point(op.tuple()),
                 op.claim() == null

@@ -4,10 +4,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordLine;
+import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.LockSpan;
-import org.rouse.verification.history.Part;
 import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
 
@@ -37,7 +37,7 @@ final class TimeBounds {
 
     static void actions(History history, Findings findings) {
         for (DeviceHistory device : history.devices()) {
-            for (Part part : device.parts()) {
+            for (CommittedPart part : device.parts()) {
                 if (part.applied() && isOverdue(history, part, part.appliedUs())) {
                     findings.add(
                             device.name() + " applied its part "
@@ -55,7 +55,7 @@ final class TimeBounds {
     static void pendingUntilApplied(History history, Findings findings) {
         List<RecordLine.ShownApplied> shown = history.record().extras(RecordLine.ShownApplied.class);
         for (RecordLine.ShownApplied line : shown) {
-            Part part = history.part(line.txn(), line.device());
+            CommittedPart part = history.part(line.txn(), line.device());
             if (part != null
                     && part.writes()
                     && !(part.lock() != null && part.lock().wiped())
@@ -66,7 +66,7 @@ final class TimeBounds {
         }
     }
 
-    static boolean isOverdue(History history, Part part, long untilUs) {
+    static boolean isOverdue(History history, CommittedPart part, long untilUs) {
         long waitedUs =
                 history.outages().of(part.device()).longestGapUs(part.commit().decidedUs(), untilUs);
         return waitedUs > boundUs(part.device()) + history.slackUs();
@@ -76,7 +76,7 @@ final class TimeBounds {
         return Times.micros(device.spec().wakePeriod()) + ACTION_MARGIN_US;
     }
 
-    private static @Nullable DeviceLine lastLine(Part part) {
+    private static @Nullable DeviceLine lastLine(CommittedPart part) {
         return part.restore() != null || part.changes().isEmpty()
                 ? part.restore()
                 : part.changes().get(part.changes().size() - 1);

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
-import org.rouse.record.Op;
 import org.rouse.record.RecordLine;
+import org.rouse.record.RecordedOp;
 import org.rouse.rules.Fitness;
 import org.rouse.rules.Names;
 import org.rouse.tuples.Tuple;
@@ -28,8 +28,8 @@ final class TrueHealth {
 
     static void check(History history, Findings findings) {
         for (Commit commit : history.commits()) {
-            for (Op op : commit.ops()) {
-                if (op.verb() == Op.Verb.RD && Names.isHealth(op.bag())) {
+            for (RecordedOp op : commit.ops()) {
+                if (op.verb() == RecordedOp.Verb.RD && Names.isHealth(op.bag())) {
                     judge(
                             history,
                             requireNonNull(op.tuple()),

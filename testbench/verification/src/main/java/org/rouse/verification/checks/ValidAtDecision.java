@@ -3,7 +3,7 @@ package org.rouse.verification.checks;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 import org.rouse.verification.history.BagHistory;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.History;
@@ -28,7 +28,7 @@ final class ValidAtDecision {
         for (BagHistory bag : history.bags()) {
             ValidAtDecision check = new ValidAtDecision(history, bag, findings);
             check.tuplesFound();
-            if (bag.uses().stream().anyMatch(use -> use.op().verb() == Op.Verb.NONE)) {
+            if (bag.uses().stream().anyMatch(use -> use.op().verb() == RecordedOp.Verb.NONE)) {
                 check.absences();
             }
             if (bag.device() != null) {
@@ -39,19 +39,19 @@ final class ValidAtDecision {
 
     private void tuplesFound() {
         for (BagHistory.Use use : bag.uses()) {
-            Op op = use.op();
-            if (op.verb() == Op.Verb.RD && !history.pattern(op).fits(requireNonNull(op.tuple()))) {
+            RecordedOp op = use.op();
+            if (op.verb() == RecordedOp.Verb.RD && !history.pattern(op).fits(requireNonNull(op.tuple()))) {
                 findings.add(
                         op.tuple() + " does not fit " + op.pattern(),
                         use.commit().attempt());
             }
-            if ((op.verb() == Op.Verb.RD || op.verb() == Op.Verb.GET) && !bag.isSensed(op)) {
+            if ((op.verb() == RecordedOp.Verb.RD || op.verb() == RecordedOp.Verb.GET) && !bag.isSensed(op)) {
                 wasThere(use.commit(), op);
             }
         }
     }
 
-    private void wasThere(Commit commit, Op op) {
+    private void wasThere(Commit commit, RecordedOp op) {
         Life life = bag.life(op);
         if (life == null || !life.tuple().equals(op.tuple())) {
             findings.add("nothing that committed put " + op.tuple() + " in " + bag.name(), commit.attempt());
@@ -72,7 +72,7 @@ final class ValidAtDecision {
     private void absences() {
         Shelf shelf = new Shelf(bag);
         for (BagHistory.Use use : bag.uses()) {
-            if (use.op().verb() != Op.Verb.NONE) {
+            if (use.op().verb() != RecordedOp.Verb.NONE) {
                 shelf.apply(use.op());
                 continue;
             }

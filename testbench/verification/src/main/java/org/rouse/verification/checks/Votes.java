@@ -8,14 +8,14 @@ import java.util.List;
 import java.util.Map;
 import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 import org.rouse.site.Point;
 import org.rouse.tuples.Pattern;
 import org.rouse.verification.history.Commit;
+import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.LockSpan;
-import org.rouse.verification.history.Part;
 import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
 
@@ -35,9 +35,9 @@ public final class Votes {
     public static List<Contradiction> contradictions(History history) {
         List<Contradiction> found = new ArrayList<>();
         for (DeviceHistory device : history.devices()) {
-            for (Part part : device.parts()) {
-                for (Op op : part.ops()) {
-                    if (op.verb() != Op.Verb.RD || device.role(op.tuple()) != Point.Role.SENSOR) {
+            for (CommittedPart part : device.parts()) {
+                for (RecordedOp op : part.ops()) {
+                    if (op.verb() != RecordedOp.Verb.RD || device.role(op.tuple()) != Point.Role.SENSOR) {
                         continue;
                     }
                     List<DeviceLine> samples = device.samples(DeviceHistory.point(op.tuple()));
@@ -75,11 +75,11 @@ public final class Votes {
     /** A wipe ends a lock unseen, so a commit may still rest on the vote. */
     static void lockedAtDecision(History history, Findings findings) {
         for (DeviceHistory device : history.devices()) {
-            Map<Long, Part> firstByNumber = new HashMap<>();
-            for (Part part : device.parts()) {
+            Map<Long, CommittedPart> firstByNumber = new HashMap<>();
+            for (CommittedPart part : device.parts()) {
                 LockSpan lock = part.lock();
                 Attempt attempt = part.commit().attempt();
-                Part first = part.number() == 0 ? null : firstByNumber.putIfAbsent(part.number(), part);
+                CommittedPart first = part.number() == 0 ? null : firstByNumber.putIfAbsent(part.number(), part);
                 if (first != null && !(onlyReadsSensors(first) && onlyReadsSensors(part))) {
                     findings.add(
                             "one vote of " + device.name() + " served two commits, and not only to read its sensors",
@@ -96,9 +96,9 @@ public final class Votes {
         }
     }
 
-    private static boolean onlyReadsSensors(Part part) {
+    private static boolean onlyReadsSensors(CommittedPart part) {
         return part.ops().stream()
-                .allMatch(op -> op.verb() == Op.Verb.NONE
-                        || (op.verb() == Op.Verb.RD && part.device().role(op.tuple()) == Point.Role.SENSOR));
+                .allMatch(op -> op.verb() == RecordedOp.Verb.NONE
+                        || (op.verb() == RecordedOp.Verb.RD && part.device().role(op.tuple()) == Point.Role.SENSOR));
     }
 }

@@ -12,7 +12,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 import org.rouse.record.DeviceLine;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
@@ -50,7 +50,7 @@ final class World implements Bags {
 
     World(History history) {
         this.history = history;
-        this.clock = ClockBag.at(history.scenario(), 0);
+        this.clock = ExpectedClock.at(history.scenario(), 0);
         for (Rule rule : history.scenario().site().rules()) {
             for (Line line : rule.lines()) {
                 BagHistory bag = line.bag() == null ? null : history.bag(line.bag());
@@ -97,14 +97,14 @@ final class World implements Bags {
 
     List<Change> apply(Commit commit) {
         List<Change> changes = new ArrayList<>();
-        for (Op op : commit.ops()) {
+        for (RecordedOp op : commit.ops()) {
             Shelf shelf = op.writes() && op.claim() == null ? shelves.get(op.bag()) : null;
             if (shelf != null) {
                 Life life = requireNonNull(history.bag(op.bag())).life(op);
                 // A tuple that is put and taken in one transaction sets off nothing.
                 boolean lasts = life == null || !Objects.equals(life.putter(), life.remover());
                 List<Tuple> removed = shelf.apply(op);
-                List<Tuple> added = op.verb() == Op.Verb.PUT ? List.of(requireNonNull(op.tuple())) : List.of();
+                List<Tuple> added = op.verb() == RecordedOp.Verb.PUT ? List.of(requireNonNull(op.tuple())) : List.of();
                 boolean local = life != null && Names.building(op.bag()).equals(commit.home());
                 changes.add(new Change(op.bag(), removed, added, lasts && local));
             }
@@ -137,7 +137,7 @@ final class World implements Bags {
             }
         }
         List<Tuple> before = clock;
-        clock = ClockBag.at(history.scenario(), nowUs);
+        clock = ExpectedClock.at(history.scenario(), nowUs);
         for (int index = 0; index < clock.size(); index++) {
             if (!before.get(index).equals(clock.get(index))) {
                 changes.add(new Change(Names.CLOCK, List.of(before.get(index)), List.of(clock.get(index)), true));

@@ -10,14 +10,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 import org.rouse.site.Point;
 import org.rouse.tuples.Tuple;
 
 /** Every tuple that the site or a commit put in one bag. Readings and events are in {@link DeviceHistory} instead. */
 public final class BagHistory {
     /** One op on this bag, with its commit. */
-    public record Use(Commit commit, Op op) {}
+    public record Use(Commit commit, RecordedOp op) {}
 
     private final String name;
     private final @Nullable DeviceHistory device;
@@ -51,12 +51,12 @@ public final class BagHistory {
     }
 
     /** The tuple that an op names, or null if nothing put it. */
-    public @Nullable Life life(Op op) {
-        return op.verb() == Op.Verb.NONE || op.claim() != null ? null : byId.get(op.id());
+    public @Nullable Life life(RecordedOp op) {
+        return op.verb() == RecordedOp.Verb.NONE || op.claim() != null ? null : byId.get(op.id());
     }
 
     /** Whether the op names a reading or an event. */
-    public boolean isSensed(Op op) {
+    public boolean isSensed(RecordedOp op) {
         return device != null && device.senses(op.tuple());
     }
 
@@ -65,20 +65,20 @@ public final class BagHistory {
         lives.forEach(life -> unnamed.computeIfAbsent(life.tuple(), tuple -> new ArrayDeque<>())
                 .add(life));
         for (Use use : uses) {
-            Op op = use.op();
-            if (op.verb() == Op.Verb.PUT) {
+            RecordedOp op = use.op();
+            if (op.verb() == RecordedOp.Verb.PUT) {
                 Life life = new Life(requireNonNull(op.tuple()), use.commit(), op.number());
                 lives.add(life);
                 byId.putIfAbsent(op.id(), life);
             }
         }
         for (Use use : uses) {
-            Op op = use.op();
-            if (op.verb() == Op.Verb.RD || op.verb() == Op.Verb.GET) {
+            RecordedOp op = use.op();
+            if (op.verb() == RecordedOp.Verb.RD || op.verb() == RecordedOp.Verb.GET) {
                 // The site does not say which ids its first tuples get, so each is known by its first mention.
                 Deque<Life> equal = unnamed.get(op.tuple());
                 Life life = byId.computeIfAbsent(op.id(), id -> equal == null ? null : equal.poll());
-                if (life != null && op.verb() == Op.Verb.GET) {
+                if (life != null && op.verb() == RecordedOp.Verb.GET) {
                     life.remove(use.commit(), op.number());
                 }
             }

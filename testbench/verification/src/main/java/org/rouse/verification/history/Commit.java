@@ -4,16 +4,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.rouse.record.Attempt;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 
 /** A committed transaction, and its parts on devices. */
 public final class Commit {
     private final Attempt attempt;
     private final int index;
     private final String home;
-    private final List<Op> ops;
+    private final List<RecordedOp> ops;
     private final List<Commit> followUps = new ArrayList<>(0);
-    private final List<Part> parts = new ArrayList<>(0);
+    private final List<CommittedPart> parts = new ArrayList<>(0);
 
     Commit(Attempt attempt, int index, String home) {
         this.attempt = attempt;
@@ -47,7 +47,7 @@ public final class Commit {
     }
 
     /** Those that it carries out itself. What stands after {@code then} is left to its follow-ups. */
-    public List<Op> ops() {
+    public List<RecordedOp> ops() {
         return ops;
     }
 
@@ -60,7 +60,7 @@ public final class Commit {
     }
 
     /** Its parts, and those of its follow-ups. */
-    public List<Part> partsOfAllStages() {
+    public List<CommittedPart> partsOfAllStages() {
         return followUps.isEmpty()
                 ? parts
                 : Stream.concat(parts.stream(), followUps.stream().flatMap(followUp -> followUp.parts.stream()))
@@ -70,10 +70,10 @@ public final class Commit {
     /** Whether all that it decided was applied, none of it being superseded. */
     public boolean isFullyApplied() {
         return followUps.stream().mapToInt(followUp -> followUp.ops.size()).sum() == promisedOps()
-                && partsOfAllStages().stream().allMatch(Part::applied);
+                && partsOfAllStages().stream().allMatch(CommittedPart::applied);
     }
 
-    public List<Part> parts() {
+    public List<CommittedPart> parts() {
         return parts;
     }
 }

@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.DeviceLine;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 import org.rouse.site.Point;
 import org.rouse.site.SiteDevice;
 import org.rouse.tuples.Tuple;
@@ -21,7 +21,7 @@ import org.rouse.tuples.Value;
 public final class DeviceHistory {
     private final SiteDevice spec;
     private final List<DeviceLine> lines = new ArrayList<>();
-    private final List<Part> parts = new ArrayList<>();
+    private final List<CommittedPart> parts = new ArrayList<>();
     private final List<LockSpan> locks = new ArrayList<>();
     private final List<DeviceLine> strays = new ArrayList<>(0);
     private final List<DeviceLine> wipes = new ArrayList<>(0);
@@ -30,7 +30,7 @@ public final class DeviceHistory {
     private final Map<Long, DeviceLine> expired = new HashMap<>();
     private final Map<String, List<DeviceLine>> samples = new HashMap<>();
     private final Map<String, List<DeviceLine>> publishes = new HashMap<>();
-    private final Map<Long, Op> claims = new HashMap<>();
+    private final Map<Long, RecordedOp> claims = new HashMap<>();
     private final Set<String> claimedPoints = new HashSet<>();
     private Spans broken = Spans.NONE;
     private boolean blank;
@@ -76,7 +76,7 @@ public final class DeviceHistory {
         return lines;
     }
 
-    public List<Part> parts() {
+    public List<CommittedPart> parts() {
         return parts;
     }
 
@@ -98,7 +98,7 @@ public final class DeviceHistory {
     }
 
     /** The committed {@code hold} or {@code release} with this id. */
-    public @Nullable Op claim(long id) {
+    public @Nullable RecordedOp claim(long id) {
         return claims.get(id);
     }
 
@@ -147,12 +147,12 @@ public final class DeviceHistory {
     }
 
     void index(long slackUs) {
-        Map<String, Part> partsByTxn = new HashMap<>();
+        Map<String, CommittedPart> partsByTxn = new HashMap<>();
         parts.forEach(part -> partsByTxn.put(part.commit().attempt().txn(), part));
         parts.forEach(part -> part.ops().forEach(this::noteClaim));
         Map<LockKey, LockSpan> held = new HashMap<>();
         for (DeviceLine line : lines) {
-            Part part = line.txn() == null ? null : partsByTxn.get(line.txn());
+            CommittedPart part = line.txn() == null ? null : partsByTxn.get(line.txn());
             switch (line.event()) {
                 case SAMPLE -> file(samples, line);
                 case PUBLISH -> {
@@ -180,7 +180,7 @@ public final class DeviceHistory {
                 case BOOT, LAPSE -> {}
             }
         }
-        parts.forEach(Part::reconcile);
+        parts.forEach(CommittedPart::reconcile);
         samples.values().forEach(this::noteBroken);
     }
 
@@ -196,7 +196,7 @@ public final class DeviceHistory {
         broken = broken.union(new Spans(spans));
     }
 
-    private void noteClaim(Op op) {
+    private void noteClaim(RecordedOp op) {
         if (op.claim() != null) {
             claims.put(op.id(), op);
             claimedPoints.add(point(op.tuple()));
@@ -204,7 +204,7 @@ public final class DeviceHistory {
     }
 
     // A device may name a lock again when it finds it in flash after a power cut.
-    private void lock(DeviceLine line, @Nullable Part part, Map<LockKey, LockSpan> held, long slackUs) {
+    private void lock(DeviceLine line, @Nullable CommittedPart part, Map<LockKey, LockSpan> held, long slackUs) {
         LockSpan lock = new LockSpan(line);
         if (held.putIfAbsent(lockKey(line), lock) == null) {
             locks.add(lock);

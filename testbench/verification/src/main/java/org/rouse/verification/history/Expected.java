@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.DeviceLine;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 import org.rouse.rules.Rule;
 import org.rouse.scenario.Stimulus;
 
@@ -57,14 +57,14 @@ public record Expected(
             return ENDLESS_US;
         }
         long doneUs = servedBy.partsOfAllStages().stream()
-                .filter(Part::commands)
+                .filter(CommittedPart::commands)
                 .mapToLong(Expected::lastActUs)
                 .max()
                 .orElse(servedBy.decidedUs());
         return doneUs - stimulus.atUs() - Times.micros(rule.dwell());
     }
 
-    private static long lastActUs(Part part) {
+    private static long lastActUs(CommittedPart part) {
         return part.changes().stream()
                 .filter(change -> part.restore() == null && change.event() == DeviceLine.Event.ACT)
                 .mapToLong(DeviceLine::atUs)
@@ -74,9 +74,9 @@ public record Expected(
 
     private static int rowServed(History history, Commit commit, List<Stimulus> expected) {
         Stimulus newest = null;
-        for (Part part : commit.parts()) {
-            for (Op op : part.ops()) {
-                DeviceLine published = op.verb() == Op.Verb.RD || op.verb() == Op.Verb.GET
+        for (CommittedPart part : commit.parts()) {
+            for (RecordedOp op : part.ops()) {
+                DeviceLine published = op.verb() == RecordedOp.Verb.RD || op.verb() == RecordedOp.Verb.GET
                         ? part.device().published(op.id())
                         : null;
                 Stimulus seen = published == null ? null : history.stimulus(published.row());

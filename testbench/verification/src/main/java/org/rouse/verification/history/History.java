@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
 import org.rouse.record.BadRecordException;
 import org.rouse.record.DeviceLine;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 import org.rouse.record.RunRecord;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
@@ -130,7 +130,7 @@ public final class History {
         return attempts.get(txn);
     }
 
-    public @Nullable Part part(String txn, String deviceName) {
+    public @Nullable CommittedPart part(String txn, String deviceName) {
         Attempt attempt = attempts.get(txn);
         DeviceHistory device = devices.get(deviceName);
         if (attempt == null || device == null) {
@@ -184,7 +184,7 @@ public final class History {
     }
 
     /** What an {@code rd} or {@code none} needed. Without a recorded pattern, an {@code rd} needs its very tuple. */
-    public Pattern pattern(Op op) {
+    public Pattern pattern(RecordedOp op) {
         String text = op.pattern();
         if (text == null || text.equals("()")) {
             List<Value> fields = op.tuple() == null ? List.of() : op.tuple().fields();
@@ -222,7 +222,7 @@ public final class History {
         if (rule != null) {
             firings.computeIfAbsent(rule, name -> new ArrayList<>()).add(commit);
         }
-        for (Op op : commit.ops()) {
+        for (RecordedOp op : commit.ops()) {
             if (Names.isBuiltIn(op.bag())) {
                 continue;
             }
@@ -248,10 +248,10 @@ public final class History {
         }
     }
 
-    private static Part partOf(Commit commit, DeviceHistory device) {
-        List<Part> parts = device.parts();
+    private static CommittedPart partOf(Commit commit, DeviceHistory device) {
+        List<CommittedPart> parts = device.parts();
         if (parts.isEmpty() || parts.get(parts.size() - 1).commit().index() != commit.index()) {
-            Part part = new Part(commit, device);
+            CommittedPart part = new CommittedPart(commit, device);
             parts.add(part);
             commit.parts().add(part);
         }

@@ -11,10 +11,10 @@ import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordLine;
 import org.rouse.verification.checks.Votes;
 import org.rouse.verification.history.Commit;
+import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.Expected;
 import org.rouse.verification.history.History;
-import org.rouse.verification.history.Part;
 import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
 
@@ -68,7 +68,7 @@ final class DelayFigures {
 
     /** Null if the run did not note it. A part that acted and never showed counts as endless. */
     private static void writeAppliedLag(History history, ObjectNode json) {
-        Map<Part, Long> shownUs = new HashMap<>();
+        Map<CommittedPart, Long> shownUs = new HashMap<>();
         history.record()
                 .extras(RecordLine.ShownApplied.class)
                 .forEach(line -> shownUs.put(history.part(line.txn(), line.device()), line.atUs()));

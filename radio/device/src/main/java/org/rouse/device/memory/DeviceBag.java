@@ -4,24 +4,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import org.rouse.device.Point;
+import org.rouse.device.DevicePoint;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 import org.rouse.wire.Op;
 
 /** A device's tuples, point by point and oldest first, and what an op means for them. */
-public final class Bag {
-    private final List<Point> points;
+public final class DeviceBag {
+    private final List<DevicePoint> points;
     private final List<List<Stored>> tuples = new ArrayList<>();
 
-    public Bag(List<Point> points) {
+    public DeviceBag(List<DevicePoint> points) {
         this.points = points;
         points.forEach(point -> tuples.add(new ArrayList<>(1)));
     }
 
-    public Bag copy() {
-        Bag copy = new Bag(points);
+    public DeviceBag copy() {
+        DeviceBag copy = new DeviceBag(points);
         for (int point = 0; point < points.size(); point++) {
             copy.tuples.get(point).addAll(tuples.get(point));
         }
@@ -54,8 +54,8 @@ public final class Bag {
 
     /** A sensor's or an actuator's tuple replaces the one before it. */
     public void add(int point, Stored tuple) {
-        Point.Role role = points.get(point).role();
-        if (role == Point.Role.SENSOR || role == Point.Role.ACTUATOR) {
+        DevicePoint.Role role = points.get(point).role();
+        if (role == DevicePoint.Role.SENSOR || role == DevicePoint.Role.ACTUATOR) {
             of(point).clear();
         }
         of(point).add(tuple);

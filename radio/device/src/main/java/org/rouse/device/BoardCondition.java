@@ -3,7 +3,7 @@ package org.rouse.device;
 import org.rouse.wire.Uplink.Sample.Kind;
 
 /** What a board knows of its own condition. Where several apply, it gives the last. */
-public enum Fitness {
+public enum BoardCondition {
     OK(Kind.FIT),
     LOW_BATTERY(Kind.LOW_BATTERY),
     OVERRIDE(Kind.OVERRIDDEN),
@@ -11,7 +11,7 @@ public enum Fitness {
 
     private final Kind sample;
 
-    Fitness(Kind sample) {
+    BoardCondition(Kind sample) {
         this.sample = sample;
     }
 

@@ -5,21 +5,21 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.DeviceLine;
-import org.rouse.record.Op;
+import org.rouse.record.RecordedOp;
 import org.rouse.site.Point;
 
 /** What one commit asks of one device, set against what the device did about it. */
-public final class Part {
+public final class CommittedPart {
     private final Commit commit;
     private final DeviceHistory device;
-    private final List<Op> ops = new ArrayList<>(1);
+    private final List<RecordedOp> ops = new ArrayList<>(1);
     private final List<DeviceLine> changes = new ArrayList<>(0);
-    private List<Op> missing = List.of();
+    private List<RecordedOp> missing = List.of();
     private List<DeviceLine> surplus = List.of();
     private @Nullable LockSpan lock;
     private @Nullable DeviceLine restore;
 
-    Part(Commit commit, DeviceHistory device) {
+    CommittedPart(Commit commit, DeviceHistory device) {
         this.commit = commit;
         this.device = device;
     }
@@ -32,7 +32,7 @@ public final class Part {
         return device;
     }
 
-    public List<Op> ops() {
+    public List<RecordedOp> ops() {
         return ops;
     }
 
@@ -41,7 +41,7 @@ public final class Part {
     }
 
     public boolean writes() {
-        return ops.stream().anyMatch(Op::writes);
+        return ops.stream().anyMatch(RecordedOp::writes);
     }
 
     /** Its {@code act}, {@code add} and {@code take} lines. */
@@ -90,7 +90,7 @@ public final class Part {
 
     /** Pairs ops with changes, once all the device's lines are in. */
     void reconcile() {
-        List<Op> open = new ArrayList<>(ops);
+        List<RecordedOp> open = new ArrayList<>(ops);
         List<DeviceLine> unasked = new ArrayList<>(0);
         DeviceLine previous = null;
         for (DeviceLine change : changes) {
@@ -121,12 +121,12 @@ public final class Part {
     }
 
     /** Such an {@code act} carries out no op of its own. The check of the priority array judges it. */
-    private static boolean followsAClaim(DeviceLine change, @Nullable DeviceLine previous, List<Op> open) {
+    private static boolean followsAClaim(DeviceLine change, @Nullable DeviceLine previous, List<RecordedOp> open) {
         return change.event() == DeviceLine.Event.ACT
                 && previous != null
                 && (previous.event() == DeviceLine.Event.HOLD || previous.event() == DeviceLine.Event.RELEASE)
                 && DeviceHistory.point(previous.tuple()).equals(DeviceHistory.point(change.tuple()))
-                && open.stream().noneMatch(op -> op.verb() == Op.Verb.PUT && op.id() == change.id());
+                && open.stream().noneMatch(op -> op.verb() == RecordedOp.Verb.PUT && op.id() == change.id());
     }
 
     private boolean isUnderItsNumber(DeviceLine line) {
@@ -134,7 +134,7 @@ public final class Part {
     }
 
     // A slot's equal tuples are interchangeable, and the radio names them by value.
-    private boolean carriesOut(DeviceLine change, Op op) {
+    private boolean carriesOut(DeviceLine change, RecordedOp op) {
         boolean masked = change.event() == DeviceLine.Event.BASE && device.wasClaimed(change.tuple());
         return (masked ? DeviceLine.Event.ACT : change.event()) == changeFor(op)
                 && isUnderItsNumber(change)
@@ -142,7 +142,7 @@ public final class Part {
                 && (change.id() == op.id() || device.role(op.tuple()) != Point.Role.EVENT);
     }
 
-    private DeviceLine.@Nullable Event changeFor(Op op) {
+    private DeviceLine.@Nullable Event changeFor(RecordedOp op) {
         return switch (op.verb()) {
             case GET -> DeviceLine.Event.TAKE;
             case PUT -> device.role(op.tuple()) == Point.Role.ACTUATOR ? DeviceLine.Event.ACT : DeviceLine.Event.ADD;
@@ -153,10 +153,10 @@ public final class Part {
     }
 
     /** A command that a later line replaces, or a tuple that is put and taken again. */
-    private boolean leavesNoTrace(Op op) {
+    private boolean leavesNoTrace(RecordedOp op) {
         if (changeFor(op) == DeviceLine.Event.ACT) {
             return ops.subList(ops.indexOf(op) + 1, ops.size()).stream()
-                    .anyMatch(later -> later.verb() == Op.Verb.PUT
+                    .anyMatch(later -> later.verb() == RecordedOp.Verb.PUT
                             && DeviceHistory.point(later.tuple()).equals(DeviceHistory.point(op.tuple())));
         }
         return changes.stream().noneMatch(change -> change.id() == op.id())

@@ -11,7 +11,7 @@ import org.rouse.tuples.Value;
  * @param expiresMs how long an event waits to be taken, or zero for ever
  * @param deadband how far a sensor may stray from its last reading without a new one
  */
-public record Point(
+public record DevicePoint(
         String name,
         Role role,
         Type type,
@@ -20,7 +20,7 @@ public record Point(
         @Nullable Value initial,
         long expiresMs,
         @Nullable BigDecimal deadband) {
-    public Point(
+    public DevicePoint(
             String name,
             Role role,
             Type type,

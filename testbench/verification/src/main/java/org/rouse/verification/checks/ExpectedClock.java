@@ -9,8 +9,8 @@ import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
 /** What the bag {@code clock} should hold. */
-final class ClockBag {
-    private ClockBag() {}
+final class ExpectedClock {
+    private ExpectedClock() {}
 
     /** Whether summer time begins or ends within so long of time 0. */
     static boolean isSetBackOrForward(Scenario scenario, long withinUs) {

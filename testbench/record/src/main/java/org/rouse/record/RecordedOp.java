@@ -12,7 +12,7 @@ import org.rouse.tuples.Tuple;
  * @param number the device's part, or zero in a store bag
  * @param stage how often {@code then} stands above it; above zero it is only promised
  */
-public record Op(
+public record RecordedOp(
         Verb verb,
         String bag,
         @Nullable Tuple tuple,
@@ -21,7 +21,7 @@ public record Op(
         long number,
         @Nullable Claim claim,
         int stage) {
-    public Op(Verb verb, String bag, @Nullable Tuple tuple, long id, @Nullable String pattern, long number) {
+    public RecordedOp(Verb verb, String bag, @Nullable Tuple tuple, long id, @Nullable String pattern, long number) {
         this(verb, bag, tuple, id, pattern, number, null, 0);
     }
 

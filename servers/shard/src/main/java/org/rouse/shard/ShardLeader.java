@@ -48,7 +48,7 @@ import org.rouse.shard.state.ShardState;
  * {@link Participant} binds its lines, gathers the votes and delivers the outcome. The participant answers its own home as
  * it would another shard's, through {@link Peers} and {@link #fromShard}.
  */
-final class Leader {
+final class ShardLeader {
     private static final long TICK_US = 50_000;
 
     private final Tenure tenure;
@@ -72,7 +72,7 @@ final class Leader {
     private final Replies replies = new Replies();
     private volatile boolean serving;
 
-    Leader(
+    ShardLeader(
             String building,
             long term,
             Loop loop,
