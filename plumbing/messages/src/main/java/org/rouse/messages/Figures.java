@@ -18,7 +18,7 @@ public final class Figures {
     public static final double SAMPLE_UC = 150;
 
     /** About what one heartbeat costs a device that is asked after: see docs/health.md. */
-    public static final double HEARTBEAT_UC = 30;
+    public static final double HEARTBEAT_UC = 60;
 
     /** Two AA cells, 2,400 mAh. */
     private static final double BATTERY_UA_YEARS = 2_400_000 / (365.25 * 24);

@@ -28,12 +28,11 @@ record HeartbeatCost(boolean changed, int devices, double mostOfAnAllowance, lon
         for (SiteDevice device : site.devices()) {
             Duration heartbeat = heartbeats.get(device.name());
             if (heartbeat != null) {
-                // It is asked a wake period early, so that its window comes in time.
-                double everyS = Math.max(
-                                heartbeat
-                                        .minus(device.wakePeriod().dividedBy(2))
-                                        .toMillis(),
-                                heartbeat.toMillis() / 2)
+                // It is asked from up to three windows early, and answers half a wake period later on average.
+                long periodMs = device.wakePeriod().toMillis();
+                double everyS = Math.min(
+                                heartbeat.toMillis(),
+                                heartbeat.toMillis() - Math.min(heartbeat.toMillis() / 2, 3 * periodMs) + periodMs / 2)
                         / 1000.0;
                 mostShare = Math.max(mostShare, Figures.HEARTBEAT_UC / everyS / device.allowanceUa());
                 aMinuteByCell.merge(device.cell(), 60 / everyS, Double::sum);
