@@ -1,5 +1,8 @@
 """The demo, from the archive."""
 
+import json
+import shutil
+import subprocess
 import urllib.request
 
 from archive import unpack
@@ -16,3 +19,14 @@ class ArchiveTest(DemoCase):
         self.assertEqual(self.rouse("put", "b01/c01/lab-2/fan", '("speed", 50)')["outcome"], "committed")
         with LOOPBACK.open(urllib.request.Request(self.told(r"console +(\S+)"))) as page:
             self.assertIn(b"<title>Rouse</title>", page.read())
+
+    def test_a_site_in_service_needs_none_of_the_test_benchs_jars(self):
+        bare = self.scratch / "bare"
+        shutil.copytree(self.scratch / "some where", bare)
+        shutil.rmtree(bare / "lib/testbench")
+
+        def run(*words):
+            return subprocess.run([bare / "rouse", *words], capture_output=True, text=True, **self.process_options)
+
+        self.assertRegex(run("help").stdout, r"(?s)^(?!.* demo ).* coordinator .* gateway ")
+        self.assertTrue(json.loads(run("status", "--json", *self.cluster).stdout)["buildings"])
