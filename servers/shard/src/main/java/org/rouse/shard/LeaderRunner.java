@@ -13,7 +13,7 @@ import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.clients.Replies;
-import org.rouse.shard.leading.Peers;
+import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.proto.PeerBatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,7 +55,7 @@ final class LeaderRunner {
                         astray.accept(from, message);
                     }
                 }));
-        transport.listen(Peers.mailbox(building), loop, (from, bytes) -> {
+        transport.listen(ShardSender.mailbox(building), loop, (from, bytes) -> {
             ShardLeader leading = leader;
             if (leading != null) {
                 read(from, PeerBatch.parser(), bytes, batch -> leading.fromNode(from, batch));

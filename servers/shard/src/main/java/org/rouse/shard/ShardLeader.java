@@ -26,7 +26,7 @@ import org.rouse.shard.home.FollowUps;
 import org.rouse.shard.home.HoldEndings;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.inspect.Inspector;
-import org.rouse.shard.leading.Peers;
+import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.mending.Mender;
 import org.rouse.shard.participant.Bindings;
@@ -46,14 +46,14 @@ import org.rouse.shard.state.ShardState;
  * <p>A firing runs through them in this order: {@link Cells} brings the sample, past {@link Mender} and {@link HealthBag};
  * {@link Devices} logs it; {@link Firings} sees the match; {@link Home} drives the transaction and decides it; and
  * {@link Participant} binds its lines, gathers the votes and delivers the outcome. The participant answers its own home as
- * it would another shard's, through {@link Peers} and {@link #fromShard}.
+ * it would another shard's, through {@link ShardSender} and {@link #fromShard}.
  */
 final class ShardLeader {
     private static final long TICK_US = 50_000;
 
     private final Tenure tenure;
     private final Transport transport;
-    private final Peers peers;
+    private final ShardSender peers;
     private final Cells cells;
     private final Participant participant;
     private final Home home;
@@ -86,7 +86,7 @@ final class ShardLeader {
         this.transport = transport;
         tenure = new Tenure(
                 building, term, loop, steadyUs, state, host.heap(), log, this::bagChanged, this::stagesChanged);
-        peers = new Peers(tenure, transport, host::members, this::fromShard);
+        peers = new ShardSender(tenure, transport, host::members, this::fromShard);
         cells = new Cells(tenure, transport, random);
         participant = new Participant(tenure, peers, cells);
         home = new Home(tenure, peers, participant, cells);

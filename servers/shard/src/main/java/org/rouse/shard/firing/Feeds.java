@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.rouse.shard.leading.Peers;
+import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.BagChange;
 import org.rouse.shard.proto.Fact;
@@ -23,7 +23,7 @@ public final class Feeds {
     private static final long RENEW_EVERY_US = 250_000;
 
     private final Tenure tenure;
-    private final Peers peers;
+    private final ShardSender peers;
     private final Firings firings;
     /** How far each follower has been sent. */
     private final Map<String, Long> followers = new LinkedHashMap<>();
@@ -31,7 +31,7 @@ public final class Feeds {
     private final Set<String> unanswered = new HashSet<>();
     private long renewedUs = Long.MIN_VALUE / 2;
 
-    public Feeds(Tenure tenure, Peers peers, Firings firings) {
+    public Feeds(Tenure tenure, ShardSender peers, Firings firings) {
         this.firings = firings;
         this.tenure = tenure;
         this.peers = peers;

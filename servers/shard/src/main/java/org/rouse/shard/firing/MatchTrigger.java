@@ -19,7 +19,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Matcher;
-import org.rouse.shard.home.Transaction;
+import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Mark;
@@ -47,7 +47,7 @@ final class MatchTrigger extends Trigger {
     private final long id;
     private final List<String> used;
     private Map<String, Value> pinned = Map.of();
-    private @Nullable Transaction firing;
+    private @Nullable HomeTransaction firing;
     private @Nullable Long sinceWallUs;
     private Loop.@Nullable Timer dwell;
     private boolean dating;
@@ -201,7 +201,7 @@ final class MatchTrigger extends Trigger {
 
     @Override
     @Nullable
-    Transaction foremost() {
+    HomeTransaction foremost() {
         return firing;
     }
 
@@ -211,7 +211,7 @@ final class MatchTrigger extends Trigger {
     }
 
     @Override
-    public void ended(Transaction transaction, @Nullable Decision decision) {
+    public void ended(HomeTransaction transaction, @Nullable Decision decision) {
         firing = null;
         account(decision);
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
@@ -234,7 +234,7 @@ final class MatchTrigger extends Trigger {
         return cause;
     }
 
-    private boolean outlasts(Transaction underWay, Map<String, Value> values) {
+    private boolean outlasts(HomeTransaction underWay, Map<String, Value> values) {
         return used.stream()
                 .allMatch(variable ->
                         Objects.equals(values.get(variable), pinned.get(variable)) || underWay.outlasts(variable));

@@ -9,7 +9,7 @@ import org.rouse.messages.proto.Outcome;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
-import org.rouse.shard.home.Transaction;
+import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.proto.Decided;
 
 /**
@@ -20,7 +20,7 @@ import org.rouse.shard.proto.Decided;
 final class QueueTrigger extends Trigger {
     private static final int MOST_UNDER_WAY = 12;
 
-    private final List<Transaction> underWay = new ArrayList<>();
+    private final List<HomeTransaction> underWay = new ArrayList<>();
     /** When the match at the head of the queue first fired, if it is being tried again. */
     private @Nullable Long retriedSinceWallUs;
 
@@ -78,7 +78,7 @@ final class QueueTrigger extends Trigger {
 
     @Override
     @Nullable
-    Transaction foremost() {
+    HomeTransaction foremost() {
         return underWay.isEmpty() ? null : underWay.get(0);
     }
 
@@ -98,7 +98,7 @@ final class QueueTrigger extends Trigger {
     }
 
     @Override
-    public void ended(Transaction transaction, @Nullable Decision decision) {
+    public void ended(HomeTransaction transaction, @Nullable Decision decision) {
         int index = underWay.indexOf(transaction);
         underWay.remove(index);
         if (index == 0) {

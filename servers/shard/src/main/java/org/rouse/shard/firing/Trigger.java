@@ -21,7 +21,7 @@ import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.battery.Spender;
-import org.rouse.shard.home.Transaction;
+import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.home.Work;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Decided;
@@ -140,7 +140,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     abstract void cancel(String why);
 
     /** The firing that is next to commit. */
-    abstract @Nullable Transaction foremost();
+    abstract @Nullable HomeTransaction foremost();
 
     /** Whether the present match has committed already, with other values. */
     abstract boolean wasServed();
@@ -204,8 +204,8 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         return true;
     }
 
-    final Transaction fire(
-            Map<String, Value> pinned, long sinceWallUs, Decided.Builder cause, @Nullable Transaction previous) {
+    final HomeTransaction fire(
+            Map<String, Value> pinned, long sinceWallUs, Decided.Builder cause, @Nullable HomeTransaction previous) {
         if (owed != null && previous == null) {
             owed.tried();
         }
@@ -233,7 +233,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     }
 
     @Override
-    public void ended(Transaction transaction, @Nullable Decision decision) {
+    public void ended(HomeTransaction transaction, @Nullable Decision decision) {
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
             for (Op op : decision.getOpsList()) {
                 if (op.getVerb() == Verb.GET
@@ -269,7 +269,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
 
     private @Nullable String holdup() {
         Disabled disabled = disabled();
-        Transaction firing = foremost();
+        HomeTransaction firing = foremost();
         if (disabled != null) {
             return disabled.getBy() + " has disabled it";
         }

@@ -45,7 +45,7 @@ public final class ChannelTurns {
     private final Cells cells;
     private final Predicate<String> isBeingAsked;
     private final Map<String, Channel> channels = new LinkedHashMap<>();
-    private final Map<Transaction, Turn> turns = new HashMap<>();
+    private final Map<HomeTransaction, Turn> turns = new HashMap<>();
 
     private static final class Channel {
         final String cell;
@@ -62,13 +62,13 @@ public final class ChannelTurns {
     }
 
     private static final class Turn {
-        final Transaction transaction;
+        final HomeTransaction transaction;
         final Channel channel;
         final String device;
         final long costUs;
         long sinceUs;
 
-        Turn(Transaction transaction, Channel channel, String device, long costUs) {
+        Turn(HomeTransaction transaction, Channel channel, String device, long costUs) {
             this.transaction = transaction;
             this.channel = channel;
             this.device = device;
@@ -90,7 +90,7 @@ public final class ChannelTurns {
 
     /** Null if a round may begin. Otherwise the transaction is started again when one may, and this says why it waits. */
     @Nullable
-    Progress take(Transaction transaction, Script script) {
+    Progress take(HomeTransaction transaction, Script script) {
         Turn turn = turns.get(transaction);
         if (turn == null) {
             turn = script.width() == 0 ? null : turnFor(transaction, script);
@@ -108,7 +108,7 @@ public final class ChannelTurns {
     }
 
     /** It needs the channel no more, or not now. */
-    void leave(Transaction transaction) {
+    void leave(HomeTransaction transaction) {
         Turn turn = turns.remove(transaction);
         if (turn != null && turn.channel.underWay.remove(turn)) {
             turn.channel.loadUs -= turn.costUs;
@@ -140,7 +140,7 @@ public final class ChannelTurns {
         return all;
     }
 
-    private @Nullable Turn turnFor(Transaction transaction, Script script) {
+    private @Nullable Turn turnFor(HomeTransaction transaction, Script script) {
         DeviceSpec last = null;
         long costUs = 0;
         for (int index = script.homeBags().size() - 1; index >= 0 && costUs < MOST_UNDER_WAY_US / 2; index--) {
@@ -183,7 +183,7 @@ public final class ChannelTurns {
         return work.urgency() == Urgency.SAFETY || work.cause().getDecision().hasFollows();
     }
 
-    private static boolean isTooLate(Transaction transaction) {
+    private static boolean isTooLate(HomeTransaction transaction) {
         return transaction.leftUs()
                 < Math.min(LEAST_LEFT_US, transaction.work.deadline().toNanos() / 1000 / 2);
     }

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.rouse.messages.proto.TxnId;
-import org.rouse.shard.leading.Peers;
+import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Delivery;
@@ -18,11 +18,11 @@ public final class Deliveries {
     private static final long REPEAT_AFTER_US = 1_000_000;
 
     private final Tenure tenure;
-    private final Peers peers;
+    private final ShardSender peers;
     private long repeatedUs = Long.MIN_VALUE / 2;
     private Set<TxnId> seenLastTime = Set.of();
 
-    Deliveries(Tenure tenure, Peers peers) {
+    Deliveries(Tenure tenure, ShardSender peers) {
         this.tenure = tenure;
         this.peers = peers;
     }

@@ -135,7 +135,7 @@ public final class FollowUps {
             }
 
             @Override
-            public void ended(Transaction transaction, @Nullable Decision decision) {
+            public void ended(HomeTransaction transaction, @Nullable Decision decision) {
                 if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
                     onCommit.accept(decision);
                 }

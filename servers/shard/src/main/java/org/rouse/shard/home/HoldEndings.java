@@ -102,7 +102,7 @@ public final class HoldEndings {
         }
 
         @Override
-        public void ended(Transaction transaction, @Nullable Decision decision) {
+        public void ended(HomeTransaction transaction, @Nullable Decision decision) {
             running = false;
             notBeforeUs = tenure.steadyUs() + (LOOK_EVERY_US << Math.min(failures++, MOST_DOUBLINGS));
         }

@@ -9,7 +9,7 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.cells.Cells;
-import org.rouse.shard.leading.Peers;
+import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Participant;
 import org.rouse.shard.proto.Conclusion;
@@ -18,24 +18,24 @@ import org.rouse.shard.proto.Progress;
 /** The undecided transactions whose home this shard is. */
 public final class Home {
     final Tenure tenure;
-    final Peers peers;
+    final ShardSender peers;
     final Participant participant;
-    final Meanings meanings;
+    final NameResolver meanings;
     final Deliveries deliveries;
     final ChannelTurns turns;
-    private final Map<TxnId, Transaction> undecided = new LinkedHashMap<>();
+    private final Map<TxnId, HomeTransaction> undecided = new LinkedHashMap<>();
     private long counter;
 
-    public Home(Tenure tenure, Peers peers, Participant participant, Cells cells) {
+    public Home(Tenure tenure, ShardSender peers, Participant participant, Cells cells) {
         turns = new ChannelTurns(tenure, cells, participant::isBeingAsked);
         this.tenure = tenure;
         this.peers = peers;
         this.participant = participant;
-        meanings = new Meanings(tenure, peers);
+        meanings = new NameResolver(tenure, peers);
         deliveries = new Deliveries(tenure, peers);
     }
 
-    public Meanings meanings() {
+    public NameResolver meanings() {
         return meanings;
     }
 
@@ -76,8 +76,8 @@ public final class Home {
     }
 
     /** Starts a transaction, which will not commit before {@code previous} has ended. */
-    public Transaction begin(Work work, @Nullable Transaction previous) {
-        Transaction transaction = new Transaction(this, nextId(), work, previous);
+    public HomeTransaction begin(Work work, @Nullable HomeTransaction previous) {
+        HomeTransaction transaction = new HomeTransaction(this, nextId(), work, previous);
         undecided.put(transaction.id, transaction);
         transaction.start();
         return transaction;
@@ -100,7 +100,7 @@ public final class Home {
     }
 
     public void tick() {
-        for (Transaction transaction : List.copyOf(undecided.values())) {
+        for (HomeTransaction transaction : List.copyOf(undecided.values())) {
             Round round = transaction.round();
             if (round != null) {
                 round.tick();
@@ -114,13 +114,13 @@ public final class Home {
         return round(branch.getTxn(), branch.getRound()) != null;
     }
 
-    void forget(Transaction transaction) {
+    void forget(HomeTransaction transaction) {
         undecided.remove(transaction.id);
         participant.ended(transaction.id);
     }
 
     private @Nullable Round round(TxnId txn, int number) {
-        Transaction transaction = undecided.get(txn);
+        HomeTransaction transaction = undecided.get(txn);
         Round round = transaction == null ? null : transaction.round();
         return round != null && round.number == number ? round : null;
     }

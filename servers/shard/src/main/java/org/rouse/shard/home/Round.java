@@ -46,7 +46,7 @@ final class Round {
     final int number;
     private final Home home;
     private final Tenure tenure;
-    private final Transaction transaction;
+    private final HomeTransaction transaction;
     private final Script script;
     private final Map<String, Share> shares = new LinkedHashMap<>();
     private final List<Integer> stepsDone = new ArrayList<>();
@@ -61,7 +61,7 @@ final class Round {
     private int nextTrial;
     private boolean sensed;
 
-    Round(Home home, Transaction transaction, Script script, int number) {
+    Round(Home home, HomeTransaction transaction, Script script, int number) {
         this.home = home;
         this.tenure = home.tenure;
         this.transaction = transaction;

@@ -46,7 +46,7 @@ public record Work(
         }
 
         /** Its decision has been recorded, though not yet committed. It is null if there was nothing to record. */
-        void ended(Transaction transaction, @Nullable Decision decision);
+        void ended(HomeTransaction transaction, @Nullable Decision decision);
     }
 
     /** Equal for the attempts whose failures count together against a battery. */

@@ -38,7 +38,7 @@ final class Admission {
     private static final long MOST_PATIENCE_FOR_THE_LOG_US = 1_500_000;
 
     private final Tenure tenure;
-    private final Holds holds;
+    private final BagClaims holds;
     private final ChainLimits chains;
     private final Binder binder;
     private final Consumer<Branch> onBound;
@@ -47,7 +47,7 @@ final class Admission {
 
     Admission(
             Tenure tenure,
-            Holds holds,
+            BagClaims holds,
             ChainLimits chains,
             Binder binder,
             Consumer<Branch> onBound,
@@ -83,7 +83,7 @@ final class Admission {
         branch.unbound = List.of();
     }
 
-    void voted(Hold hold) {
+    void voted(BagClaim hold) {
         if (hold.crowdedOut) {
             hold.crowdedOut = false;
             freed(hold.bag);
@@ -113,7 +113,7 @@ final class Admission {
             if (queue != null && queue.first().rank.isBefore(branch.rank) && !branch.holds.containsKey(bag)) {
                 obstacles.add(queue.first());
             }
-            for (Hold hold : holds.on(bag)) {
+            for (BagClaim hold : holds.on(bag)) {
                 if ((!hold.sealed || hold.crowdedOut || (hold.defers && hold.branch.end == null))
                         && hold.branch != branch) {
                     obstacles.add(hold.branch);
@@ -152,7 +152,7 @@ final class Admission {
     /** A prepared holder that has stopped may wait long for its home. Chaining on it would tie up other bags and devices too. */
     private @Nullable String firstBagInDoubt(List<Effect> effects) {
         for (Effect effect : effects) {
-            for (Hold hold : holds.on(effect.bag())) {
+            for (BagClaim hold : holds.on(effect.bag())) {
                 if (hold.branch.end != null && hold.precedes(effect)) {
                     return effect.bag();
                 }
@@ -165,7 +165,7 @@ final class Admission {
      * Another shard's firings that have let go may still hold their tuples here. Its next firing would pass those by and
      * take a later one, unless it is dropped with them.
      */
-    private boolean takesInTurn(Hold hold, Branch branch, Effect effect) {
+    private boolean takesInTurn(BagClaim hold, Branch branch, Effect effect) {
         String home = branch.txn.getHome();
         return effect instanceof Effect.Take
                 && !home.equals(tenure.building())
@@ -184,13 +184,13 @@ final class Admission {
             Set<Branch> predecessors = new LinkedHashSet<>();
             List<Branch> restsOn = new ArrayList<>(0);
             for (Effect effect : bound.effects()) {
-                List<Hold> earlier = holds.on(effect.bag());
-                if (earlier.isEmpty() || Hold.looksAtASensor(earlier.get(0).device, effect)) {
+                List<BagClaim> earlier = holds.on(effect.bag());
+                if (earlier.isEmpty() || BagClaim.looksAtASensor(earlier.get(0).device, effect)) {
                     continue;
                 }
                 boolean full = earlier.size() >= chains.of(effect.bag())
                         && earlier.stream().noneMatch(hold -> hold.branch == branch);
-                for (Hold hold : earlier) {
+                for (BagClaim hold : earlier) {
                     if (hold.branch != branch
                             && (hold.precedes(effect)
                                     || takesInTurn(hold, branch, effect)
@@ -254,7 +254,7 @@ final class Admission {
             return 0;
         }
         boolean pastBinding =
-                younger.wantsVotes() || younger.holds.values().stream().anyMatch(Hold::wasAsked);
+                younger.wantsVotes() || younger.holds.values().stream().anyMatch(BagClaim::wasAsked);
         long forTheLogUs = Math.min(COMMITS_TO_END * tenure.lateness().worstUs(), MOST_PATIENCE_FOR_THE_LOG_US);
         return forTheLogUs + (younger.request.getWidth() > 0 && pastBinding ? PATIENCE_WITH_RADIO_US : PATIENCE_US);
     }

@@ -29,23 +29,23 @@ final class Ballots {
     private static final String WITHDREW = "the device withdrew its vote";
 
     private final Tenure tenure;
-    private final Holds holds;
-    private final Orders orders;
+    private final BagClaims holds;
+    private final DeviceOrders orders;
     private final Cells cells;
     private final SharedVotes sharing;
     private final Listener listener;
 
     /** Hears what becomes of the holds that wait for votes. */
     interface Listener {
-        void voted(Hold hold);
+        void voted(BagClaim hold);
 
         /** The reader's lines may well still fit, but its part no longer vouches for them. */
-        void needsAnotherPart(Hold reader);
+        void needsAnotherPart(BagClaim reader);
 
         void stop(Branch branch, Progress why);
     }
 
-    Ballots(Tenure tenure, Holds holds, Orders orders, Cells cells, SharedVotes sharing, Listener listener) {
+    Ballots(Tenure tenure, BagClaims holds, DeviceOrders orders, Cells cells, SharedVotes sharing, Listener listener) {
         this.cells = cells;
         this.tenure = tenure;
         this.holds = holds;
@@ -115,7 +115,7 @@ final class Ballots {
     }
 
     void expired(String device, long id) {
-        for (Hold hold : holds.allOn(device)) {
+        for (BagClaim hold : holds.allOn(device)) {
             if (hold.effects.stream()
                     .anyMatch(effect -> !(effect instanceof Effect.Absent)
                             && DeviceLines.entry(effect).id() == id)) {
@@ -200,7 +200,7 @@ final class Ballots {
             drift(part);
         }
         tenure.trace().voted(part.device.getName(), part.number, false);
-        for (Hold hold : List.copyOf(part.served)) {
+        for (BagClaim hold : List.copyOf(part.served)) {
             for (Entry reading : hold.laterReadings) {
                 if (DeviceTupleIds.sampleNumber(reading.id()) <= vote.getSample()) {
                     hold.reads(reading);
@@ -214,7 +214,7 @@ final class Ballots {
     /** Gives up the drifted votes that have grown too old for their branch. */
     void reviewPins(Branch branch) {
         for (Effect.Read read : List.copyOf(branch.pins.values())) {
-            Hold hold = branch.holds.get(read.bag());
+            BagClaim hold = branch.holds.get(read.bag());
             NumberedPart part = hold == null ? null : hold.part;
             // Once it has told its home that it is ready, the home judges the age.
             if (part != null
@@ -239,7 +239,7 @@ final class Ballots {
                 .mapToInt(hold -> DeviceLines.level(hold.branch.urgency))
                 .max()
                 .orElse(0);
-        for (Hold hold : List.copyOf(holds.allOn(device))) {
+        for (BagClaim hold : List.copyOf(holds.allOn(device))) {
             if (hold.part != null && hold.part.drifted && DeviceLines.level(hold.branch.urgency) < wanted) {
                 listener.stop(
                         hold.branch, hold.branch.lost(device, "a more urgent transaction needs the newer reading"));
@@ -270,7 +270,7 @@ final class Ballots {
                 sharing.close(part);
             }
         }
-        for (Hold hold : holds.allOn(device)) {
+        for (BagClaim hold : holds.allOn(device)) {
             boolean moves = hold.part != null && broken.contains(hold.part);
             boolean changesAPin = replaces && hold.pins() && hold.readsPointOf(reading);
             if (changesAPin && hold.part == null) {
@@ -289,10 +289,10 @@ final class Ballots {
     }
 
     /** Stops each of the part's holds for the given cause. One for which there is none gets another part. */
-    private void voidVote(NumberedPart part, Function<Hold, @Nullable Progress> cause) {
+    private void voidVote(NumberedPart part, Function<BagClaim, @Nullable Progress> cause) {
         sharing.close(part);
         part.earlyVote = null;
-        for (Hold hold : List.copyOf(part.served)) {
+        for (BagClaim hold : List.copyOf(part.served)) {
             Progress why = cause.apply(hold);
             if (why != null) {
                 listener.stop(hold.branch, why);
@@ -302,7 +302,7 @@ final class Ballots {
         }
     }
 
-    private static boolean locksMoreThan(NumberedPart part, Hold hold) {
+    private static boolean locksMoreThan(NumberedPart part, BagClaim hold) {
         return hold.reader && !patterns(part.effects).equals(patterns(hold.effects));
     }
 
@@ -318,7 +318,7 @@ final class Ballots {
                     ? absent.pattern().fits(reading.tuple())
                     : replaces
                             && effect instanceof Effect.Read read
-                            && Hold.isOfPoint(read, reading)
+                            && BagClaim.isOfPoint(read, reading)
                             && !read.pattern().fits(reading.tuple())) {
                 return true;
             }
@@ -327,7 +327,7 @@ final class Ballots {
     }
 
     /** Before the device has said ok nothing was vouched for, and the lines can simply be bound again. */
-    private void withdraw(Hold hold, String why) {
+    private void withdraw(BagClaim hold, String why) {
         Progress.Status status = hold.hasVoted() ? Progress.Status.FAILED : Progress.Status.LOST;
         listener.stop(hold.branch, hold.branch.stop(status, Reason.NOK, hold.bag, why));
     }

@@ -31,7 +31,7 @@ final class Binder {
     private static final int MOST_TUPLES_IN_A_BAG = 2_000_000;
 
     private final Tenure tenure;
-    private final Holds holds;
+    private final BagClaims holds;
     private final Reach reach;
     private final Promises promises;
     private final Searches searches;
@@ -43,7 +43,7 @@ final class Binder {
 
     record Stopped(Progress progress) implements Result {}
 
-    Binder(Tenure tenure, Holds holds, Reach reach, Promises promises, Searches searches) {
+    Binder(Tenure tenure, BagClaims holds, Reach reach, Promises promises, Searches searches) {
         this.searches = searches;
         this.tenure = tenure;
         this.holds = holds;
@@ -219,7 +219,7 @@ final class Binder {
                 || tenure.heap().tuples().permits(tenure.building(), counted)) {
             return null;
         }
-        for (Hold hold : branch.holds.values()) {
+        for (BagClaim hold : branch.holds.values()) {
             growth += hold.effects.stream().mapToLong(Binder::growth).sum();
         }
         return growth > 0 ? bag : null;
@@ -272,7 +272,7 @@ final class Binder {
                     if (position == 1
                             && variable != null
                             && branch.request.getSentList().contains(variable)
-                            && Hold.looksAtASensor(tenure.plan().devices().get(read.bag()), read)) {
+                            && BagClaim.looksAtASensor(tenure.plan().devices().get(read.bag()), read)) {
                         branch.pins.put(variable, read);
                     } else if (variable != null && exact.contains(variable)) {
                         conditions.set(

@@ -33,7 +33,7 @@ final class Branch {
     final long token;
     final Rank rank;
     final Urgency urgency;
-    final Map<String, Hold> holds = new LinkedHashMap<>();
+    final Map<String, BagClaim> holds = new LinkedHashMap<>();
     /** The undecided branches that this one was bound on top of. Each ranks before it or waits only for votes, so they form no cycle. */
     final Set<Branch> predecessors = new LinkedHashSet<>();
 
@@ -117,7 +117,7 @@ final class Branch {
             done.addAllPinned(Bindings.write(values));
             toldPins |= wantsVotes();
         }
-        for (Hold hold : holds.values()) {
+        for (BagClaim hold : holds.values()) {
             done.setHasDevices(done.getHasDevices() || hold.device != null).setSenses(done.getSenses() || hold.senses);
         }
         for (Branch earlier : prepared ? predecessors : Set.<Branch>of()) {
@@ -149,7 +149,7 @@ final class Branch {
     }
 
     boolean hasHeardAllDevices() {
-        for (Hold hold : holds.values()) {
+        for (BagClaim hold : holds.values()) {
             if (hold.device != null && (hold.part == null || !hold.part.hasAnswered())) {
                 return false;
             }
@@ -160,7 +160,7 @@ final class Branch {
     /** Of its oldest vote that vouches for the room. */
     long voteAgeUs(long nowUs) {
         long ageUs = 0;
-        for (Hold hold : holds.values()) {
+        for (BagClaim hold : holds.values()) {
             if (hold.senses && hold.part != null && hold.part.hasVote()) {
                 ageUs = Math.max(ageUs, nowUs - hold.part.vouchedUs());
             }
@@ -178,7 +178,7 @@ final class Branch {
 
     /** What it is waiting for. */
     Progress working() {
-        for (Hold hold : holds.values()) {
+        for (BagClaim hold : holds.values()) {
             if (hold.awaitsVote()) {
                 return doubt != null
                         ? stop(Progress.Status.WORKING, Reason.DEADLINE, hold.bag, doubt.why())

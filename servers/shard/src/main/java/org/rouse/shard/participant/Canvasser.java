@@ -29,12 +29,12 @@ final class Canvasser {
     private static final long ASKING_US_A_SENSOR = 2_000;
 
     private final Tenure tenure;
-    private final Holds holds;
-    private final Orders orders;
+    private final BagClaims holds;
+    private final DeviceOrders orders;
     private final Offers offers;
     private final SharedVotes sharing;
 
-    Canvasser(Tenure tenure, Holds holds, Orders orders, Offers offers, SharedVotes sharing) {
+    Canvasser(Tenure tenure, BagClaims holds, DeviceOrders orders, Offers offers, SharedVotes sharing) {
         this.tenure = tenure;
         this.holds = holds;
         this.orders = orders;
@@ -43,12 +43,12 @@ final class Canvasser {
     }
 
     /** Logs a number for each of these holds of one branch, and asks the devices whose votes are not at hand. */
-    void ask(Branch branch, List<Hold> unasked) {
+    void ask(Branch branch, List<BagClaim> unasked) {
         if (unasked.isEmpty()) {
             return;
         }
         Numbered.Builder numbered = Numbered.newBuilder().setTxn(branch.txn);
-        for (Hold hold : unasked) {
+        for (BagClaim hold : unasked) {
             NumberedPart part = hold.part != null ? hold.part : partFor(hold);
             numbered.addParts(PartId.newBuilder()
                     .setDevice(hold.bag)
@@ -56,7 +56,7 @@ final class Canvasser {
                     .setShared(part.wasAsked()));
         }
         tenure.log().record(Fact.newBuilder().setNumbered(numbered));
-        for (Hold hold : unasked) {
+        for (BagClaim hold : unasked) {
             NumberedPart part = requireNonNull(hold.part);
             if (!part.wasAsked()) {
                 askFirst(hold, part);
@@ -71,7 +71,7 @@ final class Canvasser {
         int devices = 0;
         int missing = 0;
         int sensors = 0;
-        for (Hold hold : branch.holds.values()) {
+        for (BagClaim hold : branch.holds.values()) {
             devices += hold.device == null ? 0 : 1;
             missing += hold.device == null || hold.hasVoted() ? 0 : 1;
             sensors += hold.senses ? 1 : 0;
@@ -90,7 +90,7 @@ final class Canvasser {
     }
 
     /** Gives readers other parts in place of the ones that they have. Their transactions' other votes stand. */
-    void move(Branch branch, List<Hold> readers) {
+    void move(Branch branch, List<BagClaim> readers) {
         readers.forEach(reader -> sharing.leave(reader, false));
         branch.promised = false;
         ask(branch, readers);
@@ -98,8 +98,8 @@ final class Canvasser {
 
     /** True if a reader has moved, perhaps to a part whose vote is in. */
     private boolean refresh(Branch branch, int sensors) {
-        List<Hold> moving = new ArrayList<>(0);
-        for (Hold hold : branch.holds.values()) {
+        List<BagClaim> moving = new ArrayList<>(0);
+        for (BagClaim hold : branch.holds.values()) {
             NumberedPart part = hold.part;
             if (hold.senses && part != null && isAging(part, branch, sensors)) {
                 if (part.offered && part.served.size() > 1) {
@@ -116,7 +116,7 @@ final class Canvasser {
         return !moving.isEmpty();
     }
 
-    private NumberedPart partFor(Hold reader) {
+    private NumberedPart partFor(BagClaim reader) {
         DeviceSpec sensor = requireNonNull(reader.device);
         boolean busy = sharing.read(sensor);
         long number = holds.nextNumber(reader.bag);
@@ -131,7 +131,7 @@ final class Canvasser {
         return part;
     }
 
-    private void askFirst(Hold hold, NumberedPart part) {
+    private void askFirst(BagClaim hold, NumberedPart part) {
         part.firstAskedUs = tenure.steadyUs();
         hold.paid = true;
         part.urgency = hold.branch.urgency;
@@ -142,16 +142,16 @@ final class Canvasser {
     }
 
     /** A prepare takes the place of an offer, which locked the very reading, and locks only what its one hold needs. */
-    private void askAgain(Hold hold, NumberedPart part) {
+    private void askAgain(BagClaim hold, NumberedPart part) {
         if (part.offered && part.served.size() == 1) {
             part.effects = List.copyOf(hold.toVoteOn());
         }
         send(hold, part);
     }
 
-    private void send(Hold hold, NumberedPart part) {
-        part.effort = Orders.effort(hold.branch);
-        part.pins = part.served.stream().anyMatch(Hold::pins);
+    private void send(BagClaim hold, NumberedPart part) {
+        part.effort = DeviceOrders.effort(hold.branch);
+        part.pins = part.served.stream().anyMatch(BagClaim::pins);
         part.asked(tenure.steadyUs());
         tenure.trace().called(hold.branch.txn, hold.bag, part.number);
         orders.ask(part);

@@ -25,7 +25,7 @@ final class ChainLimits {
 
     /** The branch has let go, and takes those that were bound on top of it along. */
     void broken(Branch branch) {
-        for (Hold hold : branch.holds.values()) {
+        for (BagClaim hold : branch.holds.values()) {
             if (hold.wasAsked() && branch.successors.stream().anyMatch(later -> later.holds.containsKey(hold.bag))) {
                 limits.put(hold.bag, Math.max(SHORTEST, of(hold.bag) / 2));
             }

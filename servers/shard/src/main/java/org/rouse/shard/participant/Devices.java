@@ -41,8 +41,8 @@ public final class Devices implements Cells.Listener {
     private static final int JOINS_AT_ONCE = 8;
 
     private final Tenure tenure;
-    private final Holds holds;
-    private final Orders orders;
+    private final BagClaims holds;
+    private final DeviceOrders orders;
     private final Reach reach;
     private final Ballots ballots;
     private final Offers offers;
@@ -56,8 +56,8 @@ public final class Devices implements Cells.Listener {
 
     Devices(
             Tenure tenure,
-            Holds holds,
-            Orders orders,
+            BagClaims holds,
+            DeviceOrders orders,
             Reach reach,
             Ballots ballots,
             Offers offers,

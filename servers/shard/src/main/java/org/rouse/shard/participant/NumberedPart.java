@@ -28,7 +28,7 @@ final class NumberedPart {
 
     final DeviceSpec device;
     final long number;
-    final List<Hold> served = new ArrayList<>(1);
+    final List<BagClaim> served = new ArrayList<>(1);
 
     /** What the device is asked to lock, and for whom it was last asked. */
     List<Effect> effects = List.of();
@@ -125,7 +125,7 @@ final class NumberedPart {
     }
 
     /** Whether a device that keeps this lock thereby meets all of a reader's lines. */
-    boolean serves(Hold reader) {
+    boolean serves(BagClaim reader) {
         if (reader.pins() != pins && !(offered && effects.stream().allMatch(effect -> effect.equals(exact(effect))))) {
             return false;
         }

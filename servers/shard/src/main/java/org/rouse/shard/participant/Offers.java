@@ -38,7 +38,7 @@ final class Offers {
     private static final int FURTHEST_AHEAD = 256;
 
     private final Tenure tenure;
-    private final Holds holds;
+    private final BagClaims holds;
     private final Ballots ballots;
     private final Map<Key, Unused> unused = new HashMap<>();
 
@@ -47,7 +47,7 @@ final class Offers {
     /** {@code vouchedUs} allows for the time that the report may have waited for this leader. */
     private record Unused(Offer offer, int incarnation, long heardUs, long vouchedUs) {}
 
-    Offers(Tenure tenure, Holds holds, Ballots ballots) {
+    Offers(Tenure tenure, BagClaims holds, Ballots ballots) {
         this.tenure = tenure;
         this.holds = holds;
         this.ballots = ballots;
@@ -74,7 +74,7 @@ final class Offers {
     }
 
     /** Whether there is an offer under this number for exactly the hold's part. */
-    boolean wouldServe(Hold hold, long number) {
+    boolean wouldServe(BagClaim hold, long number) {
         Unused found = unused.isEmpty() ? null : unused.get(new Key(hold.bag, number));
         if (found == null
                 || !found.offer.hasAgeMs()
@@ -94,7 +94,7 @@ final class Offers {
     }
 
     /** Takes such an offer as the part's vote. */
-    boolean voteFor(Hold hold, NumberedPart part) {
+    boolean voteFor(BagClaim hold, NumberedPart part) {
         if (!wouldServe(hold, part.number)) {
             return false;
         }

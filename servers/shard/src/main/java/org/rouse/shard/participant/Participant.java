@@ -18,7 +18,7 @@ import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.Line;
 import org.rouse.shard.battery.Spender;
 import org.rouse.shard.cells.Cells;
-import org.rouse.shard.leading.Peers;
+import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Conclusion;
@@ -47,9 +47,9 @@ import org.rouse.shard.state.Ops;
  */
 public final class Participant {
     private final Tenure tenure;
-    private final Peers peers;
-    private final Holds holds;
-    private final Orders orders;
+    private final ShardSender peers;
+    private final BagClaims holds;
+    private final DeviceOrders orders;
     private final Reach reach;
     private final Promises promises;
     private final Searches searches;
@@ -63,12 +63,12 @@ public final class Participant {
     private final Sweeps sweeps;
     private final Map<TxnId, Branch> branches = new LinkedHashMap<>();
 
-    public Participant(Tenure tenure, Peers peers, Cells cells) {
+    public Participant(Tenure tenure, ShardSender peers, Cells cells) {
         this.tenure = tenure;
         this.peers = peers;
-        holds = new Holds(tenure);
+        holds = new BagClaims(tenure);
         promises = new Promises(tenure);
-        orders = new Orders(tenure, cells, holds);
+        orders = new DeviceOrders(tenure, cells, holds);
         reach = new Reach(tenure, cells, orders);
         searches = new Searches(tenure, holds);
         wideRounds = new WideRounds(tenure, cells);
@@ -237,8 +237,8 @@ public final class Participant {
             return;
         }
         if (branch.wantsVotes()) {
-            List<Hold> unasked = new ArrayList<>();
-            for (Hold hold : branch.holds.values()) {
+            List<BagClaim> unasked = new ArrayList<>();
+            for (BagClaim hold : branch.holds.values()) {
                 if (!hold.sealed) {
                     hold.sealed = true;
                     admission.freed(hold.bag);
@@ -250,7 +250,7 @@ public final class Participant {
             branch.waitsOnlyForVotes = branch.request.getLast()
                     && branch.predecessors.stream().allMatch(earlier -> earlier.waitsOnlyForVotes);
             canvasser.ask(branch, unasked);
-            for (Hold hold : unasked) {
+            for (BagClaim hold : unasked) {
                 if (holds.parts(hold.bag).stream().anyMatch(part -> part.drifted)) {
                     tenure.agenda().soon(() -> ballots.makeWay(hold.bag));
                 }
@@ -363,7 +363,7 @@ public final class Participant {
                                     .setCommit(commit)
                                     .setSteadyUs(tenure.steadyUs())));
         }
-        for (Hold hold : branch.holds.values()) {
+        for (BagClaim hold : branch.holds.values()) {
             holds.remove(hold);
             searches.resolved(hold, commit);
             admission.freed(hold.bag);
@@ -376,9 +376,9 @@ public final class Participant {
             if (hold.part != null && commit && hold.writes) {
                 holds.remove(hold.part);
                 if (branch.prepared) {
-                    orders.commitAsHomeHas(hold.part.device, hold.number(), Orders.effort(branch));
+                    orders.commitAsHomeHas(hold.part.device, hold.number(), DeviceOrders.effort(branch));
                 } else {
-                    orders.commit(hold.part.device, hold.number(), Orders.effort(branch));
+                    orders.commit(hold.part.device, hold.number(), DeviceOrders.effort(branch));
                 }
             } else if (hold.part != null) {
                 sharing.leave(hold, !commit);
@@ -387,7 +387,7 @@ public final class Participant {
     }
 
     /** A reader that has joined another's vote has cost the sensor nothing. */
-    private void charge(Hold hold, NumberedPart part, boolean commit) {
+    private void charge(BagClaim hold, NumberedPart part, boolean commit) {
         Spender spender = Spender.of(hold.branch.request);
         if (commit) {
             tenure.rations().committed(part.device, spender, hold.branch.txn, hold.paid);
@@ -417,14 +417,14 @@ public final class Participant {
 
     private final class News implements Ballots.Listener {
         @Override
-        public void voted(Hold hold) {
+        public void voted(BagClaim hold) {
             admission.voted(hold);
             checkGoal(hold.branch);
         }
 
         /** Once its home has been told that it is prepared, the branch may have committed on the vote that it had. */
         @Override
-        public void needsAnotherPart(Hold reader) {
+        public void needsAnotherPart(BagClaim reader) {
             Branch branch = reader.branch;
             if (!reader.reader || (branch.prepared && branch.reachedGoal)) {
                 stop(branch, branch.stop(Progress.Status.LOST, Reason.NOK, reader.bag, "the device withdrew its vote"));

@@ -26,12 +26,12 @@ final class Reach {
 
     private final Tenure tenure;
     private final Cells cells;
-    private final Orders orders;
+    private final DeviceOrders orders;
     private final Map<String, Long> silentSince = new LinkedHashMap<>();
     private final Map<String, Long> attentiveUntil = new HashMap<>();
     private final Map<String, Long> probed = new HashMap<>();
 
-    Reach(Tenure tenure, Cells cells, Orders orders) {
+    Reach(Tenure tenure, Cells cells, DeviceOrders orders) {
         this.tenure = tenure;
         this.cells = cells;
         this.orders = orders;

@@ -39,7 +39,7 @@ final class Searches {
     private static final int MOST_ARRIVALS = 4_096;
 
     private final Tenure tenure;
-    private final Holds holds;
+    private final BagClaims holds;
     private final Map<TxnId, Seeker> seekers = new HashMap<>();
     private final Deque<TxnId> line = new ArrayDeque<>();
 
@@ -76,7 +76,7 @@ final class Searches {
         }
     }
 
-    Searches(Tenure tenure, Holds holds) {
+    Searches(Tenure tenure, BagClaims holds) {
         this.tenure = tenure;
         this.holds = holds;
     }
@@ -108,7 +108,7 @@ final class Searches {
     }
 
     /** The hold has committed or been let go. */
-    void resolved(Hold hold, boolean commit) {
+    void resolved(BagClaim hold, boolean commit) {
         for (Effect effect : seekers.isEmpty() || hold.device != null ? List.<Effect>of() : hold.effects) {
             if (commit ? effect instanceof Effect.Put : effect instanceof Effect.Take) {
                 arrivals.add(new Effect.Put(hold.bag, DeviceLines.entry(effect), false));

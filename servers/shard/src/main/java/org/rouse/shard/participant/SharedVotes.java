@@ -39,8 +39,8 @@ final class SharedVotes {
     private static final long KEPT_FOR_A_RETRY_US = 20_000;
 
     private final Tenure tenure;
-    private final Holds holds;
-    private final Orders orders;
+    private final BagClaims holds;
+    private final DeviceOrders orders;
     private final Map<String, Demand> demands = new HashMap<>();
 
     /** The reads of one sensor that have followed each other closely, with no sample between. */
@@ -50,7 +50,7 @@ final class SharedVotes {
         int reads;
     }
 
-    SharedVotes(Tenure tenure, Holds holds, Orders orders) {
+    SharedVotes(Tenure tenure, BagClaims holds, DeviceOrders orders) {
         this.tenure = tenure;
         this.holds = holds;
         this.orders = orders;
@@ -69,7 +69,7 @@ final class SharedVotes {
 
     /** The newest part that the reader may join. An offer cannot be asked again under others, so it must be recent. */
     @Nullable
-    NumberedPart find(Hold reader, long offeredSinceUs) {
+    NumberedPart find(BagClaim reader, long offeredSinceUs) {
         List<NumberedPart> parts = holds.parts(reader.bag);
         for (int index = parts.size() - 1; index >= 0; index--) {
             NumberedPart part = parts.get(index);
@@ -87,7 +87,7 @@ final class SharedVotes {
     }
 
     /** What to lock for a reader that has found no part to join. */
-    List<Effect> toLock(Hold reader) {
+    List<Effect> toLock(BagClaim reader) {
         if (holds.parts(reader.bag).stream().filter(part -> part.open).count() <= MOST_PATTERNS) {
             return List.copyOf(reader.effects);
         }
@@ -95,7 +95,7 @@ final class SharedVotes {
     }
 
     /** The hold needs its part no more. {@code mayRetry} is whether its transaction could soon be back. */
-    void leave(Hold hold, boolean mayRetry) {
+    void leave(BagClaim hold, boolean mayRetry) {
         NumberedPart part = requireNonNull(hold.part);
         part.served.remove(hold);
         hold.part = null;

@@ -7,7 +7,7 @@ import java.util.function.BiConsumer;
 import org.rouse.messages.proto.Reason;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.cells.Cells;
-import org.rouse.shard.leading.Peers;
+import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.PeerMessage;
@@ -21,18 +21,18 @@ public final class Sweeps {
     private static final long ABANDON_AFTER_US = 1_500_000;
 
     private final Tenure tenure;
-    private final Peers peers;
+    private final ShardSender peers;
     private final Cells cells;
-    private final Holds holds;
+    private final BagClaims holds;
     private final SharedVotes sharing;
     private final Collection<Branch> branches;
     private final BiConsumer<Branch, Progress> stop;
 
     Sweeps(
             Tenure tenure,
-            Peers peers,
+            ShardSender peers,
             Cells cells,
-            Holds holds,
+            BagClaims holds,
             SharedVotes sharing,
             Collection<Branch> branches,
             BiConsumer<Branch, Progress> stop) {
@@ -48,7 +48,7 @@ public final class Sweeps {
     void tick() {
         long nowUs = tenure.steadyUs();
         for (Branch branch : List.copyOf(branches)) {
-            for (Hold hold : branch.holds.values()) {
+            for (BagClaim hold : branch.holds.values()) {
                 if (hold.device != null && hold.awaitsVote() && !cells.isServed(hold.device.getCell())) {
                     stop.accept(
                             branch,
@@ -80,7 +80,7 @@ public final class Sweeps {
     /** Stops the branches that hold any of these bags. False if one is left, which is prepared and waits for its home. */
     public boolean vacate(Collection<String> bags) {
         for (String bag : bags) {
-            for (Hold hold : holds.allOn(bag)) {
+            for (BagClaim hold : holds.allOn(bag)) {
                 stop.accept(hold.branch, hold.branch.lost(bag, "the site is changing"));
             }
         }
@@ -91,7 +91,7 @@ public final class Sweeps {
     public void followPlan() {
         sharing.followPlan();
         for (Branch branch : List.copyOf(branches)) {
-            for (Hold hold : branch.holds.values()) {
+            for (BagClaim hold : branch.holds.values()) {
                 if (!tenure.plan().owns(hold.bag)
                         || !Objects.equals(hold.device, tenure.plan().devices().get(hold.bag))) {
                     stop.accept(branch, branch.lost(hold.bag, "the site changed"));
@@ -102,7 +102,7 @@ public final class Sweeps {
 
     /** The clock or the bag {@code health} is about to show this, in place of the tuple with the same first field. */
     public void builtInShows(String bag, Tuple tuple) {
-        for (Hold hold : List.copyOf(holds.on(bag))) {
+        for (BagClaim hold : List.copyOf(holds.on(bag))) {
             for (Effect effect : hold.effects) {
                 if (effect instanceof Effect.Absent absent
                         ? absent.pattern().fits(tuple)
@@ -114,11 +114,11 @@ public final class Sweeps {
     }
 
     /** Later parts of a chain that overtook this one may have left the device no room for it, and they wait for it. */
-    private void makeRoomFor(Hold hold) {
-        List<Hold> later = holds.on(hold.bag).stream()
+    private void makeRoomFor(BagClaim hold) {
+        List<BagClaim> later = holds.on(hold.bag).stream()
                 .filter(other -> other.number() > hold.number() && other.branch.predecessors.contains(hold.branch))
                 .toList();
-        if (!hold.hasVoted() && later.stream().anyMatch(Hold::hasVoted)) {
+        if (!hold.hasVoted() && later.stream().anyMatch(BagClaim::hasVoted)) {
             hold.crowdedOut = true;
             later.forEach(other ->
                     stop.accept(other.branch, other.branch.lost(hold.bag, "it gave way to an older transaction")));

@@ -48,7 +48,7 @@ final class WideRounds {
         }
         Map<String, VotingTime> times = new LinkedHashMap<>();
         Map<String, String> firstDevices = new HashMap<>();
-        for (Hold hold : branch.holds.values()) {
+        for (BagClaim hold : branch.holds.values()) {
             if (hold.device != null && !hold.sealed) {
                 times.computeIfAbsent(hold.device.getCell(), VotingTime::new).add(cells.path(hold.device), hold.senses);
                 firstDevices.putIfAbsent(hold.device.getCell(), hold.bag);

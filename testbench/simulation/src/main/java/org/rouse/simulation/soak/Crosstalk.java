@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.rouse.platform.Loop;
 import org.rouse.scenario.generation.Dice;
-import org.rouse.shard.leading.Peers;
+import org.rouse.shard.leading.ShardSender;
 import org.rouse.simulation.SimulatedNetwork;
 
 /**
@@ -13,7 +13,7 @@ import org.rouse.simulation.SimulatedNetwork;
  * answer that is held up for longer crosses the repeat, and the next request follows on its heels.
  */
 final class Crosstalk implements SimulatedNetwork.Meddler {
-    private static final List<String> MAILBOXES = List.of(Peers.mailbox(""));
+    private static final List<String> MAILBOXES = List.of(ShardSender.mailbox(""));
     private static final int LONGEST_MS = 440;
 
     private final Dice dice;

@@ -26,12 +26,12 @@ import org.rouse.tuples.Entry;
 import org.rouse.tuples.HoldTerms;
 
 /** What the shard tells devices. Whatever rests on a fact, a floor included, leaves only once that is committed. */
-final class Orders {
+final class DeviceOrders {
     private final Tenure tenure;
     private final Cells cells;
-    private final Holds holds;
+    private final BagClaims holds;
 
-    Orders(Tenure tenure, Cells cells, Holds holds) {
+    DeviceOrders(Tenure tenure, Cells cells, BagClaims holds) {
         this.tenure = tenure;
         this.cells = cells;
         this.holds = holds;

@@ -34,7 +34,7 @@ import org.rouse.tuples.Value;
  * <p>A round that has to give way, or finds a tuple missing or a device silent, lets everything go and is followed by
  * another, so only the transaction's own lines and devices can abort it before its deadline.
  */
-public final class Transaction {
+public final class HomeTransaction {
     private static final long POLL_OTHER_SHARD_US = 50_000;
     private static final long POLL_DEVICE_US = 1_000_000;
     private static final long POLL_LARGE_BAG_US = 100_000;
@@ -84,11 +84,11 @@ public final class Transaction {
     private Loop.Timer deadline;
     private long deadlineUs;
     /** The firings of the same rule just before and after this one, which commit in that order. */
-    private @Nullable Transaction previous;
+    private @Nullable HomeTransaction previous;
 
-    private @Nullable Transaction next;
+    private @Nullable HomeTransaction next;
 
-    Transaction(Home home, TxnId id, Work work, @Nullable Transaction previous) {
+    HomeTransaction(Home home, TxnId id, Work work, @Nullable HomeTransaction previous) {
         this.home = home;
         this.tenure = home.tenure;
         this.id = id;
@@ -280,17 +280,17 @@ public final class Transaction {
             rank = new Rank(previous.rank.atUs(), id);
         }
         course = wanted;
-        Meanings.Result meaning = home.meanings.lookUp(course);
-        if (meaning instanceof Meanings.Invalid invalid) {
+        NameResolver.Result meaning = home.meanings.lookUp(course);
+        if (meaning instanceof NameResolver.Invalid invalid) {
             abort(Progress.newBuilder()
                     .setReason(Reason.INVALID)
                     .setBag(invalid.bag())
                     .setDetail(invalid.why())
                     .build());
-        } else if (meaning instanceof Meanings.Asked asked) {
+        } else if (meaning instanceof NameResolver.Asked asked) {
             awaitShard(asked.building());
         } else {
-            Script script = ((Meanings.Known) meaning).script();
+            Script script = ((NameResolver.Known) meaning).script();
             for (String building : script.otherBuildings()) {
                 if (home.peers.seekIfSuspect(building)) {
                     awaitShard(building);
@@ -366,7 +366,7 @@ public final class Transaction {
 
     /** The firings behind this one were bound on the assumption that it would commit first. */
     private void endRound() {
-        for (Transaction each = this; each != null; each = each.next) {
+        for (HomeTransaction each = this; each != null; each = each.next) {
             if (each.round != null) {
                 each.round.release();
                 each.round = null;
@@ -411,7 +411,7 @@ public final class Transaction {
             previous.next = next;
         }
         if (next != null) {
-            Transaction follower = next;
+            HomeTransaction follower = next;
             follower.previous = previous;
             tenure.agenda().soon(follower::resume);
         }

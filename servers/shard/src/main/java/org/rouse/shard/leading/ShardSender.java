@@ -15,7 +15,7 @@ import org.rouse.shard.proto.PeerMessage;
 /**
  * Sends to other shards' leaders, and to this one, in ordered batches. It finds a leader by asking all the members.
  */
-public final class Peers {
+public final class ShardSender {
     private static final long SEEK_EVERY_US = 50_000;
 
     private final Tenure tenure;
@@ -38,7 +38,7 @@ public final class Peers {
         long nextSeekUs = Long.MIN_VALUE;
     }
 
-    public Peers(
+    public ShardSender(
             Tenure tenure,
             Transport transport,
             Function<String, List<String>> members,

@@ -22,28 +22,28 @@ import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Tuple;
 
 /** The holds on each bag and the parts of each device, oldest first, and the bags as they will be if all of those commit. */
-final class Holds {
+final class BagClaims {
     private static final Held NOTHING = new Held(List.of(), List.of(), List.of());
 
     private final Tenure tenure;
     private final Map<String, Held> byBag = new HashMap<>();
 
     /** Readers are kept apart, since thousands may look at one sensor and nobody who binds has to heed them. */
-    private record Held(List<Hold> ordered, List<Hold> readers, List<NumberedPart> parts) {}
+    private record Held(List<BagClaim> ordered, List<BagClaim> readers, List<NumberedPart> parts) {}
 
-    Holds(Tenure tenure) {
+    BagClaims(Tenure tenure) {
         this.tenure = tenure;
     }
 
     /** Those that a later branch may conflict with. */
-    List<Hold> on(String bag) {
+    List<BagClaim> on(String bag) {
         return held(bag).ordered;
     }
 
     /** Readers too, in a list that later changes leave alone. */
-    List<Hold> allOn(String bag) {
+    List<BagClaim> allOn(String bag) {
         Held held = held(bag);
-        List<Hold> all = new ArrayList<>(held.ordered);
+        List<BagClaim> all = new ArrayList<>(held.ordered);
         all.addAll(held.readers);
         return all;
     }
@@ -68,7 +68,7 @@ final class Holds {
 
     /** A hold that may put tuples needs its number at once, since their ids contain it. */
     void add(Branch branch, Effect effect) {
-        Hold hold = bind(branch, effect);
+        BagClaim hold = bind(branch, effect);
         if (hold.device != null && !hold.reader && hold.part == null) {
             serve(hold, newPart(hold.device, nextNumber(hold.bag)));
         }
@@ -80,7 +80,7 @@ final class Holds {
         return part;
     }
 
-    void serve(Hold hold, NumberedPart part) {
+    void serve(BagClaim hold, NumberedPart part) {
         hold.part = part;
         part.served.add(hold);
     }
@@ -97,7 +97,7 @@ final class Holds {
             Effect effect = Ops.effect(op, tenure.plan());
             DeviceSpec device = tenure.plan().devices().get(op.getBag());
             if (device == null || DeviceLines.point(device, effect) >= 0) {
-                Hold hold = bind(branch, effect);
+                BagClaim hold = bind(branch, effect);
                 hold.sealed = true;
                 if (device != null && hold.part == null) {
                     NumberedPart shared = numbered(hold.bag, op.getNumber());
@@ -112,7 +112,7 @@ final class Holds {
     }
 
     /** Its part stays until it is removed too. */
-    void remove(Hold hold) {
+    void remove(BagClaim hold) {
         Held held = held(hold.bag);
         (hold.reader ? held.readers : held.ordered).remove(hold);
         forgetIfEmpty(hold.bag, held);
@@ -150,7 +150,7 @@ final class Holds {
             @Override
             public Iterator<Entry> find(String bag, Pattern pattern) {
                 Iterator<Entry> found = tenure.state().shelves().find(bag, pattern);
-                List<Hold> holds = on(bag);
+                List<BagClaim> holds = on(bag);
                 if (holds.isEmpty()) {
                     return found;
                 }
@@ -168,7 +168,7 @@ final class Holds {
         };
     }
 
-    private Effect.Put putOnDevice(@Nullable Hold own, String bag, Tuple tuple, List<Effect> earlier) {
+    private Effect.Put putOnDevice(@Nullable BagClaim own, String bag, Tuple tuple, List<Effect> earlier) {
         int index = own == null ? 0 : own.effects.size();
         for (Effect effect : earlier) {
             index += effect.bag().equals(bag) ? 1 : 0;
@@ -177,11 +177,11 @@ final class Holds {
         return new Effect.Put(bag, new Entry(id, tuple), tenure.plan().role(bag, tuple) == PointSpec.Role.ACTUATOR);
     }
 
-    private Hold bind(Branch branch, Effect effect) {
+    private BagClaim bind(Branch branch, Effect effect) {
         String bag = effect.bag();
-        Hold hold = branch.holds.get(bag);
+        BagClaim hold = branch.holds.get(bag);
         if (hold == null) {
-            hold = new Hold(branch, bag, tenure.plan().devices().get(bag));
+            hold = new BagClaim(branch, bag, tenure.plan().devices().get(bag));
             hold.boundWallUs = tenure.loop().wallUs();
             branch.holds.put(bag, hold);
             hold.add(effect);

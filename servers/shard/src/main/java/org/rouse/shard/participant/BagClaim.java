@@ -9,7 +9,7 @@ import org.rouse.rules.matching.Effect;
 import org.rouse.tuples.Entry;
 
 /** What one branch has bound in one bag. */
-final class Hold {
+final class BagClaim {
     final Branch branch;
     final String bag;
     final @Nullable DeviceSpec device;
@@ -46,7 +46,7 @@ final class Hold {
     long boundWallUs;
     long madeRoomUs = Long.MIN_VALUE;
 
-    Hold(Branch branch, String bag, @Nullable DeviceSpec device) {
+    BagClaim(Branch branch, String bag, @Nullable DeviceSpec device) {
         this.branch = branch;
         this.bag = bag;
         this.device = device;

@@ -14,7 +14,7 @@ import org.rouse.rules.Glob;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
-import org.rouse.shard.leading.Peers;
+import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Describe;
 import org.rouse.shard.proto.Described;
@@ -23,12 +23,12 @@ import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.state.Plan;
 
 /** Finds out what the names in a program stand for, asking other shards about theirs. */
-public final class Meanings {
+public final class NameResolver {
     private static final long BELIEVED_FOR_US = 1_000_000;
     private static final int MOST_REMEMBERED = 50_000;
 
     private final Tenure tenure;
-    private final Peers peers;
+    private final ShardSender peers;
     private final Map<String, Heard> heard = new HashMap<>();
 
     private record Heard(Meaning meaning, long atUs) {}
@@ -43,7 +43,7 @@ public final class Meanings {
 
     record Invalid(String bag, String why) implements Result {}
 
-    Meanings(Tenure tenure, Peers peers) {
+    NameResolver(Tenure tenure, ShardSender peers) {
         this.tenure = tenure;
         this.peers = peers;
     }
