@@ -43,14 +43,15 @@ needs its own cipher and a second port. It was not built. `wire_loss` plays the 
 Four wrong guesses, each of which the simulation passed and separate machines did not.
 
 1. **That late tasks on a thread that is not full mean starvation.** After a take-over the compiler, the collector and the sockets crowd
-   the heir's threads. It handed over, the next did the same, and a pause of 4 s led to over a hundred changes of leader and 34% within 1 s
+   the heir's threads. It handed over, the next did the same, and a pause and a kill led to over a hundred changes of leader in 20 s
    (`8049f0e`). Now a process that has 40% of its cores is busy, not starved, and half of the others must be fit.
 2. **That a starved node can say so.** Its heartbeat, and the acknowledgements that a hand-over waits for, queued behind its backlog, and
    it took 10 s to go. Heartbeats now have an idle thread, and the heir is invited as soon as it has been sent the log (`7195bc5`).
 3. **That a long round trip means a far node.** When all were starved, each in turn looked far, and leaderships went round in waves.
 4. **That turns spread a lost node's buildings.** They were a few milliseconds apart, so whichever node first noticed the silence took
    them all. The slowest machine once got three, with the campus's counter, and a third of all firings were late for 8 s. Turns are now
-   60 ms apart, and a node that is busier than most goes last.
+   60 ms apart, and a node that is busier than most goes last. That spread the buildings, but the slowest machine still got the counter, and that
+   run was no better. Passing an inherited building on as soon as its heir falls behind is the next thing to try.
 
 The first take-over in a process is the dearest. I suspected the compiler's traps, and turned them off (`-XX:PerMethodTrapLimit=0`). That run
 was worse, so they stay.
