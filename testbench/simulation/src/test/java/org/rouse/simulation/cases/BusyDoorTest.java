@@ -63,7 +63,9 @@ class BusyDoorTest {
                 .play(20);
 
         List<Attempt> commits = played.commits("admit");
-        assertThat(commits).as("32 in a row, and then some more").hasSizeBetween(32 + 5, 32 + 11);
+        assertThat(commits.stream().filter(commit -> commit.decidedUs() / 10_000_000 == 1))
+                .as("from 10 to 20 s")
+                .hasSizeBetween(5, 11);
         for (int index = 33; index < commits.size(); index++) {
             assertThat(commits.get(index).begunUs() - commits.get(index - 1).begunUs())
                     .isGreaterThanOrEqualTo(1_000_000);
