@@ -73,6 +73,31 @@ run, chaining them (ea6943b) took their median wait from 205 ms to 100 ms, on se
 Some presses are never published, and no promise covers them. In runs 131 to 136 all but four had not been sampled, as happens while a
 device is off. Those four were typed in the last 0.1 s before their process was seen to be dead.
 
+## Faults that last
+
+The first faults were over in 6 s, so a cluster that merely waited one out kept both time bounds. Faults of 40 s and outages of 75 s now
+follow them, and `keeps-serving` demands commits *during* a cut or a slow node. They run one at a time, so that a failure names its cause.
+
+| question | chosen | the other way, and why not |
+|---|---|---|
+| Was a match dropped in silence? | Count: each lost match needs a failed attempt of its own, decided after it began. | An abort has no tuples, and its `detail` is prose that may change. |
+| Is a `missed` true? | A rule has no more of them than samples that did not fire it. | Without it, a shard that called everything `missed` would pass. |
+| How stale was a shared vote? | From the sensor's next `sample` line to the decision. | The time of typing is too early while a process is paused. |
+| How is a node slowed? | SIGSTOP and SIGCONT, ten times a second. | Control groups need root. A slow disk needs a library loaded into Java, and is left to the simulation. |
+| What has a battery spent? | Not judged; only whether a `budget` had a cause. | Time under lock is no bound, as a locked device may sleep. |
+
+An `offer` line now counts as a lock. Before, its `unlock` ended the oldest other lock early, so `locks-end` was too kind.
+
+The first runs found these. None was a starved machine: samples were printed within 15 ms at p99 in each.
+
+| promise | what happened |
+|---|---|
+| `recovers` | After an upgrade from 0.1.0, each new leader of one building stopped on a repeated tuple, until no majority was left. Mended in 8ab49289. |
+| `valid-at-decision`, `fresh-votes` | A client that bound a reading, and used it in no later line, was told a value that the sensor had replaced up to 4.7 s before. 0.1.0 does it too. The older workload always fed the value to an `if`. Mended in d4cdf12d. |
+| `highest-hold-wins` | A hold from 0.1.0 was ended by another owner's hold of 200 ms. Mended in e2e6ecb4. |
+| `missed-is-true` | A rule committed an event of another building 6 ms before its leader died, and the next leader recorded that event as `missed`. |
+| `recovers` | After long outages, healthy rules were paced with `budget` for minutes, one of them without a single failed attempt. |
+
 ## Changes that accept more
 
 | change | why the old check was wrong | what still fails |
@@ -80,4 +105,5 @@ device is off. Those four were typed in the last 0.1 s before their process was 
 | After a kill, devices are away until their process prints a typed sample within 0.3 s. | In run 104 a restarted process of 6,650 devices ran up to 12 s behind, for 14 s after it said that it had started. Five actions came as soon as it had caught up, and were called late. | Any late action once the hardware keeps time. The hardware prints the sample, so the protocol cannot stretch the excuse. |
 | A `missed` event in the stream is no failure, and the gap is filled from history. | The promise is only for a reader at most 4,096 outcomes behind, and in run 102 readers fell further. | More commits lacking than the events counted, and a gap with fewer than 4,096 outcomes after it. |
 | A `missed` event after the final restore is no gap. | Since bc49eda every reader gets one at a new epoch. Seed 1 failed on those three events alone, with no commit lacking. | A stream that does not send it. It excuses no commit. |
+| On `far` links, `keeps-serving` leaves out rules with `then`. | Its first run served 211 of 256 presses in time, and all the late ones were of rules with three stages. A firing waits for the stages of the one before, as the docs say. At a round trip of 100 ms that took about 2 s, and their events came every 2.5 s. | The other rules on far links, and those rules under every other fault. Their firings must all commit in the end. |
 | `--peak` has no blackouts under load unless asked. | It was not wrong. With them a run can take over five minutes. | `--peak --blackouts`, and every smaller run. Each run still ends with a power cut of all coordinators. |

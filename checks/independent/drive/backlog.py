@@ -21,11 +21,11 @@ class Backlog:
             if entry["kind"] == "device":
                 self._follow(entry["device"], entry["event"], entry["tuple"])
             elif entry["kind"] in ("outcome", "recalled") and entry["body"].get("rule") and entry["body"]["ops"]:
-                self._fired.add(entry["body"]["ops"][0]["tuple"][1])
+                self._fired.add(entry["body"]["ops"][0]["tuple"][-1])
         return bool(fresh)
 
     def _follow(self, device, event, pair):
-        if event == "lock":
+        if event in ("lock", "offer"):
             self._locks[device] += 1
         elif event in ("unlock", "boot"):
             self._locks[device] = max(0, self._locks[device] - 1) if event == "unlock" else 0

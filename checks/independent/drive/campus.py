@@ -11,6 +11,7 @@ LINGER_S = 1
 KNOCK_S = 1  # A knock expires after this, and its rule has as long to decide.
 OPENINGS = {
     "pace": f"at most every {PACE_S}s\nwhen", "linger": f"when for {LINGER_S}s", "answer": f"deadline {KNOCK_S}s\nwhen",
+    "smoke": "priority safety\nwhen",
 }
 
 # device: (wake period in seconds, has a wake-up receiver, [(point, role, max, initial)])
@@ -23,13 +24,16 @@ DEVICES = {
     "valve": (1, False, [("position", "actuator", VALVE_MAX, 0)]),
     "locker": (2, True, [("count", "slot", "", 0), ("token", "slot", "", "")]),
 }
-# Each building has one plant, for the rarer kinds of rule and request. The role `held` is an actuator that takes holds.
-PUMP = (2, True, [("mark", "actuator", "", 0), ("speed", "held", "", 0)])
+# Each building has one plant, for the rarer kinds of rule and request. The role `held` is an actuator that takes holds,
+# and `held long` one that takes a single hold of over a minute.
+PUMP = (2, True, [("speed", "held", "", 0), ("mark", "actuator", "", 0)])
 PLANT = {
     "bell": DEVICES["button"], "reader": DEVICES["button"], "damp": DEVICES["co2"], "heat": DEVICES["co2"],
     "door": (20, True, [("knock", "event", "", "")]),
     "latch": DEVICES["fan"], "spare": DEVICES["fan"], "pump-1": PUMP, "pump-2": PUMP,
     "stile-in": DEVICES["button"], "stile-out": DEVICES["button"], "arm-in": DEVICES["fan"], "arm-out": DEVICES["fan"],
+    "smoke": DEVICES["co2"], "light": DEVICES["co2"], "blind": DEVICES["fan"],
+    "boost": (2, True, [("speed", "held long", "", 0)]),
 }
 
 
@@ -113,14 +117,14 @@ class Campus:
         return [list(zones.values()) for zones in cells]
 
     def files(self, edition):
-        """The site folder. Editions differ in one rule of each building."""
+        """The site folder. Editions differ in one rule of each building, and in the order of the points' rows."""
         # Neighbouring gateways run in different processes, so a backup outlives its primary.
         gateways = [(name, self.gateways[c ^ 1]) for c, name in enumerate(self.gateways)]
         devices, points = [], []
         for name, cell, wake_s, on_demand, own_points in self._devices():
             devices.append((name, self.gateways[cell], wake_s, "yes" if on_demand else "no"))
             for point, role, most, initial in own_points:
-                role = role.replace("held", "actuator")
+                role = "actuator" if role.startswith("held") else role
                 expires_s = {"press": "never", "knock": KNOCK_S}.get(point, "")
                 points.append((name, point, role, "number", "", most, initial, expires_s))
         text = []
@@ -132,7 +136,7 @@ class Campus:
         return {
             "gateways.csv": _table("gateway,backup", gateways),
             "devices.csv": _table("device,gateway,wake_period_s,on_demand", devices),
-            "points.csv": _table("device,point,role,type,min,max,initial,expires_s", points),
+            "points.csv": _table("device,point,role,type,min,max,initial,expires_s", points[:: -1 if edition % 2 else 1]),
             "rules/campus.rules": "\n".join(text) + "\n",
         }
 
@@ -151,6 +155,7 @@ class Campus:
         return {
             "initial": initial, "devices": devices, "rules": self._rules("?edition"), "token_unit": TOKEN_UNIT,
             "every_s": {"pace": PACE_S}, "for_s": {"linger": LINGER_S}, "taken_within_s": {"knock": 2 * KNOCK_S},
+            "priorities": {"smoke": "safety"},
         }
 
 
@@ -171,6 +176,8 @@ def _plant_rules(plant, edition):
         f"answer:{plant}": [f'get {plant}/door ("knock", ?id)', receipt],
         f"pace:{plant}": [f'rd {plant}/heat ("ppm", ?id > 1000)', receipt],
         f"linger:{plant}": [f'rd {plant}/damp ("ppm", ?id > 1000)', receipt],
+        f"smoke:{plant}": [f'rd {plant}/smoke ("ppm", ?id > 1000)', receipt],
+        f"follow:{plant}": [f'rd {plant}/light ("ppm", ?id > 1000)', f'put {plant}/blind ("position", ?id)'],
     }
 
 

@@ -13,8 +13,8 @@ class Client:
         self._node = random.randrange(api.size)
         self._finished = []
 
-    def work(self, campus, think_s, stop):
-        workload = Workload(campus, self._random)
+    def work(self, campus, knows_owners, think_s, stop):
+        workload = Workload(campus, self._random, knows_owners)
         while not stop.wait(self._random.uniform(0, 2 * think_s)):
             draw = self._random.random()
             if draw < 0.7 or not self._finished:

@@ -22,8 +22,8 @@ START_PATIENCE_S = 90
 
 
 class Cluster:
-    def __init__(self, campus, size, folder, record):
-        self._campus, self._folder, self._record = campus, folder, record
+    def __init__(self, campus, size, folder, record, program):
+        self._campus, self._folder, self._record, self._program = campus, folder, record, program
         self._credentials = folder / "credentials"
         self._token = None
         (folder / "logs").mkdir()
@@ -41,7 +41,7 @@ class Cluster:
     def _node(self, name, *arguments):
         options = LARGE_JVMS[arguments[0]] if len(self._campus.gateways) > CELLS_A_PROCESS else SMALL_JVM
         environment = {"ROUSE_JAVA_OPTS": options, **os.environ}
-        return Node(name, [ROUSE, *map(str, arguments)], environment, self._folder / "logs", self._record)
+        return Node(name, self._program, list(map(str, arguments)), environment, self._folder / "logs", self._record)
 
     def _table(self, name):
         path = self._folder / f"{name}.csv"
@@ -87,6 +87,7 @@ class Cluster:
         return Api(self._api_ports, self._token, silence_s)
 
     def found(self):
+        subprocess.run([ROUSE, "--version"], stdout=subprocess.DEVNULL, check=True)  # It builds now, not in an upgrade.
         site = self._folder / "site"
         (site / "rules").mkdir(parents=True)
         for name, text in self._campus.files(edition=0).items():
@@ -94,17 +95,31 @@ class Cluster:
         self.network.start()
         self._run("init", self._credentials, f"--site={site}", f"--coordinators={len(self.coordinators)}")
         self.start(self.coordinators + self.gateways)
-        servers = ",".join(f"http://127.0.0.1:{port}" for port in self._api_ports)
-        self._run("apply", site, f"--credentials={self._credentials}", f"--server={servers}", "--patience=60")
-        self._token = self._run(
-            "token", "create", "check", "--role=admin", "--safety", "--json",
-            f"--credentials={self._credentials}", f"--server={servers}", "--patience=60",
-        )["secret"]
+        self._ask("apply", site)
+        self._token = self._ask("token", "create", "check", "--role=admin", "--safety", "--json")["secret"]
         self.start(self.racks)
         self.wait_for("every device to join", lambda building: building["joined"] == building["devices"], 300)
 
+    def is_this_release(self):
+        return self._program == ROUSE
+
+    def install_this_release(self):
+        """Each node runs it from its next start."""
+        self._program = ROUSE
+        for node in self.nodes:
+            node.program = ROUSE
+
+    def apply_site_again(self):
+        self._run("check", self._folder / "site")
+        self._ask("plan", self._folder / "site")
+        self._ask("apply", self._folder / "site")
+
+    def _ask(self, *arguments):
+        servers = ",".join(f"http://127.0.0.1:{port}" for port in self._api_ports)
+        return self._run(*arguments, f"--credentials={self._credentials}", f"--server={servers}", "--patience=60")
+
     def _run(self, *arguments):
-        done = subprocess.run([ROUSE, *map(str, arguments)], capture_output=True, text=True, check=False)
+        done = subprocess.run([self._program, *map(str, arguments)], capture_output=True, text=True, check=False)
         if done.returncode != 0:
             raise Stuck(f"rouse {arguments[0]} exited with {done.returncode}: {done.stderr}")
         return "--json" in arguments and json.loads(done.stdout)
@@ -126,6 +141,20 @@ class Cluster:
                     if code == 200:
                         return body
         return None
+
+    def is_safe_to_restart(self, coordinator):
+        rows = (self.status() or {}).get("coordinators", [])
+        return any(row["name"] == coordinator.name and row["safe_to_restart"] for row in rows)
+
+    def note_spare(self):
+        status = self.status()
+        if not status:
+            raise Stuck("no coordinator gave its status")
+        self._record.note(
+            "spare", coordinators=len(self.coordinators), failures_to_spare=status["failures_to_spare"],
+            dead=[node.name for node in self.coordinators if not node.is_serving],
+            safe=[row["name"] for row in status["coordinators"] if row["up"] and row["safe_to_restart"]],
+        )
 
     def wait_until_rejoined(self, coordinators):
         with self.api() as api:

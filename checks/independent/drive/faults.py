@@ -14,6 +14,10 @@ from .workload import sense
 
 HARDWARE_LAG_S = 0.3
 LEADERS_PATIENCE_S = 30
+STATUS_LAG_S = 2
+SLOW_SHARE = 0.1
+SLOW_PERIOD_S = 0.1
+VERY_FAR_ONE_WAY_S = 0.35
 
 
 class Faults:
@@ -26,12 +30,13 @@ class Faults:
         coordinators = [
             self._kill_coordinators, self._pause_coordinators, self._restart, self._wipe, self._roll_back,
             self._isolate_coordinators, self._cut_one_way, self._cut_some_links,
+            self.cut_from_gateways, self.leave_a_bridge, self.slow_coordinators, self.delay_links,
         ]
-        gateways = [self._kill_gateway, self._pause_gateway, self._isolate_gateway, self._restart_gateway]
+        gateways = [self._kill_gateway, self._pause_gateway, self._isolate_gateway, self._restart_gateway, self._slow_gateway]
         if has_blackouts:
             coordinators.append(self._black_out)
-            gateways.append(self._kill_all_gateways)
-        return [coordinators, gateways, [self._kill_devices, self._pause_devices]]
+            gateways.append(self.kill_all_gateways)
+        return [coordinators, gateways, [self.kill_devices, self._pause_devices]]
 
     def copy_disks(self):
         for node in self._cluster.coordinators:
@@ -44,13 +49,15 @@ class Faults:
     def kill_for_good(self, random):
         """Kills a minority of coordinators and a gateway process, and returns them."""
         self._cluster.wait_until_rejoined(self._cluster.coordinators)
+        time.sleep(STATUS_LAG_S)
+        self._cluster.note_spare()
         nodes = [*self._victims(random, self._minority), random.choice(self._cluster.gateways)]
-        self._stop("kill for good", nodes)
+        self.stop("kill for good", nodes)
         return nodes
 
     def cut_power(self, off_s):
-        with self._outage("coordinators"):
-            self._stop("cut power", [node for node in self._cluster.coordinators if node.is_serving])
+        with self.outage("coordinators"):
+            self.stop("cut power", [node for node in self._cluster.coordinators if node.is_serving])
             time.sleep(off_s)
             self._cluster.start(self._cluster.coordinators)
             self._cluster.wait_for("leaders after a power cut", lambda _: True, LEADERS_PATIENCE_S)
@@ -70,7 +77,7 @@ class Faults:
 
     def _bounce(self, what, random, count, number=signal.SIGKILL, spoil_disk=lambda disk: None):
         nodes = self._victims(random, count)
-        self._stop(what, nodes, number)
+        self.stop(what, nodes, number)
         spoil_disk(self._cluster.disk_of(nodes[0]))
         time.sleep(random.uniform(0, 2))
         self._cluster.start(nodes)
@@ -115,6 +122,42 @@ class Faults:
         some = random.sample(followers, self._minority) + random.sample(self._cluster.gateways, 1)
         self._cut("cut some links", nodes, random.choice([followers, some]), random.uniform(1, 4))
 
+    def cut_from_gateways(self, random, seconds=4):
+        """A leader keeps its followers and loses every gateway."""
+        self._cut("cut from the gateways", self._victims(random, 1), self._cluster.gateways, seconds)
+
+    def leave_a_bridge(self, random, seconds=4):
+        """Two minorities are cut from each other, and one coordinator still reaches both."""
+        nodes = self._victims(random, 2 * self._minority)
+        self._cut("leave a bridge", nodes[: self._minority], nodes[self._minority :], seconds)
+
+    def part_all_coordinators(self, seconds):
+        with self.outage("coordinators"):
+            self._cut("part", self._cluster.coordinators, self._cluster.coordinators, seconds)
+
+    def delay_links(self, _, seconds=4, one_way_s=VERY_FAR_ONE_WAY_S):
+        self._announce("delay", self._cluster.coordinators, f" by {one_way_s} s each way, for {seconds:.1f} s")
+        with self._cluster.network.delay(one_way_s):
+            time.sleep(seconds)
+
+    def slow_coordinators(self, random, seconds=4):
+        self.slow(self._victims(random, self._minority), seconds)
+
+    def _slow_gateway(self, random):
+        self.slow([random.choice(self._cluster.gateways)], random.uniform(1, 5))
+
+    def slow(self, nodes, seconds, share=SLOW_SHARE):
+        """They run for a share of each tenth of a second."""
+        self._announce("slow", nodes, f" to {share:.0%} for {seconds:.1f} s")
+        ends = time.monotonic() + seconds
+        while time.monotonic() < ends:
+            for node in nodes:
+                node.pause()
+            time.sleep((1 - share) * SLOW_PERIOD_S)
+            for node in nodes:
+                node.resume()
+            time.sleep(share * SLOW_PERIOD_S)
+
     def _isolate_gateway(self, random):
         self._cut("cut off", [random.choice(self._cluster.gateways)], self._cluster.coordinators, random.uniform(1, 6))
 
@@ -129,7 +172,7 @@ class Faults:
 
     def _restart_gateway(self, random):
         nodes = [random.choice(self._cluster.gateways)]
-        self._stop("restart", nodes, signal.SIGTERM)
+        self.stop("restart", nodes, signal.SIGTERM)
         self._cluster.start(nodes)
 
     def _kill_gateway(self, random):
@@ -138,18 +181,20 @@ class Faults:
     def _pause_gateway(self, random):
         self._pause([random.choice(self._cluster.gateways)], random.uniform(0.5, 5))
 
-    def _kill_all_gateways(self, random):
-        with self._outage("radio"):
-            self._kill_and_start(self._cluster.gateways, random.uniform(0, 1))
+    def kill_all_gateways(self, random, off_s=None):
+        with self.outage("radio"):
+            self._kill_and_start(self._cluster.gateways, off_s or random.uniform(0, 1))
 
-    def _kill_devices(self, random):
-        n = random.randrange(len(self._cluster.racks))
+    def kill_devices(self, random, off_s=None):
+        self.kill_rack(random.randrange(len(self._cluster.racks)), random, off_s or random.uniform(0, 2))
+
+    def kill_rack(self, n, random, off_s):
         cells = self._cluster.cells_of(n)
-        with self._outage("radio", cells):
-            self._stop("kill", [self._cluster.racks[n]])
+        with self.outage("radio", cells):
+            self.stop("kill", [self._cluster.racks[n]])
             self._device_logs.drain()
             self._record.note("devices killed", cells=cells)
-            time.sleep(random.uniform(0, 2))
+            time.sleep(off_s)
             self._cluster.start([self._cluster.racks[n]])
             self._wait_for_hardware(random.choice([room for room in self._campus.rooms if room.cell in cells]))
 
@@ -169,15 +214,15 @@ class Faults:
 
     def _pause_devices(self, random):
         n = random.randrange(len(self._cluster.racks))
-        with self._outage("radio", self._cluster.cells_of(n)):
+        with self.outage("radio", self._cluster.cells_of(n)):
             self._pause([self._cluster.racks[n]], random.uniform(0.5, 4))
 
     def _kill_and_start(self, nodes, off_s):
-        self._stop("kill", nodes)
+        self.stop("kill", nodes)
         time.sleep(off_s)
         self._cluster.start(nodes)
 
-    def _stop(self, what, nodes, number=signal.SIGKILL):
+    def stop(self, what, nodes, number=signal.SIGKILL):
         self._announce(what, nodes)
         for node in nodes:
             node.send(number)
@@ -198,7 +243,7 @@ class Faults:
         self._say(f"{what}: {', '.join(names)}{detail}")
 
     @contextlib.contextmanager
-    def _outage(self, of, cells=None):
+    def outage(self, of, cells=None):
         start = time.time()
         try:
             yield

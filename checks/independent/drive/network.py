@@ -19,7 +19,7 @@ class Network:
         """`ports` is an iterator of free ones."""
         self._own = {name: next(ports) for name in coordinators}
         self._links = {(a, b): next(ports) for a in coordinators + gateways for b in coordinators if a != b}
-        self._relays, self._cuts = {}, []
+        self._relays, self._cuts, self._delay_s = {}, [], 0
         self._lock = threading.Lock()
 
     def table(self, node):
@@ -49,13 +49,25 @@ class Network:
             self._cuts.remove(pairs)
             self._tell_relays()
 
+    @contextlib.contextmanager
+    def delay(self, one_way_s):
+        """Meanwhile bytes take this long from one coordinator to another."""
+        self._delay_s = one_way_s
+        self._tell_relays()
+        try:
+            yield
+        finally:
+            self._delay_s = 0
+            self._tell_relays()
+
     def _tell_relays(self):
         with self._lock:
             pairs = {pair for cut in list(self._cuts) for pair in cut}
             held = [(port, "in") for link, port in self._links.items() if link in pairs]
             held += [(port, "out") for link, port in self._links.items() if link[::-1] in pairs]
+            delays = [(port, self._delay_s) for (caller, _), port in self._links.items() if caller in self._own]
             for name, relay in self._relays.items():
-                print(json.dumps(held), file=relay.stdin, flush=True)
+                print(json.dumps({"held": held, "delays": delays}), file=relay.stdin, flush=True)
                 if not relay.stdout.readline():
                     raise Stuck(f"the relay of {name} has died")
 

@@ -20,12 +20,12 @@ def wait_until(what, condition, patience_s):
 
 
 class Node:
-    def __init__(self, name, command, environment, folder, record):
-        self.name = name
+    def __init__(self, name, program, arguments, environment, folder, record):
+        self.name, self.program = name, program
         self.output = folder / f"{name}.out"
         self.output.touch()
         self.is_serving = False
-        self._command, self._environment, self._record = command, environment, record
+        self._arguments, self._environment, self._record = arguments, environment, record
         self._process = None
         self._output_start = 0
         self._is_closed = False
@@ -38,8 +38,8 @@ class Node:
             self._output_start = out.tell()
             # In our own process group, a paused node could be hung up on when the shell that started us exits.
             self._process = subprocess.Popen(
-                self._command, stdin=subprocess.PIPE, stdout=out, stderr=err, env=self._environment, bufsize=0,
-                start_new_session=True,
+                [self.program, *self._arguments], stdin=subprocess.PIPE, stdout=out, stderr=err, env=self._environment,
+                bufsize=0, start_new_session=True,
             )
             os.set_blocking(self._process.stdin.fileno(), False)
 

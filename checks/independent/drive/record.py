@@ -4,7 +4,7 @@ import itertools
 import json
 import time
 
-VERSION = 2
+VERSION = 3
 
 
 class Record:

@@ -1,7 +1,8 @@
-"""Carries the TCP connections that other nodes make to one coordinator, and can hold back either direction of each.
+"""Carries the TCP connections that other nodes make to one coordinator, and can delay or hold back their bytes.
 
 It is a process of its own. Its arguments are the coordinator's port and then one port to listen on for each caller.
-Each line on standard input is the JSON list of all that is now held: [port, "in" or "out"]. It answers with a line.
+Each line on standard input is JSON: `held` lists all [port, "in" or "out"] that are now held, and `delays` lists
+[port, seconds]. It answers with a line.
 Held bytes arrive when the cut ends, as they do when TCP resends them. While the coordinator refuses connections,
 so does the relay, since nodes take that as a sign of a crash.
 """
@@ -10,8 +11,11 @@ import json
 import selectors
 import socket
 import sys
+import time
+from collections import deque
 
 POLL_S = 0.02
+DELAY_STEP_S = 0.002
 
 
 class Flow:
@@ -20,6 +24,7 @@ class Flow:
     def __init__(self, source, sink, way):
         self.source, self.sink, self.way = source, sink, way
         self.unsent = b""
+        self.delayed = deque()  # (when it is due, bytes)
         self.back = None
 
 
@@ -28,6 +33,7 @@ class Relay:
         self._target, self._ports = target, ports
         self._selector = selectors.DefaultSelector()
         self._listeners, self._flows, self._held = [], set(), set()
+        self._delays, self._delaying = {}, set()
         self._selector.register(sys.stdin, selectors.EVENT_READ)
         self._follow_target()
 
@@ -35,13 +41,16 @@ class Relay:
         while True:
             if not self._listeners:
                 self._follow_target()
-            for key, events in self._selector.select(None if self._listeners else POLL_S):
+            for flow in list(self._delaying):
+                self._carry(flow, 0)
+            for key, events in self._selector.select(DELAY_STEP_S if self._delaying else None if self._listeners else POLL_S):
                 if isinstance(key.data, Flow):
                     self._carry(key.data, events)
                 elif key.data:
                     self._accept(key.fileobj, key.data)
                 elif line := sys.stdin.readline():
-                    self._held = {tuple(way) for way in json.loads(line)}
+                    orders = json.loads(line)
+                    self._held, self._delays = {tuple(way) for way in orders["held"]}, dict(orders["delays"])
                     for flow in self._flows:
                         self._watch(flow)
                     print("done", flush=True)
@@ -89,15 +98,24 @@ class Relay:
         try:
             if events & selectors.EVENT_WRITE:
                 self._send(flow.back, flow.back.unsent)
-            if events & selectors.EVENT_READ and flow.way not in self._held:
+            if events & selectors.EVENT_READ and flow.way not in self._held and not flow.unsent:
                 if not (data := flow.source.recv(65536)):
                     raise ConnectionError
-                self._send(flow, data)
+                if (delay_s := self._delays.get(flow.way[0], 0)) or flow.delayed:
+                    flow.delayed.append((time.monotonic() + delay_s, data))
+                    self._delaying.add(flow)
+                else:
+                    self._send(flow, data)
+            while flow.delayed and not flow.unsent and flow.delayed[0][0] <= time.monotonic():
+                self._send(flow, flow.delayed.popleft()[1])
+            if not flow.delayed:
+                self._delaying.discard(flow)
         except OSError:
             if flow.way[1] == "out":
                 self._follow_target()
             for each in (flow, flow.back):
                 self._flows.remove(each)
+                self._delaying.discard(each)
                 self._watch(each)
                 each.source.close()
 

@@ -43,11 +43,14 @@ class Stock:
                 self._record.note("trouble", what=f"devices did not vouch for their bags in three tries: {last}")
 
     def read_past(self, client, building):
-        """Notes the building's history, and its devices' health."""
+        """Notes the building's history, and its devices' health and holds."""
         pages = list(_history(client, building))
         decisions = [(each["txn"], each["outcome"], each["ops"]) for page in pages for each in page["decisions"]]
         self._record.note("past", building=building, decisions=decisions, missed=max(page["missed"] for page in pages))
-        self._record.note("health", states={row["name"]: row["health"] for row in _devices(client, building)})
+        rows = list(_devices(client, building))
+        self._record.note("health", states={row["name"]: row["health"] for row in rows})
+        for row in (row for row in rows if "/pump-" in row["name"]):
+            self._record.note("shown", device=row["name"], outputs=row["outputs"], holds=row["holds"])
 
     def recall(self, client, building, first, last):
         """Fills a gap in the stream from history."""

@@ -1,4 +1,4 @@
-"""One run: load with faults, a stretch with nodes dead for good, a last power cut, and then stock-taking."""
+"""One run: load with brief faults, then lasting ones, nodes dead for good, a last power cut, and stock-taking."""
 
 import random
 import threading
@@ -9,16 +9,19 @@ from .backlog import Backlog
 from .backup import saved_items
 from .campus import Campus
 from .client import Client
-from .cluster import Cluster
+from .cluster import ROUSE, Cluster
 from .faults import Faults
 from .node import Stuck, wait_until
+from .ordeals import Ordeals
 from .stock import Stock
 from .upkeep import Upkeep
 from .watchers import DeviceLogs, follow_outcomes
-from .workload import crowd, stir
+from .workload import crowd, flicker, hold_long, stir
 
+BETWEEN_ORDEALS_S = 3
 DEAD_FOR_GOOD_S = 3
 PROGRESS_S = 10
+OLD_RELEASE_S = 10
 SETTLE_PATIENCE_S = 100  # A rule that keeps failing may be paced to one try a minute.
 GAPS_S = (1, 5, 18)  # By lane. Outages must be rare enough to leave the time bounds something to judge.
 UPKEEP_GAP_S = 3
@@ -32,9 +35,10 @@ class Trial:
     def __init__(self, options, folder, record, say):
         self._options, self._record, self._say = options, record, say
         self._campus = Campus(options.buildings, options.cells, options.rooms)
-        self._cluster = Cluster(self._campus, options.coordinators, folder, record)
+        self._cluster = Cluster(self._campus, options.coordinators, folder, record, options.upgrade_from or ROUSE)
         self._device_logs = DeviceLogs(self._cluster.racks, record)
         self._faults = Faults(self._campus, self._cluster, self._device_logs, record, say)
+        self._ordeals = Ordeals(self._faults, self._cluster, record, options.lasting_seconds)
         self._backlog = Backlog(record.entries)
         self._stop_faults, self._stop_load, self._stop_watching = (threading.Event() for _ in range(3))
 
@@ -60,7 +64,11 @@ class Trial:
         upkeep = Upkeep(self._cluster.api(UPKEEP_SILENCE_S), self._client("upkeep"), self._campus, self._record, self._say)
         load = [*self._start_load(clients), self._spawn(self._tell_progress)]
         time.sleep(self._options.warm_up)
+        if self._options.upgrade_from:
+            time.sleep(OLD_RELEASE_S)
+            self._ordeals.upgrade(upkeep, self._random("upgrade"))
         load_began = time.time()
+        load.append(self._spawn(hold_long, self._campus.plants, self._client("long holds"), self._record))
         self._faults.copy_disks()
         lanes = [
             self._spawn(self._deal, deck, gap_s, self._random(f"lane {n}"), self._options.every_fault)
@@ -69,6 +77,9 @@ class Trial:
         lanes.append(self._spawn(self._deal, upkeep.deck(), UPKEEP_GAP_S, self._random("upkeep"), True))
         self._stop_faults.wait(self._options.seconds)
         self._finish(self._stop_faults, lanes)
+        for name in self._options.lasting:
+            time.sleep(BETWEEN_ORDEALS_S)
+            self._ordeals.play(name, self._random(name))
 
         dead = self._faults.kill_for_good(self._random("for good"))
         time.sleep(DEAD_FOR_GOOD_S)
@@ -76,6 +87,7 @@ class Trial:
         self._finish(self._stop_load, load)
         self._say("settling")
         self._settle()
+        self._cluster.note_spare()
         self._cluster.start([node for node in dead if node in self._cluster.gateways])
         self._faults.cut_power(0)
         self._take_stock(clients, upkeep)
@@ -85,7 +97,8 @@ class Trial:
 
     def _start_load(self, clients):
         campus = self._campus
-        load = [self._spawn(client.work, campus, self._options.think_ms / 1000, self._stop_load) for client in clients]
+        think_s, knows_owners = self._options.think_ms / 1000, self._cluster.is_this_release
+        load = [self._spawn(client.work, campus, knows_owners, think_s, self._stop_load) for client in clients]
         for zones, sensors, rate in (
             (campus.rooms, ROOM_SENSORS, self._options.firings),
             (campus.plants, PLANT_SENSORS, PLANT_FIRINGS_A_SECOND * len(campus.plants)),
@@ -94,7 +107,8 @@ class Trial:
                 stir, zones, sensors, rate, 0.75 * self._options.warm_up, self._cluster, self._random(zones[0].name),
                 self._record, self._stop_load,
             ))
-        load.append(self._spawn(crowd, campus.plants, self._cluster, self._random("crowd"), self._record, self._stop_load))
+        for job in (crowd, flicker):
+            load.append(self._spawn(job, campus.plants, self._cluster, self._random(job.__name__), self._record, self._stop_load))
         return load
 
     def _tell_progress(self):
@@ -135,6 +149,7 @@ class Trial:
         try:
             self._cluster.wait_for("the cluster to settle", is_quiet, SETTLE_PATIENCE_S)
         except Stuck as error:
+            self._say(f"{error}; what is read from now on may still be changing")
             self._record.note("trouble", what=f"{error}: {self._backlog.unfinished()[:10]} {self._cluster.status()}")
 
     def _take_stock(self, clients, upkeep):

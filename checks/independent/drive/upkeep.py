@@ -18,7 +18,7 @@ class Upkeep:
         self.backups = []  # Notes for the record, with files that are unpacked once the load has ended.
 
     def deck(self):
-        return [self._edit, self._roll_back, self._disable, self._back_up, self._replace]
+        return [self._edit, self._roll_back, self._disable, self.back_up, self._replace]
 
     def _edit(self, _):
         edition = len(self._editions) % EDITIONS
@@ -42,6 +42,9 @@ class Upkeep:
         self._editions[answer["version"]] = edition
         self._done("edit", sent, version=answer["version"], why=why if answer["changed"] else None)
 
+    def note_unchanged_site(self):
+        self._editions[self.versions()[-1]["version"]] = 0
+
     def versions(self):
         return self._insist("GET", "/v1/site/versions")["versions"]
 
@@ -51,7 +54,7 @@ class Upkeep:
             answer = self._insist("POST", "/v1/rules/disable", lambda: {"rule": template, "for_ms": for_s * 1000})
             self._done("disable", sent, rules=answer["rules"], for_s=for_s)
 
-    def _back_up(self, _):
+    def back_up(self, _):
         sent = time.time()
         file = self._insist("GET", "/v1/backup")
         self.backups.append({"sent": sent, "t": time.time(), "file": file})

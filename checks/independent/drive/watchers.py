@@ -37,7 +37,7 @@ class DeviceLogs:
                         "event": sys.intern(line["event"]), "tuple": _pair(line["tuple"]),
                     }
                     for line in lines
-                    if line.get("event", "sample") != "sample"
+                    if "event" in line and (line["event"] != "sample" or "ppm" in line["tuple"])
                 ])
 
     def has_sampled(self, point, value):

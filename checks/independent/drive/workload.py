@@ -5,14 +5,18 @@ import time
 from .campus import TOKEN_UNIT, VALVE_MAX
 
 PRIORITIES = ("safety", "manual", "normal", "comfort")
+OWNERS = ("", " as client:a", " as client:b")
+LONG_HOLD_MS = 61_000
+FLICKER_GAPS_S = (0.001, 0.08)
+FLICKER_EVERY_S = 5  # For each sensor.
 CROWD_SIZES = (2, 8)
 CROWD_GAPS_S = (0.01, 0.06)
 CROWD_EVERY_S = 6  # For each stile. Its 64 places must outlast an outage.
 
 
 class Workload:
-    def __init__(self, campus, random):
-        self._campus, self._random = campus, random
+    def __init__(self, campus, random, knows_owners):
+        self._campus, self._random, self._knows_owners = campus, random, knows_owners
 
     def next(self, stamp):
         """Returns the kind of a transaction, its lines, its deadline and its priority."""
@@ -69,6 +73,10 @@ class Workload:
         (room,) = self._rooms(1)
         return [f'rd {room}/co2 ("ppm", ?p)', "if ?p > 1000", *self.command(stamp)]
 
+    def consult(self, stamp):
+        """All clients read one sensor, so often that they share its votes."""
+        return [f'rd {self._campus.plants[0].name}/heat ("ppm", ?p)', *self.command(stamp)[:1]]
+
     def staged(self, stamp):
         first, *others = self.command(stamp)
         return [first, *(line for other in others for line in ("then", other))]
@@ -83,6 +91,8 @@ class Workload:
         speed, release = f'{pump} ("speed", {stamp})', f'release {pump} ("speed")'
         timed = f"hold {speed} for {self._random.choice([200, 600, 2000])}ms"
         line = self._random.choice([f"hold {speed}", timed, f"put {speed}", release, release, release])
+        if self._knows_owners() and not line.startswith("put"):
+            line += self._random.choice(OWNERS)
         return [f'put {pump} ("mark", {stamp})', line]
 
     def sound_alarm(self, stamp):
@@ -123,8 +133,14 @@ class Workload:
         (transfer, 20, 1000), (device_transfer, 6, 1000), (count, 16, 5000), (device_count, 8, 5000),
         (command, 8, 5000), (guarded_command, 4, 1000), (audit, 12, 5000), (compare, 4, 300),
         (raise_flag, 8, 300), (lower_flag, 10, 300), (doomed, 4, 500),
-        (staged, 5, 5000), (override, 3, 5000), (hold, 10, 5000), (sound_alarm, 2, 1000),
+        (staged, 5, 5000), (override, 3, 5000), (hold, 10, 5000), (sound_alarm, 2, 1000), (consult, 10, 5000),
     )
+
+
+def hold_long(plants, client, record):
+    for plant in plants:
+        stamp = record.stamp()
+        client.transact(stamp, "hold", [f'hold {plant.name}/boost ("speed", {stamp}) for {LONG_HOLD_MS}ms'], 5000, "normal")
 
 
 def _move(source, target, stamp):
@@ -166,6 +182,18 @@ def crowd(plants, cluster, random, record, stop):
                 sense(plant, kind, "press", record.stamp(), cluster, record)
                 time.sleep(random.uniform(*CROWD_GAPS_S))
             if stop.wait(max(0, ends - time.monotonic())):
+                return
+
+
+def flicker(plants, cluster, random, record, stop):
+    """Changes a reading faster than its rule can fire: smoke that is gone at once, and light that keeps changing."""
+    sensors = [(plant, kind) for plant in plants for kind in ("smoke", "light")]
+    while True:
+        for plant, kind in random.sample(sensors, len(sensors)):
+            for sign in (1, -1, 1, -1) if kind == "smoke" else (1, 1, 1, 1):
+                sense(plant, kind, "ppm", sign * record.stamp(), cluster, record)
+                time.sleep(random.uniform(*FLICKER_GAPS_S))
+            if stop.wait(FLICKER_EVERY_S / len(sensors)):
                 return
 
 

@@ -1,9 +1,13 @@
 """What the devices say they did, against what was committed."""
 
 import bisect
+import itertools
+import math
 from collections import defaultdict
 
 from .history import CLOCK_SLACK_S
+
+STALE_BOUND_S = 2
 
 
 def parts(history):
@@ -79,6 +83,20 @@ def valid_at_decision(history):
             candidates = [other for _, other in lines[max(0, count - 1) :]]
             if item not in candidates and not _may_be_unprinted(history, item, lines):
                 yield f"{commit} was decided at {commit.decided:.3f}; the sensor had {lines[max(0, count - 1) : count]}"
+
+
+def fresh_votes(history):
+    """No commit rests on a reading that its sensor had seen change over 2 s before, however many shared the vote."""
+    replaced = {}
+    for device, about in history.site["devices"].items():
+        if "sensor" in about["roles"].values():
+            for (_, item), (line, following) in itertools.pairwise(history.device_items(device, "sample")):
+                if following != item and item in history.stimuli:
+                    replaced[item] = line["t"]
+    for commit in history.commits:
+        for item in commit.items("rd"):
+            if (stale_s := commit.decided - replaced.get(item, math.inf)) > STALE_BOUND_S + CLOCK_SLACK_S:
+                yield f"{commit} was decided {stale_s:.3f} s or more after the sensor had sampled another value than {item}"
 
 
 def _may_be_unprinted(history, item, lines):

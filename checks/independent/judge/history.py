@@ -7,6 +7,8 @@ from dataclasses import dataclass, field
 from datetime import datetime
 
 CLOCK_SLACK_S = 0.002
+END_OF_HOLD = "(end of hold)"
+HELD = ("held", "held long")
 TIMER_SLACK_S = 2  # For simulated hardware that runs late on a busy machine.
 
 
@@ -42,6 +44,7 @@ class History:
             self._kinds[entry["kind"]].append(entry)
         (self.site,) = self.all("site")
         self.end = max(entry["t"] for entry in entries)
+        self.upgraded = min((entry["t"] for entry in self.all("upgrade")), default=-math.inf)  # Until then 0.1.0 ran.
         self.initial = {tuple(item) for item in self.site["initial"]}
         self.requests = {entry["key"]: entry for entry in self.all("request")}
         self.stimuli = {(entry["device"], *entry["tuple"]): entry for entry in self.all("stimulus")}
@@ -65,7 +68,10 @@ class History:
             if commit.follows in commits:
                 commit.start = commits[commit.follows].start
         self.writers, self.takers = defaultdict(list), defaultdict(list)
+        self.firings = {}  # By the reading or event that set them off.
         for commit in self.commits:
+            if commit.rule and commit.ops:
+                self.firings.setdefault(commit.ops[0][1], []).append(commit)
             for item in commit.items("put"):
                 self.writers[item].append(commit)
             for item in commit.items("get"):
@@ -81,6 +87,8 @@ class History:
         key, rule = body.get("key"), body.get("rule")
         if key in self.requests:
             lines, start = self.requests[key]["lines"].split("\n"), self.requests[key]["t"]
+        elif rule == END_OF_HOLD:
+            lines, start = ['release {} ("{}")'.format(*item) for _, item in ops], -math.inf
         else:
             cause = self.stimuli.get(ops[0][1]) if ops else None
             lines, start = self.site["rules"].get(rule, []), cause["sent"] if cause else -math.inf
@@ -90,6 +98,9 @@ class History:
 
     def all(self, kind):
         return self._kinds[kind]
+
+    def priority_of(self, rule):
+        return self.site["priorities"].get(rule.partition(":")[0], "normal")
 
     def role(self, item):
         """The role of the item's point, or None in a store bag."""
@@ -110,7 +121,7 @@ class History:
         for line in self.device_lines[device]:
             if line["event"] == "boot":
                 has_just_booted = set(self.site["devices"][device]["roles"])
-            elif line["event"] == "act" and self.role((device, line["tuple"][0])) != "held":
+            elif line["event"] == "act" and self.role((device, line["tuple"][0])) not in HELD:
                 point, item = line["tuple"][0], (device, *line["tuple"])
                 is_unmoved = position[point] == item if point in position else item in self.initial
                 if not (point in has_just_booted and is_unmoved):
@@ -133,8 +144,15 @@ class History:
         return [
             ("take" if op == "get" else "act" if role == "actuator" else "add", item)
             for op, item in commit.ops
-            if op in ("get", "put") and (role := self.role(item)) not in (None, "held")
+            if op in ("get", "put") and (role := self.role(item)) not in (None, *HELD)
         ]
+
+    def sample_lags(self):
+        """How long after each reading was typed its `sample` was read, shortest first, but for stopped devices."""
+        stops = [(outage["start"], outage["t"]) for outage in self.all("outage") if outage["cells"]]
+        samples = (line for line in self.all("device") if line["event"] == "sample")
+        spans = ((self.stimuli.get((line["device"], *line["tuple"]), {}).get("sent"), line["t"]) for line in samples)
+        return sorted(t - sent for sent, t in spans if sent and not any(a <= t and sent <= b for a, b in stops))
 
     @functools.cache
     def _outages(self, cell):

@@ -3,21 +3,42 @@
 from .history import CLOCK_SLACK_S
 from .lines import LINE
 
-PLACES = ("safety", "manual", "normal", "comfort", "base")
+PRIORITIES = ("base", "comfort", "normal", "manual", "safety")
+BASE = ("base", None)
+ENDED_WITHIN_S = 12  # The shard's own transaction, and the bound on its part.
 
 
 def highest_hold_wins(history):
-    """An output stands at its highest hold, or else at its base value, and a timed hold ends on time."""
+    """An output stands at the newest of its highest holds, or else at its base. A hold ends by its owner or on time."""
     for device, about in history.site["devices"].items():
         for point, role in about["roles"].items():
             if role == "held":
                 yield from _Replay(history, device, point).violations()
 
 
+def long_hold_lasts(history):
+    """A hold of over a minute outlasts power cuts, and still ends on time."""
+    for commit in history.commits:
+        for item in (item for item in commit.items("hold") if history.role(item) == "held long"):
+            ends = commit.decided + int(LINE.fullmatch(commit.lines[0])[5]) / 1000
+            due = history.due(ends, ENDED_WITHIN_S, item[0])
+            acts = history.device_items(item[0], "act")
+            first = next((n for n, (_, acted) in enumerate(acts) if acted == item), len(acts))
+            ended = next((line["t"] for line, acted in acts[first:] if acted != item), None)
+            if first == len(acts) or ended and ended < ends - CLOCK_SLACK_S or (ended or _last_line(history)) > due:
+                yield f"{commit} was to last until {ends:.3f}; the output moved at {[(line['t'], to[2]) for line, to in acts]}"
+
+
+def _last_line(history):
+    return history.all("device")[-1]["t"]
+
+
 class _Replay:
+    """A place is (priority, owner). The array keeps its places in the order in which they were filled."""
+
     def __init__(self, history, device, point):
         self._history, self._device, self._point = history, device, point
-        self._array = {"base": 0}
+        self._array = {BASE: 0}
         self._timers = {}  # By place: the earliest and the latest end.
         self._output = 0
 
@@ -46,19 +67,32 @@ class _Replay:
         yield from self._overdue(self._history.end)
         if self._output != self._top():
             yield self._wrong(self._history.end)
-        if [self._point, self._array["base"]] not in self._history.final.get(self._device, ()):
+        if [self._point, self._array[BASE]] not in self._history.final.get(self._device, ()):
             yield f"{self._device} reads {self._history.final.get(self._device)}, not its base value in {self._array}"
+        yield from self._misreported()
+
+    def _misreported(self):
+        held = {(*place, value) for place, value in self._array.items() if place != BASE}
+        for shown in (entry for entry in self._history.all("shown") if entry["device"] == self._device):
+            listed = {(hold["priority"], hold["owner"], hold["value"]) for hold in shown["holds"]}
+            if listed != held or [self._point, self._top()] not in shown["outputs"]:
+                yield f"{self._device} has {self._array}, and is listed with {shown['outputs']} and {listed}"
 
     def _apply(self, commit, applied):
         for op, item in commit.ops:
             if item[:2] != (self._device, self._point) or op == "rd":
                 continue
-            place = "base" if op == "put" else commit.priority
+            if op == "put":
+                self._array[BASE] = item[2]
+                continue
+            ms, owner = next(LINE.fullmatch(line).group(5, 6) for line in commit.lines if line.startswith(op))
+            place = commit.priority, (owner or "client") if commit.decided > self._history.upgraded else None
             self._empty(place)
-            if op != "release":
+            if op == "release":
+                self._empty((commit.priority, None))  # A hold from 0.1.0 has no owner, so any release ends it.
+            else:
                 self._array[place] = item[2]
-            for line in commit.lines:
-                if op == "hold" and line.startswith("hold ") and (ms := LINE.fullmatch(line)[5]):
+                if ms:
                     lasts_s = int(ms) / 1000
                     self._timers[place] = commit.decided + lasts_s, self._history.timer_ends(self._device, applied + lasts_s)
 
@@ -67,7 +101,7 @@ class _Replay:
             if value == line["tuple"][1]:
                 if place not in self._timers or line["t"] < self._timers[place][0] - CLOCK_SLACK_S:
                     yield f"{self._device} ended its hold of {value} early, at {line['t']:.3f}"
-                if place != "base":
+                if place != BASE:
                     self._empty(place)
 
     def _overdue(self, now):
@@ -81,7 +115,7 @@ class _Replay:
         self._timers.pop(place, None)
 
     def _top(self):
-        return next(self._array[place] for place in PLACES if place in self._array)
+        return self._array[max(reversed(self._array), key=lambda place: PRIORITIES.index(place[0]))]
 
     def _wrong(self, t):
         return f"{self._device} stood at {self._output} at {t:.3f}, with {self._array}"

@@ -3,8 +3,9 @@
 from collections import Counter
 
 # Nothing in the bags can make these fail.
-UNCONDITIONAL = {"count", "device_count", "command", "audit", "staged", "override", "hold"}
+UNCONDITIONAL = {"count", "device_count", "command", "audit", "staged", "override", "hold", "consult"}
 MAY_NEVER_COMMIT = {"doomed", "hurried", "shut_out"}
+LONG_OUTAGE_S = 75  # Devices that are off for so long sense nothing, however large the machine.
 
 
 def enough_commits(history):
@@ -26,8 +27,10 @@ def enough_commits(history):
         yield "no rule fired"
     for load in history.all("load"):
         in_rooms = ((item, entry) for item, entry in history.stimuli.items() if "/plant/" not in item[0])
-        sensed = sum(item[2] > 0 and entry["t"] >= load["start"] for item, entry in in_rooms)
-        sensed /= load["t"] - load["start"]
+        off = [(o["start"], o["t"]) for o in history.all("outage") if o["cells"] and o["t"] - o["start"] > LONG_OUTAGE_S]
+        times = (entry["t"] for item, entry in in_rooms if item[2] > 0 and entry["t"] >= load["start"])
+        sensed = sum(not any(a <= t <= b for a, b in off) for t in times)
+        sensed /= load["t"] - load["start"] - sum(b - a for a, b in off)
         if sensed < 0.8 * load["firings_a_second"]:
             yield f"only {sensed:.0f} of {load['firings_a_second']} firings a second were set off; the machine is too small"
 

@@ -3,31 +3,32 @@
 import multiprocessing
 import os
 
-from . import backups, bounds, devices, holds, keys, order, progress, reports, rules, stages, tuples, upkeep
-from .history import History
+from . import backups, batteries, bounds, devices, holds, keys, missed, order, progress, reports, rules, service, stages, tuples, upkeep
 
 PROMISES = (
     keys.explicit_result, keys.same_answer, keys.key_reuse, keys.stream_complete,
     tuples.whole_transaction, tuples.committed_survives, tuples.nothing_from_aborts, tuples.no_tuple_taken_twice,
     tuples.conservation, order.serial_order,
-    devices.valid_at_decision, devices.act_only_after_commit, devices.exactly_its_part, devices.pending_until_applied,
-    bounds.action_bound, bounds.locks_end,
+    devices.valid_at_decision, devices.fresh_votes,
+    devices.act_only_after_commit, devices.exactly_its_part, devices.pending_until_applied,
+    bounds.action_bound, bounds.parts_told_in_time, bounds.locks_end,
     rules.once_a_match, rules.match_timing, rules.events_expire, rules.no_match_forgotten,
-    stages.then_order, holds.highest_hold_wins, reports.alarms_kept, reports.true_history, reports.true_health,
+    missed.no_silent_miss, missed.missed_is_true, stages.then_order, holds.highest_hold_wins, holds.long_hold_lasts,
+    batteries.budget_is_earned, service.true_spare, reports.alarms_kept, reports.true_history, reports.true_health,
     upkeep.edits_take_effect, upkeep.disabled_rules_rest, upkeep.old_unit_shut_out, backups.whole_backup, backups.exact_restore,
-    progress.enough_commits, progress.recovers,
+    service.keeps_serving, service.rules_resume, progress.enough_commits, progress.recovers,
 )
 
 
-LARGE = 100_000  # A record of more entries is judged on several cores.
+LARGE = 20_000  # A record of more reports is judged on several cores.
 _history = None  # Forked workers inherit it; sending it to them would take longer than judging it.
 
 
-def judge(entries):
+def judge(history):
     """The violations of each promise, by its name."""
     global _history
-    _history = History(entries)
-    if len(entries) < LARGE:
+    _history = history
+    if len(history.reports) < LARGE:
         verdicts = map(_violations, PROMISES)
     else:
         with multiprocessing.get_context("fork").Pool(min(8, os.cpu_count())) as pool:

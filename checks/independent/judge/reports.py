@@ -6,14 +6,14 @@ from collections import Counter
 def alarms_kept(history):
     """An alarm is open, once, if and only if a commit raised it."""
     raised = Counter(f"{text} {value}" for commit in history.commits for _, text, value in commit.items("alarm"))
-    shown = Counter(alarm["text"] for alarm in _alarms(history) if alarm["kind"] == "raised")
+    shown = Counter(alarm["text"] for alarm in open_alarms(history) if alarm["kind"] == "raised")
     for text in raised - shown:
         yield f"the alarm `{text}` was committed, and is not open"
     for text in shown - raised:
         yield f"the alarm `{text}` is open, and no commit accounts for it"
 
 
-def _alarms(history):
+def open_alarms(history):
     latest = {entry["building"]: entry["alarms"] for entry in history.all("alarms")}
     return [alarm for alarms in latest.values() for alarm in alarms]
 
@@ -41,7 +41,7 @@ def true_health(history):
     for device in {item[0] for commit in probes for item in commit.items("rd")}:
         if states.get(device) != "ok":
             yield f"{device} has just voted, and its health is {states.get(device)}"
-    alarmed = {alarm["subject"] for alarm in _alarms(history) if alarm["kind"] == "silent"}
+    alarmed = {alarm["subject"] for alarm in open_alarms(history) if alarm["kind"] == "silent"}
     for device in (entry["device"] for entry in history.all("replace")[-2:] if states):
         if states.get(device) == "ok" or states.get(device) == "silent" and device not in alarmed:
             yield f"{device} has no unit; its health is {states.get(device)}, and alarms name {sorted(alarmed)}"

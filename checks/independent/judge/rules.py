@@ -7,18 +7,9 @@ from .history import CLOCK_SLACK_S
 from .lines import LINE
 
 
-def _firings(history):
-    """The committed firings, by the reading or event that set them off."""
-    firings = defaultdict(list)
-    for commit in history.commits:
-        if commit.rule and commit.ops:
-            firings[commit.ops[0][1]].append(commit)
-    return firings
-
-
 def once_a_match(history):
     """No match commits twice, and a rule takes its events in order."""
-    for cause, commits in _firings(history).items():
+    for cause, commits in history.firings.items():
         if len(commits) > 1:
             yield f"{cause} fired {' and '.join(map(str, commits))}"
     for device in list(history.device_lines):
@@ -67,11 +58,10 @@ def _beginnings(history, sensor):
 
 def no_match_forgotten(history):
     """Each event that has not expired, and each reading that still matches at the end, has fired its rule."""
-    firings = _firings(history)
     for rule, lines in history.site["rules"].items():
         verb, device = LINE.fullmatch(lines[0]).group(1, 2)
         published = [item for _, item in history.device_items(device, "publish")]
         expired = {item for _, item in history.device_items(device, "expire") if item[1] in history.site["taken_within_s"]}
         for item in published if verb == "get" else [item for item in published[-1:] if item[2] > 1000]:
-            if item not in firings and item not in expired:
+            if item not in history.firings and item not in expired:
                 yield f"{rule} never fired for {item}"

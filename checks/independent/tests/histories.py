@@ -3,6 +3,7 @@
 import unittest
 from datetime import datetime, timezone
 
+from judge.history import History
 from judge.promises import judge
 
 FAN, VENT, BUTTON, CO2, PUMP = "a/fan", "a/vent", "a/button", "a/co2", "a/pump"
@@ -26,7 +27,7 @@ class Story:
         rules = {"press": [f'get {BUTTON} ("press", ?id)'], "air": [f'rd {CO2} ("ppm", ?p > 1000)']}
         self.site = self.note(
             "site", 0, initial=list(INITIAL), devices=devices, rules=rules, token_unit=100, every_s={}, for_s={},
-            taken_within_s={},
+            taken_within_s={}, priorities={},
         )
         self.commit("count", 1, 2, ("get", "a/census", "count", 0), ("put", "a/census", "count", 1), shape="count")
         self.device(3.1, FAN, "lock")
@@ -67,13 +68,16 @@ class Story:
         self.answer(key, answered, body)
         self.note("outcome", answered, body=body)
 
-    def abort(self, key, t, *lines, reason="nok", shape="hurried"):
-        self.request(key, t, lines, shape)
-        body = {**_committed(key, t, ()), "outcome": "aborted", "reason": reason, "key": key, "parts": []}
+    def abort(self, key, t, *lines, reason="nok", shape="hurried", priority="normal", bag=None):
+        self.request(key, t, lines, shape, priority)
+        body = {**_committed(key, t, ()), "outcome": "aborted", "reason": reason, "bag": bag, "key": key, "parts": []}
         self.answer(key, t + 1, body)
 
     def fire(self, rule, txn, t, *ops):
         self.note("outcome", t, body={**_committed(txn, t, ops), "rule": rule})
+
+    def fail(self, rule, t, reason):
+        self.note("outcome", t, body={**_committed(f"{rule} {t}", t, ()), "rule": rule, "outcome": "aborted", "reason": reason})
 
     def follow(self, follows, txn, t, *ops, **changes):
         return self.note("outcome", t, body={**_committed(txn, t, ops), "follows": follows, **changes})
@@ -82,13 +86,13 @@ class Story:
         """The names of the promises that the story breaks."""
         final = [{"kind": "final", "t": 200, "bag": bag, "tuples": tuples} for bag, tuples in self.final.items()]
         entries = sorted(self.entries + final, key=lambda entry: entry["t"])
-        return {name for name, violations in judge(entries).items() if violations}
+        return {name for name, violations in judge(History(entries)).items() if violations}
 
 
 def _committed(txn, t, ops):
     return {
         "outcome": "committed", "txn": txn, "reason": None, "bag": None,
-        "decided": datetime.fromtimestamp(t, timezone.utc).isoformat(),
+        **dict.fromkeys(("begun", "decided"), datetime.fromtimestamp(t, timezone.utc).isoformat()),
         "ops": [
             {"op": op[0], "bag": op[1], "stage": ops[:n].count("then"), **({} if op[0] == "none" else {"tuple": list(op[2:])})}
             for n, op in enumerate(ops)

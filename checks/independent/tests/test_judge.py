@@ -204,7 +204,7 @@ class Devices(Case):
 
     def test_pending_at_the_end_fails(self):
         self.story.answer("fan", 199, self.story.body_of("fan"), how="last look")
-        self.breaks("pending-until-applied")
+        self.breaks("pending-until-applied", "parts-told-in-time")
 
 
 class Bounds(Case):

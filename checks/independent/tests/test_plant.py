@@ -121,6 +121,31 @@ class Holds(Case):
         self.story.device(20, PUMP, "act", "speed", 0)
         self.breaks("highest-hold-wins")
 
+    def test_a_release_ends_only_its_owners_hold(self):
+        self.order(20, "manual", "hold", 60, lasts=" as client:a", moves_to=60)
+        self.order(21, "manual", "release", lasts=" as client:b")
+        self.order(22, "manual", "release", lasts=" as client:a", moves_to=50)
+        self.breaks()
+        self.order(23, "manual", "release", lasts=" as client:a", moves_to=0)
+        self.breaks("highest-hold-wins")
+
+    def test_any_release_ends_a_hold_from_before_the_upgrade_and_no_later_one(self):
+        self.story.note("upgrade", 15)
+        self.order(20, "manual", "release", lasts=" as client:a", moves_to=0)
+        self.breaks()
+        self.order(21, "manual", "hold", 60, moves_to=60)
+        self.order(22, "manual", "release", lasts=" as client:a", moves_to=0)
+        self.breaks("highest-hold-wins")
+
+    def test_a_list_that_hides_a_hold_fails(self):
+        holds = [{"priority": "manual", "owner": "client", "value": 50}]
+        shown = self.story.note("shown", 199, device=PUMP, outputs=[["speed", 50]], holds=holds)
+        self.breaks()
+        shown["outputs"] = [["speed", 0]]
+        self.breaks("highest-hold-wins")
+        shown.update(outputs=[["speed", 50]], holds=[])
+        self.breaks("highest-hold-wins")
+
     def test_a_read_that_shows_the_hold_fails(self):
         self.story.final[PUMP] = [["speed", 50]]
         self.breaks("highest-hold-wins", "nothing-from-aborts")
@@ -220,8 +245,10 @@ class Timers(Case):
     def test_an_event_may_go_untaken_only_if_it_expires(self):
         self.story.sense(10, BUTTON, "press", 2)
         self.story.device(11, BUTTON, "expire", "press", 2)
-        self.breaks("no-match-forgotten")
+        self.breaks("no-match-forgotten", "no-silent-miss")
         self.story.site["taken_within_s"]["press"] = 2
+        self.breaks("no-silent-miss")
+        self.story.fail("press", 11.1, "nok")
         self.breaks()
         self.story.fire("press", "expired", 11.5, ("get", BUTTON, "press", 2))
         self.story.device(12, BUTTON, "take", "press", 2)

@@ -1,0 +1,110 @@
+"""Faults that last, played one at a time under load.
+
+The faults of `faults.py` are over in seconds, so a cluster that merely waited them out would keep every time bound.
+These outlast the bounds. Most also note a *stretch*: a time in which rules must be served, fault or no fault.
+"""
+
+import contextlib
+import signal
+import time
+
+from .node import wait_until
+
+OUTAGE_S = 75  # Longer than a rule's longest pause.
+RECOVERY_S = 10
+BACKLOG_SHARE = 0.25  # Presses never expire, so working off those of an outage takes this share of its length.
+AFTER_OUTAGE_S = 10
+DETOUR_S = 2
+HAND_OVER_S = 3
+FAR_ONE_WAY_S = 0.05
+STARVED_SHARE = 0.35
+
+PARTIAL = ("cut", "slow", "rolling", "bridge", "far", "starved")
+OUTAGES = ("no-gateways", "no-coordinators", "no-majority", "no-devices")
+
+
+class Ordeals:
+    def __init__(self, faults, cluster, record, seconds):
+        self._faults, self._cluster, self._record, self._seconds = faults, cluster, record, seconds
+
+    def play(self, name, random):
+        self._cluster.wait_until_rejoined(self._cluster.coordinators)
+        getattr(self, "_" + name.replace("-", "_"))(random)
+
+    def _cut(self, random):
+        with self._stretch("cut", DETOUR_S):
+            self._faults.cut_from_gateways(random, self._seconds)
+
+    def _slow(self, random):
+        with self._stretch("slow", HAND_OVER_S):
+            self._faults.slow_coordinators(random, self._seconds)
+
+    def _bridge(self, random):
+        with self._stretch("bridge", HAND_OVER_S):
+            self._faults.leave_a_bridge(random, self._seconds)
+
+    def _far(self, random):
+        with self._stretch("far", HAND_OVER_S):
+            self._faults.delay_links(random, self._seconds, FAR_ONE_WAY_S)
+
+    def _starved(self, _):
+        """No rate is promised here, but both time bounds are."""
+        self._faults.slow(self._cluster.coordinators, self._seconds, STARVED_SHARE)
+
+    def _rolling(self, _):
+        """The steps of docs/upgrading.md for one node at a time."""
+        with self._stretch("rolling", 0):
+            for node in self._cluster.coordinators:
+                wait_until(f"{node.name} to be safe to restart", lambda: self._cluster.is_safe_to_restart(node), 60)
+                self._restart(node)
+            for node in self._cluster.gateways:
+                self._restart(node)
+                time.sleep(HAND_OVER_S)
+
+    def _restart(self, node):
+        self._faults.stop("upgrade", [node], signal.SIGTERM)
+        self._cluster.start([node])
+
+    def _no_gateways(self, random):
+        self._faults.kill_all_gateways(random, OUTAGE_S)
+        self._recover("no-gateways", OUTAGE_S)
+
+    def _no_coordinators(self, _):
+        self._faults.cut_power(OUTAGE_S)
+        self._recover("no-coordinators", OUTAGE_S)
+
+    def _no_majority(self, _):
+        self._faults.part_all_coordinators(OUTAGE_S)
+        self._recover("no-majority", OUTAGE_S)
+
+    def _no_devices(self, random):
+        self._faults.kill_devices(random, OUTAGE_S)
+        self._recover("no-devices", 0)
+
+    def upgrade(self, upkeep, random):
+        """The steps of CHANGELOG.md, from 0.1.0. The load goes on, so locks are held and parts are pending."""
+        cluster, began = self._cluster, time.time()
+        upkeep.back_up(random)
+        with self._faults.outage("coordinators"):
+            self._faults.stop("upgrade", cluster.gateways + cluster.coordinators, signal.SIGTERM)
+            self._record.note("upgrade")
+            cluster.install_this_release()
+            cluster.start(cluster.coordinators + cluster.gateways)
+            cluster.wait_for("leaders after the upgrade", lambda _: True, 30)
+            for rack in range(len(cluster.racks)):
+                self._faults.kill_rack(rack, random, 0)
+        cluster.apply_site_again()
+        upkeep.note_unchanged_site()
+        self._recover("upgrade", time.time() - began)
+
+    def _recover(self, what, backlog_s):
+        self._record.note("back", what=what)
+        wait_s = RECOVERY_S + BACKLOG_SHARE * backlog_s
+        with self._stretch(f"after {what}", wait_s):
+            time.sleep(wait_s + AFTER_OUTAGE_S)
+
+    @contextlib.contextmanager
+    def _stretch(self, what, grace_s):
+        start = time.time() + grace_s
+        yield
+        self._record.note("stretch", what=what, start=start)

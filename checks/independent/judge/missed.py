@@ -1,0 +1,79 @@
+"""Matches that were over before their rule could commit."""
+
+import itertools
+from collections import Counter, defaultdict
+
+from .history import CLOCK_SLACK_S, TIMER_SLACK_S, moment
+from .lines import LINE
+from .reports import open_alarms
+
+
+def no_silent_miss(history):
+    """Each match that ends without a commit has an attempt of its own on record, and a `safety` one an alarm."""
+    attempts, alarms = _failed_attempts(history), _missed_alarms(history)
+    for rule in history.site["rules"]:
+        lost = _lost_matches(history, rule)
+        # An attempt cannot be for a match that began after it, so the newest matches have the fewest to choose from.
+        times = sorted((moment(body["decided"]) for body in attempts[rule]), reverse=True)
+        for n, (began, item) in enumerate(sorted(lost, reverse=True)):
+            if n >= len(times) or times[n] < began - CLOCK_SLACK_S:
+                yield f"{rule} lost {n + 1} matches from {item} at {began:.3f} on, and has {n} failed attempts since"
+                break
+        if history.priority_of(rule) == "safety" and history.all("alarms") and alarms[rule] < len(lost):
+            yield f"{rule} lost {len(lost)} matches, and its `missed` alarms count {alarms[rule]}: {lost[:5]}"
+
+
+def missed_is_true(history):
+    """A rule is recorded as `missed`, or raises that alarm, no more often than something set it off in vain."""
+    attempts, alarms = _failed_attempts(history), _missed_alarms(history)
+    sensed = defaultdict(list)
+    for item in history.stimuli:
+        sensed[item[0]].append(item)
+    for rule, lines in history.site["rules"].items():
+        verb, device = LINE.fullmatch(lines[0]).group(1, 2)
+        in_vain = sum(item not in history.firings and (verb == "get" or item[2] > 1000) for item in sensed[device])
+        told = max(sum(body["reason"] == "missed" for body in attempts[rule]), alarms[rule])
+        if told > in_vain:
+            yield f"{rule} is said to have missed {told} matches, and only {in_vain} samples did not fire it"
+
+
+def _failed_attempts(history):
+    by_rule = defaultdict(list)
+    for body in {report["body"]["txn"]: report["body"] for report in history.reports}.values():
+        if body.get("rule") and body["outcome"] != "committed":
+            by_rule[body["rule"]].append(body)
+    return by_rule
+
+
+def _missed_alarms(history):
+    counts = Counter()
+    for alarm in open_alarms(history):
+        if alarm["kind"] == "missed":
+            counts[alarm["subject"]] += alarm["count"]
+    return counts
+
+
+def _lost_matches(history, rule):
+    """(when it was sensed, its first item) for each match that is over and never committed. 0.1.0 kept no such record."""
+    verb, device = LINE.fullmatch(history.site["rules"][rule][0]).group(1, 2)
+    if verb == "get":
+        matches = [[item] for _, item in history.device_items(device, "expire")]
+    else:
+        matches = _ended_runs(history, device, history.site["for_s"].get(rule.partition(":")[0]))
+    return [
+        (history.stimuli[match[0]]["sent"], match[0])
+        for match in matches
+        if history.stimuli.get(match[0], {}).get("sent", 0) > history.upgraded
+        and not any(item in history.firings for item in match)
+    ]
+
+
+def _ended_runs(history, sensor, for_s):
+    """The unbroken runs of readings that fit. With `for_s`, only those that surely lasted so long, with power."""
+    published = history.device_items(sensor, "publish")
+    groups = [list(run) for _, run in itertools.groupby(published, key=lambda pair: pair[1][2] > 1000)]
+    for run, following in itertools.pairwise(groups):
+        (line, first), ender = run[0], history.stimuli.get(following[0][1])
+        has_lasted = not for_s or ender and ender["sent"] - line["t"] > for_s + TIMER_SLACK_S
+        if first[2] > 1000 and has_lasted:
+            yield [item for _, item in run]
