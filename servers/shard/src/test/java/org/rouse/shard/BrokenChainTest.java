@@ -13,7 +13,7 @@ class BrokenChainTest {
 
     @Test
     void aChainWhoseMembersRunOutOfTimeOneByOneIsNotAskedForAgainInFullEachTime() {
-        gateway.mute.add("a/fan");
+        gateway.mute.add("a/slot");
         command("slow", 50);
         campus.pass(7_000);
 
@@ -23,14 +23,14 @@ class BrokenChainTest {
 
     @Test
     void commitsLetTheChainGrowAgain() {
-        gateway.mute.add("a/fan");
+        gateway.mute.add("a/slot");
         command("slow", 50);
         campus.pass(7_000);
         gateway.mute.clear();
         command("quick", 60);
         campus.pass(1_000);
 
-        gateway.mute.add("a/fan");
+        gateway.mute.add("a/slot");
         gateway.told.clear();
         command("later", 50);
         campus.pass(100);
@@ -41,13 +41,13 @@ class BrokenChainTest {
         for (int index = 0; index < count; index++) {
             Submit.Builder submit = Submit.newBuilder()
                     .setKey(key + index)
-                    .setLines("put a/fan (\"v\", " + index + ")")
+                    .setLines("get a/slot (\"v\", ?n); put a/slot (\"v\", ?n + 1)")
                     .setDeadlineMs(1_000 + 100 * index);
             campus.ask("a", ShardRequest.newBuilder().setSubmit(submit));
         }
     }
 
     private int prepares() {
-        return Collections.frequency(gateway.told, "prepare a/fan");
+        return Collections.frequency(gateway.told, "prepare a/slot");
     }
 }
