@@ -12,7 +12,7 @@ import org.rouse.tuples.BatteryRation;
  * What one device has spent, and on whom. Amounts are in days of its allowance, and times are on the steady clock.
  *
  * <p>The device reports its level. Waste is estimated here, since a device cannot tell a read that committed from one that
- * did not. Only a cause whose last attempt failed waits for the waste to drain, so work never pays for another's waste.
+ * did not. Only a cause whose last few attempts all failed waits for the waste to drain, so work never pays for another's waste.
  */
 final class Ration {
     private static final double DAY_US = 86_400e6;
@@ -34,6 +34,11 @@ final class Ration {
     private static final double ASKING_SHARE = 0.06;
     private static final double AWAKE_UC_A_MS = 6;
 
+    /** Parts that fail this close to each other have shared their frames. */
+    private static final long TOGETHER_US = 100_000;
+
+    private static final int KEEPS_FAILING = 4;
+
     private static final long FORGOTTEN_AFTER_US = 7_200_000_000L;
     private static final long NO_TURN = Long.MIN_VALUE;
     private static final int MOST_CAUSES = 4_096;
@@ -44,7 +49,9 @@ final class Ration {
         TxnId txn;
 
         double wasted;
-        boolean failed;
+        /** Since its last commit. Parts that fail together count once. */
+        int failures;
+
         long wantedUs;
 
         /** The turn that it has been given while it is slowed. Later commits of others do not put that off. */
@@ -83,12 +90,13 @@ final class Ration {
 
     /** Parts that fail together have shared their listening. */
     void failed(Spender spender, TxnId txn, long tookUs) {
+        boolean together = settledUs - failedUs < TOGETHER_US;
         double tookMs = Math.min(tookUs, settledUs - failedUs) / 1000.0;
         failedUs = settledUs;
         double awakeMs = Math.min(tookMs, LISTENS_FOR_MS) + ASKING_SHARE * Math.max(0, tookMs - LISTENS_FOR_MS);
-        double costUc = FAILED_PART_UC + AWAKE_UC_A_MS * awakeMs;
+        double costUc = (together ? 0 : FAILED_PART_UC) + AWAKE_UC_A_MS * awakeMs;
         Cause cause = reached(spender, txn);
-        cause.failed = true;
+        cause.failures += together && cause.failures > 0 ? 0 : 1;
         cause.wasted += costUc / dayUc;
         waste = Math.min(waste + costUc / dayUc, 1);
     }
@@ -98,7 +106,7 @@ final class Ration {
         Cause cause = reached(spender, txn);
         waste = Math.max(0, waste - cause.wasted);
         cause.wasted = 0;
-        cause.failed = false;
+        cause.failures = 0;
         cause.turnUs = NO_TURN;
         if (paid && spender.onReadings()) {
             paidUpUs = Math.max(paidUpUs, settledUs) + pauseUs();
@@ -114,7 +122,8 @@ final class Ration {
         }
         long turnUs = cause != null && cause.turnUs != NO_TURN ? cause.turnUs : paidUpUs;
         long slowedUs = spender.onReadings() && level >= BatteryRation.SLOWED ? turnUs - settledUs : 0;
-        long pacedUs = cause == null || !cause.failed ? 0 : (long) ((waste - WASTE) / (24 * WASTE) * DAY_US);
+        long pacedUs =
+                cause == null || cause.failures < KEEPS_FAILING ? 0 : (long) ((waste - WASTE) / (24 * WASTE) * DAY_US);
         long spentUs = (long) ((level - BatteryRation.SPENT) / BatteryRation.FALL * DAY_US);
         long waitUs = Math.max(spentUs, Math.max(slowedUs, pacedUs));
         if (waitUs <= 0) {

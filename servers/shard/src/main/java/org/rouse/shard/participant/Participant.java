@@ -46,6 +46,9 @@ import org.rouse.shard.state.Ops;
  * that the home has heard, so they end such a branch and never build on it.
  */
 public final class Participant {
+    /** A part that has gone unanswered for so long has met an outage, and most likely never reached its device. */
+    private static final long UNANSWERED_US = 1_000_000;
+
     private final Tenure tenure;
     private final ShardSender peers;
     private final BagClaims holds;
@@ -386,12 +389,12 @@ public final class Participant {
         }
     }
 
-    /** A reader that has joined another's vote has cost the sensor nothing. */
+    /** A reader that has joined another's vote has cost the sensor nothing, and an outage is not the rule's waste. */
     private void charge(BagClaim hold, NumberedPart part, boolean commit) {
         Spender spender = Spender.of(hold.branch.request);
         if (commit) {
             tenure.rations().committed(part.device, spender, hold.branch.txn, hold.paid);
-        } else if (hold.paid) {
+        } else if (hold.paid && (part.hasVote() || tenure.steadyUs() - part.firstAskedUs < UNANSWERED_US)) {
             tenure.rations().failed(part.device, spender, hold.branch.txn, tenure.steadyUs() - part.firstAskedUs);
         }
     }

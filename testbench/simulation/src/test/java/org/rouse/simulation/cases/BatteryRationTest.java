@@ -104,6 +104,24 @@ class BatteryRationTest {
                 .isLessThan(3_002_000_000L));
     }
 
+    @Test
+    void aBusyDoorIsServedAgainSoonAfterEachOfManyOutages() {
+        stage.device("a/reader", "event", "").actuators("a/latch").rules(DOOR);
+        LongStream.range(2, 1_400).forEach(id -> stage.sample(id * 500, "a/reader", id, ""));
+        for (int atS = 20; atS < 600; atS += 100) {
+            stage.fault("at: " + atS + "s, do: kill, target: " + (atS % 200 == 20 ? "gateway a/gw" : "device a/latch")
+                    + ", for: 75s");
+        }
+        Played played = stage.play(700);
+
+        assertThat(played.attempts("door")).noneMatch(attempt -> "budget".equals(attempt.reason()));
+        for (long backUs = 95_000_000; backUs < 600_000_000; backUs += 100_000_000) {
+            long fromUs = backUs;
+            assertThat(played.commits("door"))
+                    .anyMatch(commit -> commit.decidedUs() > fromUs && commit.decidedUs() < fromUs + 10_000_000);
+        }
+    }
+
     private static double spentDays(Played played, String device) {
         Energy energy = played.totalEnergy(device);
         return (energy.extraUc() - energy.unavoidableUc()) / energy.allowanceUcADay();
