@@ -1,5 +1,6 @@
 package org.rouse.shard;
 
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Outcome.ABORTED;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
@@ -138,7 +139,18 @@ class CrowdedCellTest {
         assertThat(prepared()).hasSize(CROWD + 2);
     }
 
-    private void muteDampers() {
+    @Test
+void aSafetyRuleThatIsUnlikelyToMeetItsDeadlineIsAnAlarmUntilItsDeadlineIsLonger() {
+ for (int deadlineS : List.of(3, 5)) {
+  campus.install("rule smoke\npriority safety\ndeadline " + deadlineS + "s\nwhen\nrd a/co2 (\"v\", 1)\ndo\n"
+   + IntStream.range(0, CROWD).mapToObj(index -> "put a/damper-" + index + " (\"v\", 1)\n").collect(Collectors.joining()) + "end");
+  campus.pass(5_100);
+
+  assertThat(campus.alarms("a").contains("too-slow smoke")).as(deadlineS + " s").isEqualTo(deadlineS == 3);
+ }
+}
+
+private void muteDampers() {
         IntStream.range(0, CROWD).forEach(index -> gateway.mute.add("a/damper-" + index));
     }
 

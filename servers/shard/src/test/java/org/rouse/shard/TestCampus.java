@@ -1,5 +1,6 @@
 package org.rouse.shard;
 
+import org.rouse.rules.Priority;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -227,8 +228,10 @@ final class TestCampus implements ShardHost {
         }
         for (String text : rules) {
             Rule rule = RuleText.parseRule(text);
-            if (building.equals(rule.home())) {
-                plan.addRules(RuleText.print(rule));
+            if (building.equals(rule.home())) { plan.addRules(RuleText.print(rule));
+if (crowd > 0 && rule.priority() == Priority.SAFETY) {
+ plan.addSafetyRulesBuilder().setName(rule.name()).setDeadlineMs((int) rule.deadline().toMillis()).addAllDevices(rule.lines().stream().map(Line::bag).toList());
+}
             } else {
                 rule.when().stream()
                         .map(Line::bag)
