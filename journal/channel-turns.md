@@ -24,6 +24,11 @@ put many parts in one frame. Turns matter in bursts, and they give overload an e
 Counting every device of every round was wrong, too. It held back the readers of a shared sensor and the chain on a busy latch,
 which add next to nothing to the channel. A device that is already being asked now counts for nothing.
 
+A turn first ended with the round's first votes. For a rule whose sensor votes before its actuators are bound, that was too early: the
+chain on `shared-fan` grew without limit, and rounds died at their deadlines with their dampers locked. On one seed of five that waste had the fan
+paced, and 12 firings of 400 were never served. With the turn kept until the last vote, none is. Shedding at 2 s before the deadline, in place of
+1 s, gave a p99 of 6.0 to 8.1 s against 7.3 to 9.4 s on four seeds. It was not taken, since it sheds 270 attempts against 13, and a client that is shed does not try again.
+
 ## What the radio cannot carry
 
 There are two estimates, because a wrong refusal of a `safety` rule is worse than a wasted try. The least time counts the

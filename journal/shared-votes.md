@@ -18,7 +18,7 @@ says how long its request waited for the channel.
 |---|---|---|---|
 | `shared-sensor` | 44% served | p99 122 ms; the sensor spends 2.06 days | p99 134 ms; 0.52 day |
 | `fire-mode`, p99 | 11.7 s | 0.93 s | 1.19 s |
-| `shared-fan`, p99 | 20 s | 8.5 s | 6.0 s |
+| `shared-fan`, p99 | 20 s | 8.5 s | 6.0 s; 7.3 to 9.4 s on four other seeds |
 | `read-all`, p99 | 1 of 9 commits | 6 of 9 | 2.1 s; 1.5 to 2.3 s on five other seeds |
 
 ## The options

@@ -1,6 +1,5 @@
 package org.rouse.shard;
 
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Outcome.ABORTED;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
@@ -8,6 +7,7 @@ import static org.rouse.messages.proto.Outcome.REFUSED;
 import static org.rouse.shard.TestCampus.decision;
 
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -140,17 +140,22 @@ class CrowdedCellTest {
     }
 
     @Test
-void aSafetyRuleThatIsUnlikelyToMeetItsDeadlineIsAnAlarmUntilItsDeadlineIsLonger() {
- for (int deadlineS : List.of(3, 5)) {
-  campus.install("rule smoke\npriority safety\ndeadline " + deadlineS + "s\nwhen\nrd a/co2 (\"v\", 1)\ndo\n"
-   + IntStream.range(0, CROWD).mapToObj(index -> "put a/damper-" + index + " (\"v\", 1)\n").collect(Collectors.joining()) + "end");
-  campus.pass(5_100);
+    void aSafetyRuleThatIsUnlikelyToMeetItsDeadlineIsAnAlarmUntilItsDeadlineIsLonger() {
+        for (int deadlineS : List.of(3, 5)) {
+            campus.install("rule smoke\npriority safety\ndeadline " + deadlineS + "s\nwhen\nrd a/co2 (\"v\", 1)\ndo\n"
+                    + IntStream.range(0, CROWD)
+                            .mapToObj(index -> "put a/damper-" + index + " (\"v\", 1)\n")
+                            .collect(Collectors.joining())
+                    + "end");
+            campus.pass(5_100);
 
-  assertThat(campus.alarms("a").contains("too-slow smoke")).as(deadlineS + " s").isEqualTo(deadlineS == 3);
- }
-}
+            assertThat(campus.alarms("a").contains("too-slow smoke"))
+                    .as(deadlineS + " s")
+                    .isEqualTo(deadlineS == 3);
+        }
+    }
 
-private void muteDampers() {
+    private void muteDampers() {
         IntStream.range(0, CROWD).forEach(index -> gateway.mute.add("a/damper-" + index));
     }
 

@@ -1,6 +1,5 @@
 package org.rouse.shard;
 
-import org.rouse.rules.Priority;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,6 +30,7 @@ import org.rouse.platform.Transport;
 import org.rouse.platform.VirtualClock;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
+import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
 import org.rouse.shard.state.Heap;
@@ -228,10 +228,14 @@ final class TestCampus implements ShardHost {
         }
         for (String text : rules) {
             Rule rule = RuleText.parseRule(text);
-            if (building.equals(rule.home())) { plan.addRules(RuleText.print(rule));
-if (crowd > 0 && rule.priority() == Priority.SAFETY) {
- plan.addSafetyRulesBuilder().setName(rule.name()).setDeadlineMs((int) rule.deadline().toMillis()).addAllDevices(rule.lines().stream().map(Line::bag).toList());
-}
+            if (building.equals(rule.home())) {
+                plan.addRules(RuleText.print(rule));
+                if (crowd > 0 && rule.priority() == Priority.SAFETY) {
+                    plan.addSafetyRulesBuilder()
+                            .setName(rule.name())
+                            .setDeadlineMs((int) rule.deadline().toMillis())
+                            .addAllDevices(rule.lines().stream().map(Line::bag).toList());
+                }
             } else {
                 rule.when().stream()
                         .map(Line::bag)

@@ -223,7 +223,7 @@ final class Round {
 
     private void done(Share share, Progress progress) {
         share.done(resume);
-        if (share.isHome() && share.request.getGoal() == Advance.Goal.VOTE) {
+        if (share.isHome() && takes != null && share.request.getGoal() == Advance.Goal.VOTE) {
             home.turns.leave(transaction);
         }
 
