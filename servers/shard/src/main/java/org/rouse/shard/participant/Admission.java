@@ -22,7 +22,7 @@ import org.rouse.shard.proto.Progress;
  * Settles conflicts before any radio is used.
  *
  * <p>A branch does not wait for an older one that it conflicts with. It binds on top of it and is decided after it,
- * so a hot tuple costs no round trip for each user. It queues only behind a hold that is not sealed, was crowded out or defers,
+ * so a hot tuple costs no round trip for each user. It queues only behind a claim that is not sealed, was crowded out or defers,
  * a younger holder, a full chain, or an older branch that is queued for one of its bags.
  *
  * <p>Every wait is thus for an older branch, for one that itself waits only for votes, or for a younger one that is made to give way after a short while. So no
@@ -38,7 +38,7 @@ final class Admission {
     private static final long MOST_PATIENCE_FOR_THE_LOG_US = 1_500_000;
 
     private final Tenure tenure;
-    private final BagClaims holds;
+    private final BagClaims claims;
     private final ChainLimits chains;
     private final Binder binder;
     private final Consumer<Branch> onBound;
@@ -47,13 +47,13 @@ final class Admission {
 
     Admission(
             Tenure tenure,
-            BagClaims holds,
+            BagClaims claims,
             ChainLimits chains,
             Binder binder,
             Consumer<Branch> onBound,
             BiConsumer<Branch, Progress> onStopped) {
         this.tenure = tenure;
-        this.holds = holds;
+        this.claims = claims;
         this.chains = chains;
         this.binder = binder;
         this.onBound = onBound;
@@ -83,14 +83,14 @@ final class Admission {
         branch.unbound = List.of();
     }
 
-    void voted(BagClaim hold) {
-        if (hold.crowdedOut) {
-            hold.crowdedOut = false;
-            freed(hold.bag);
+    void voted(BagClaim claim) {
+        if (claim.crowdedOut) {
+            claim.crowdedOut = false;
+            freed(claim.bag);
         }
     }
 
-    /** A hold on the bag was sealed or has gone. */
+    /** A claim on the bag was sealed or has gone. */
     void freed(String bag) {
         if (queues.containsKey(bag)) {
             tenure.agenda().soon(() -> {
@@ -110,13 +110,13 @@ final class Admission {
         Set<Branch> obstacles = new LinkedHashSet<>();
         for (String bag : bags) {
             TreeSet<Branch> queue = queues.get(bag);
-            if (queue != null && queue.first().rank.isBefore(branch.rank) && !branch.holds.containsKey(bag)) {
+            if (queue != null && queue.first().rank.isBefore(branch.rank) && !branch.claims.containsKey(bag)) {
                 obstacles.add(queue.first());
             }
-            for (BagClaim hold : holds.on(bag)) {
-                if ((!hold.sealed || hold.crowdedOut || (hold.defers && hold.branch.end == null))
-                        && hold.branch != branch) {
-                    obstacles.add(hold.branch);
+            for (BagClaim claim : claims.on(bag)) {
+                if ((!claim.sealed || claim.crowdedOut || (claim.defers && claim.branch.end == null))
+                        && claim.branch != branch) {
+                    obstacles.add(claim.branch);
                 }
             }
         }
@@ -137,7 +137,7 @@ final class Admission {
                                 "it is held for a shard that has yet to decide"));
                 return;
             }
-            if (hold(branch, (Binder.Bound) result, obstacles)) {
+            if (claim(branch, (Binder.Bound) result, obstacles)) {
                 onBound.accept(branch);
                 return;
             }
@@ -152,8 +152,8 @@ final class Admission {
     /** A prepared holder that has stopped may wait long for its home. Chaining on it would tie up other bags and devices too. */
     private @Nullable String firstBagInDoubt(List<Effect> effects) {
         for (Effect effect : effects) {
-            for (BagClaim hold : holds.on(effect.bag())) {
-                if (hold.branch.end != null && hold.precedes(effect)) {
+            for (BagClaim claim : claims.on(effect.bag())) {
+                if (claim.branch.end != null && claim.precedes(effect)) {
                     return effect.bag();
                 }
             }
@@ -165,12 +165,12 @@ final class Admission {
      * Another shard's firings that have let go may still hold their tuples here. Its next firing would pass those by and
      * take a later one, unless it is dropped with them.
      */
-    private boolean takesInTurn(BagClaim hold, Branch branch, Effect effect) {
+    private boolean takesInTurn(BagClaim claim, Branch branch, Effect effect) {
         String home = branch.txn.getHome();
         return effect instanceof Effect.Take
                 && !home.equals(tenure.building())
-                && home.equals(hold.branch.txn.getHome())
-                && hold.effects.stream().anyMatch(Effect.Take.class::isInstance);
+                && home.equals(claim.branch.txn.getHome())
+                && claim.effects.stream().anyMatch(Effect.Take.class::isInstance);
     }
 
     /** Rooms that command one fan come in the order of their sensors' votes, and none has a reason to push the others aside. */
@@ -179,26 +179,27 @@ final class Admission {
                 || (commands && holder.waitsOnlyForVotes && holder.urgency == branch.urgency);
     }
 
-    private boolean hold(Branch branch, Binder.Bound bound, Set<Branch> obstacles) {
+    private boolean claim(Branch branch, Binder.Bound bound, Set<Branch> obstacles) {
         if (branch.request.getGoal() != Advance.Goal.REHEARSE) {
             Set<Branch> predecessors = new LinkedHashSet<>();
             List<Branch> restsOn = new ArrayList<>(0);
             for (Effect effect : bound.effects()) {
-                List<BagClaim> earlier = holds.on(effect.bag());
+                List<BagClaim> earlier = claims.on(effect.bag());
                 if (earlier.isEmpty() || BagClaim.looksAtASensor(earlier.get(0).device, effect)) {
                     continue;
                 }
                 boolean full = earlier.size() >= chains.of(effect.bag())
-                        && earlier.stream().noneMatch(hold -> hold.branch == branch);
-                for (BagClaim hold : earlier) {
-                    if (hold.branch != branch
-                            && (hold.precedes(effect)
-                                    || takesInTurn(hold, branch, effect)
-                                    || (full && hold.device != null))) {
+                        && earlier.stream().noneMatch(claim -> claim.branch == branch);
+                for (BagClaim claim : earlier) {
+                    if (claim.branch != branch
+                            && (claim.precedes(effect)
+                                    || takesInTurn(claim, branch, effect)
+                                    || (full && claim.device != null))) {
                         boolean commands = effect instanceof Effect.Put command && command.replaces();
-                        (!full && mayFollow(branch, hold.branch, commands) ? predecessors : obstacles).add(hold.branch);
+                        (!full && mayFollow(branch, claim.branch, commands) ? predecessors : obstacles)
+                                .add(claim.branch);
                         if (!commands) {
-                            restsOn.add(hold.branch);
+                            restsOn.add(claim.branch);
                         }
                     }
                 }
@@ -206,7 +207,7 @@ final class Admission {
             if (!obstacles.isEmpty()) {
                 return false;
             }
-            bound.effects().forEach(effect -> holds.add(branch, effect));
+            bound.effects().forEach(effect -> claims.add(branch, effect));
             branch.predecessors.addAll(predecessors);
             branch.restsOn.addAll(restsOn);
             predecessors.forEach(predecessor -> predecessor.successors.add(branch));
@@ -254,7 +255,7 @@ final class Admission {
             return 0;
         }
         boolean pastBinding =
-                younger.wantsVotes() || younger.holds.values().stream().anyMatch(BagClaim::wasAsked);
+                younger.wantsVotes() || younger.claims.values().stream().anyMatch(BagClaim::wasAsked);
         long forTheLogUs = Math.min(COMMITS_TO_END * tenure.lateness().worstUs(), MOST_PATIENCE_FOR_THE_LOG_US);
         return forTheLogUs + (younger.request.getWidth() > 0 && pastBinding ? PATIENCE_WITH_RADIO_US : PATIENCE_US);
     }

@@ -40,7 +40,7 @@ final class BagClaim {
     /** A reader only looks at sensors. No transaction changes those, so it conflicts with nobody, and can share a vote. */
     boolean reader;
 
-    /** Whether its device took a lock for this hold, and not only for another that it joined. */
+    /** Whether its device took a lock for this claim, and not only for another that it joined. */
     boolean paid;
 
     long boundWallUs;
@@ -128,7 +128,7 @@ final class BagClaim {
     }
 
     /**
-     * Whether a later effect in this bag must be decided after this hold. A device applies its parts in the order of
+     * Whether a later effect in this bag must be decided after this claim. A device applies its parts in the order of
      * their numbers, so there anything but two that only read is ordered.
      */
     boolean precedes(Effect later) {

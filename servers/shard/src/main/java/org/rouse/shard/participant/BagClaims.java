@@ -21,7 +21,7 @@ import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Tuple;
 
-/** The holds on each bag and the parts of each device, oldest first, and the bags as they will be if all of those commit. */
+/** The claims on each bag and the parts of each device, oldest first, and the bags as they will be if all of those commit. */
 final class BagClaims {
     private static final Held NOTHING = new Held(List.of(), List.of(), List.of());
 
@@ -66,11 +66,11 @@ final class BagClaims {
         return null;
     }
 
-    /** A hold that may put tuples needs its number at once, since their ids contain it. */
+    /** A claim that may put tuples needs its number at once, since their ids contain it. */
     void add(Branch branch, Effect effect) {
-        BagClaim hold = bind(branch, effect);
-        if (hold.device != null && !hold.reader && hold.part == null) {
-            serve(hold, newPart(hold.device, nextNumber(hold.bag)));
+        BagClaim claim = bind(branch, effect);
+        if (claim.device != null && !claim.reader && claim.part == null) {
+            serve(claim, newPart(claim.device, nextNumber(claim.bag)));
         }
     }
 
@@ -80,9 +80,9 @@ final class BagClaims {
         return part;
     }
 
-    void serve(BagClaim hold, NumberedPart part) {
-        hold.part = part;
-        part.served.add(hold);
+    void serve(BagClaim claim, NumberedPart part) {
+        claim.part = part;
+        part.served.add(claim);
     }
 
     /** The branch that an earlier leader prepared, with all that it holds. */
@@ -97,13 +97,13 @@ final class BagClaims {
             Effect effect = Ops.effect(op, tenure.plan());
             DeviceSpec device = tenure.plan().devices().get(op.getBag());
             if (device == null || DeviceLines.point(device, effect) >= 0) {
-                BagClaim hold = bind(branch, effect);
-                hold.sealed = true;
-                if (device != null && hold.part == null) {
-                    NumberedPart shared = numbered(hold.bag, op.getNumber());
+                BagClaim claim = bind(branch, effect);
+                claim.sealed = true;
+                if (device != null && claim.part == null) {
+                    NumberedPart shared = numbered(claim.bag, op.getNumber());
                     NumberedPart part = shared != null ? shared : newPart(device, op.getNumber());
                     part.vouched(tenure.steadyUs());
-                    serve(hold, part);
+                    serve(claim, part);
                 }
             }
         }
@@ -112,10 +112,10 @@ final class BagClaims {
     }
 
     /** Its part stays until it is removed too. */
-    void remove(BagClaim hold) {
-        Held held = held(hold.bag);
-        (hold.reader ? held.readers : held.ordered).remove(hold);
-        forgetIfEmpty(hold.bag, held);
+    void remove(BagClaim claim) {
+        Held held = held(claim.bag);
+        (claim.reader ? held.readers : held.ordered).remove(claim);
+        forgetIfEmpty(claim.bag, held);
     }
 
     void remove(NumberedPart part) {
@@ -150,19 +150,19 @@ final class BagClaims {
             @Override
             public Iterator<Entry> find(String bag, Pattern pattern) {
                 Iterator<Entry> found = tenure.state().shelves().find(bag, pattern);
-                List<BagClaim> holds = on(bag);
-                if (holds.isEmpty()) {
+                List<BagClaim> claims = on(bag);
+                if (claims.isEmpty()) {
                     return found;
                 }
                 List<Effect> effects = new ArrayList<>();
-                holds.forEach(hold -> effects.addAll(hold.effects));
+                claims.forEach(claim -> effects.addAll(claim.effects));
                 return Overlay.find(found, bag, pattern, effects);
             }
 
             @Override
             public Effect.Put put(String bag, Tuple tuple, List<Effect> earlier) {
                 return tenure.plan().devices().containsKey(bag)
-                        ? putOnDevice(branch.holds.get(bag), bag, tuple, earlier)
+                        ? putOnDevice(branch.claims.get(bag), bag, tuple, earlier)
                         : new Effect.Put(bag, new Entry(tenure.uniqueId(), tuple), false);
             }
         };
@@ -179,23 +179,23 @@ final class BagClaims {
 
     private BagClaim bind(Branch branch, Effect effect) {
         String bag = effect.bag();
-        BagClaim hold = branch.holds.get(bag);
-        if (hold == null) {
-            hold = new BagClaim(branch, bag, tenure.plan().devices().get(bag));
-            hold.boundWallUs = tenure.loop().wallUs();
-            branch.holds.put(bag, hold);
-            hold.add(effect);
+        BagClaim claim = branch.claims.get(bag);
+        if (claim == null) {
+            claim = new BagClaim(branch, bag, tenure.plan().devices().get(bag));
+            claim.boundWallUs = tenure.loop().wallUs();
+            branch.claims.put(bag, claim);
+            claim.add(effect);
             Held held = toChange(bag);
-            (hold.reader ? held.readers : held.ordered).add(hold);
-            return hold;
+            (claim.reader ? held.readers : held.ordered).add(claim);
+            return claim;
         }
-        boolean wasReader = hold.reader;
-        hold.add(effect);
-        if (wasReader && !hold.reader) {
-            held(bag).readers.remove(hold);
-            held(bag).ordered.add(hold);
+        boolean wasReader = claim.reader;
+        claim.add(effect);
+        if (wasReader && !claim.reader) {
+            held(bag).readers.remove(claim);
+            held(bag).ordered.add(claim);
         }
-        return hold;
+        return claim;
     }
 
     private Held held(String bag) {

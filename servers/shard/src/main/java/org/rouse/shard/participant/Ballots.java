@@ -29,15 +29,15 @@ final class Ballots {
     private static final String WITHDREW = "the device withdrew its vote";
 
     private final Tenure tenure;
-    private final BagClaims holds;
+    private final BagClaims claims;
     private final DeviceOrders orders;
     private final Cells cells;
     private final SharedVotes sharing;
     private final Listener listener;
 
-    /** Hears what becomes of the holds that wait for votes. */
+    /** Hears what becomes of the claims that wait for votes. */
     interface Listener {
-        void voted(BagClaim hold);
+        void voted(BagClaim claim);
 
         /** The reader's lines may well still fit, but its part no longer vouches for them. */
         void needsAnotherPart(BagClaim reader);
@@ -45,10 +45,10 @@ final class Ballots {
         void stop(Branch branch, Progress why);
     }
 
-    Ballots(Tenure tenure, BagClaims holds, DeviceOrders orders, Cells cells, SharedVotes sharing, Listener listener) {
+    Ballots(Tenure tenure, BagClaims claims, DeviceOrders orders, Cells cells, SharedVotes sharing, Listener listener) {
         this.cells = cells;
         this.tenure = tenure;
-        this.holds = holds;
+        this.claims = claims;
         this.orders = orders;
         this.sharing = sharing;
         this.listener = listener;
@@ -56,7 +56,7 @@ final class Ballots {
 
     void vote(DeviceSpec device, Vote vote) {
         DeviceState state = tenure.state().device(device.getName());
-        NumberedPart part = holds.numbered(device.getName(), vote.getNumber());
+        NumberedPart part = claims.numbered(device.getName(), vote.getNumber());
         if (vote.getNumber() == 0 && vote.getAnswer() == Vote.Answer.BUDGET) {
             // It is the answer to a probe: the device cannot afford a meeting.
             tenure.rations().spent(device);
@@ -100,14 +100,14 @@ final class Ballots {
 
     /** A sample has been logged. {@code reading} is its tuple, if it has one. */
     void sampled(DeviceSpec device, @Nullable Entry reading) {
-        if (holds.allOn(device.getName()).isEmpty()
-                && holds.parts(device.getName()).isEmpty()) {
+        if (claims.allOn(device.getName()).isEmpty()
+                && claims.parts(device.getName()).isEmpty()) {
             return;
         }
         if (reading != null) {
             read(device.getName(), reading);
         }
-        for (NumberedPart part : List.copyOf(holds.parts(device.getName()))) {
+        for (NumberedPart part : List.copyOf(claims.parts(device.getName()))) {
             if (part.earlyVote != null) {
                 vote(device, part.earlyVote);
             }
@@ -115,11 +115,11 @@ final class Ballots {
     }
 
     void expired(String device, long id) {
-        for (BagClaim hold : holds.allOn(device)) {
-            if (hold.effects.stream()
+        for (BagClaim claim : claims.allOn(device)) {
+            if (claim.effects.stream()
                     .anyMatch(effect -> !(effect instanceof Effect.Absent)
                             && DeviceLines.entry(effect).id() == id)) {
-                withdraw(hold, "the event expired before the decision");
+                withdraw(claim, "the event expired before the decision");
             }
         }
     }
@@ -128,30 +128,31 @@ final class Ballots {
     void offerLapsed(NumberedPart part) {
         voidVote(
                 part,
-                hold -> hold.reader ? null : hold.branch.stop(Progress.Status.LOST, Reason.NOK, hold.bag, WITHDREW));
+                claim ->
+                        claim.reader ? null : claim.branch.stop(Progress.Status.LOST, Reason.NOK, claim.bag, WITHDREW));
     }
 
     void wiped(DeviceSpec device) {
-        List.copyOf(holds.parts(device.getName())).forEach(sharing::close);
-        holds.allOn(device.getName()).forEach(hold -> withdraw(hold, "the device lost its memory"));
+        List.copyOf(claims.parts(device.getName())).forEach(sharing::close);
+        claims.allOn(device.getName()).forEach(claim -> withdraw(claim, "the device lost its memory"));
     }
 
     /** Frees the others that wait with it: they should not spend their batteries, nor keep a hot tuple, on its account. */
     void silent(DeviceSpec device) {
-        for (NumberedPart part : List.copyOf(holds.parts(device.getName()))) {
+        for (NumberedPart part : List.copyOf(claims.parts(device.getName()))) {
             if (part.awaitsAnswer()) {
                 voidVote(
                         part,
-                        hold -> hold.branch.stop(
-                                Progress.Status.LOST, Reason.UNREACHABLE, hold.bag, "the device does not answer"));
+                        claim -> claim.branch.stop(
+                                Progress.Status.LOST, Reason.UNREACHABLE, claim.bag, "the device does not answer"));
             }
         }
     }
 
     /** A new gateway session must be asked again for what is still wanted. */
     void sessionOpened(DeviceSpec device) {
-        for (NumberedPart part : List.copyOf(holds.parts(device.getName()))) {
-            if (part.served.stream().allMatch(hold -> hold.branch.end != null)) {
+        for (NumberedPart part : List.copyOf(claims.parts(device.getName()))) {
+            if (part.served.stream().allMatch(claim -> claim.branch.end != null)) {
                 sharing.close(part);
             } else if (part.wasAsked() && !part.offered) {
                 part.resent = true;
@@ -172,24 +173,28 @@ final class Ballots {
             }
             case NOK -> {
                 Progress.Status status = caughtUp ? Progress.Status.FAILED : Progress.Status.UNMET;
-                voidVote(part, hold -> hold.branch.stop(status, Reason.NOK, hold.bag, "the device's bag does not fit"));
+                voidVote(
+                        part,
+                        claim -> claim.branch.stop(status, Reason.NOK, claim.bag, "the device's bag does not fit"));
             }
             case BUDGET -> {
                 tenure.rations().spent(part.device);
                 voidVote(
                         part,
-                        hold -> hold.branch.failed(
-                                Reason.BUDGET, hold.bag, "the device has spent its battery allowance"));
+                        claim -> claim.branch.failed(
+                                Reason.BUDGET, claim.bag, "the device has spent its battery allowance"));
             }
             case WITHDRAWN ->
                 voidVote(
                         part,
-                        hold -> locksMoreThan(part, hold) ? null : hold.branch.failed(Reason.NOK, hold.bag, WITHDREW));
+                        claim -> locksMoreThan(part, claim)
+                                ? null
+                                : claim.branch.failed(Reason.NOK, claim.bag, WITHDREW));
             default ->
                 voidVote(
                         part,
-                        hold -> hold.branch.failed(
-                                Reason.NOK, hold.bag, "the device is full, faulty or in manual override"));
+                        claim -> claim.branch.failed(
+                                Reason.NOK, claim.bag, "the device is full, faulty or in manual override"));
         }
     }
 
@@ -200,22 +205,22 @@ final class Ballots {
             drift(part);
         }
         tenure.trace().voted(part.device.getName(), part.number, false);
-        for (BagClaim hold : List.copyOf(part.served)) {
-            for (Entry reading : hold.laterReadings) {
+        for (BagClaim claim : List.copyOf(part.served)) {
+            for (Entry reading : claim.laterReadings) {
                 if (DeviceTupleIds.sampleNumber(reading.id()) <= vote.getSample()) {
-                    hold.reads(reading);
+                    claim.reads(reading);
                 }
             }
-            hold.laterReadings.clear();
-            listener.voted(hold);
+            claim.laterReadings.clear();
+            listener.voted(claim);
         }
     }
 
     /** Gives up the drifted votes that have grown too old for their branch. */
     void reviewPins(Branch branch) {
         for (Effect.Read read : List.copyOf(branch.pins.values())) {
-            BagClaim hold = branch.holds.get(read.bag());
-            NumberedPart part = hold == null ? null : hold.part;
+            BagClaim claim = branch.claims.get(read.bag());
+            NumberedPart part = claim == null ? null : claim.part;
             // Once it has told its home that it is ready, the home judges the age.
             if (part != null
                     && part.drifted
@@ -234,15 +239,15 @@ final class Ballots {
 
     /** A reading that is held back keeps its sensor from voting for anyone else, so the less urgent make way. */
     void makeWay(String device) {
-        int wanted = holds.allOn(device).stream()
-                .filter(hold -> !hold.hasVoted())
-                .mapToInt(hold -> DeviceLines.level(hold.branch.urgency))
+        int wanted = claims.allOn(device).stream()
+                .filter(claim -> !claim.hasVoted())
+                .mapToInt(claim -> DeviceLines.level(claim.branch.urgency))
                 .max()
                 .orElse(0);
-        for (BagClaim hold : List.copyOf(holds.allOn(device))) {
-            if (hold.part != null && hold.part.drifted && DeviceLines.level(hold.branch.urgency) < wanted) {
+        for (BagClaim claim : List.copyOf(claims.allOn(device))) {
+            if (claim.part != null && claim.part.drifted && DeviceLines.level(claim.branch.urgency) < wanted) {
                 listener.stop(
-                        hold.branch, hold.branch.lost(device, "a more urgent transaction needs the newer reading"));
+                        claim.branch, claim.branch.lost(device, "a more urgent transaction needs the newer reading"));
             }
         }
     }
@@ -255,12 +260,12 @@ final class Ballots {
     /** Parts close first, so that no reader moves to one that the reading breaks. */
     private void read(String device, Entry reading) {
         boolean replaces = tenure.plan().role(device, reading.tuple()) == PointSpec.Role.SENSOR;
-        List<NumberedPart> broken = holds.parts(device).stream()
+        List<NumberedPart> broken = claims.parts(device).stream()
                 .filter(part -> isBrokenBy(part.effects, reading, replaces))
                 .toList();
         broken.forEach(sharing::close);
-        for (NumberedPart part : List.copyOf(holds.parts(device))) {
-            if (replaces && part.pins && part.served.stream().anyMatch(hold -> hold.readsPointOf(reading))) {
+        for (NumberedPart part : List.copyOf(claims.parts(device))) {
+            if (replaces && part.pins && part.served.stream().anyMatch(claim -> claim.readsPointOf(reading))) {
                 part.laterSample = DeviceTupleIds.sampleNumber(reading.id());
                 sharing.close(part);
                 if (part.hasVote()) {
@@ -270,40 +275,40 @@ final class Ballots {
                 sharing.close(part);
             }
         }
-        for (BagClaim hold : holds.allOn(device)) {
-            boolean moves = hold.part != null && broken.contains(hold.part);
-            boolean changesAPin = replaces && hold.pins() && hold.readsPointOf(reading);
-            if (changesAPin && hold.part == null) {
-                hold.reads(reading);
-            } else if (replaces && (moves || !hold.hasVoted())) {
-                hold.laterReadings.add(reading);
+        for (BagClaim claim : claims.allOn(device)) {
+            boolean moves = claim.part != null && broken.contains(claim.part);
+            boolean changesAPin = replaces && claim.pins() && claim.readsPointOf(reading);
+            if (changesAPin && claim.part == null) {
+                claim.reads(reading);
+            } else if (replaces && (moves || !claim.hasVoted())) {
+                claim.laterReadings.add(reading);
             }
-            if (isBrokenBy(hold.effects, reading, replaces) || hold.laterReadings.size() > MOST_LATER_READINGS) {
-                withdraw(hold, "its reading changed before the decision");
-            } else if (changesAPin && hold.branch.toldPins && !(hold.part != null && hold.part.drifted && !moves)) {
-                listener.stop(hold.branch, hold.branch.stop(Progress.Status.LOST, Reason.NOK, hold.bag, WITHDREW));
-            } else if (moves && hold.branch.end == null) {
-                listener.needsAnotherPart(hold);
+            if (isBrokenBy(claim.effects, reading, replaces) || claim.laterReadings.size() > MOST_LATER_READINGS) {
+                withdraw(claim, "its reading changed before the decision");
+            } else if (changesAPin && claim.branch.toldPins && !(claim.part != null && claim.part.drifted && !moves)) {
+                listener.stop(claim.branch, claim.branch.stop(Progress.Status.LOST, Reason.NOK, claim.bag, WITHDREW));
+            } else if (moves && claim.branch.end == null) {
+                listener.needsAnotherPart(claim);
             }
         }
     }
 
-    /** Stops each of the part's holds for the given cause. One for which there is none gets another part. */
+    /** Stops each of the part's claims for the given cause. One for which there is none gets another part. */
     private void voidVote(NumberedPart part, Function<BagClaim, @Nullable Progress> cause) {
         sharing.close(part);
         part.earlyVote = null;
-        for (BagClaim hold : List.copyOf(part.served)) {
-            Progress why = cause.apply(hold);
+        for (BagClaim claim : List.copyOf(part.served)) {
+            Progress why = cause.apply(claim);
             if (why != null) {
-                listener.stop(hold.branch, why);
-            } else if (hold.branch.end == null) {
-                listener.needsAnotherPart(hold);
+                listener.stop(claim.branch, why);
+            } else if (claim.branch.end == null) {
+                listener.needsAnotherPart(claim);
             }
         }
     }
 
-    private static boolean locksMoreThan(NumberedPart part, BagClaim hold) {
-        return hold.reader && !patterns(part.effects).equals(patterns(hold.effects));
+    private static boolean locksMoreThan(NumberedPart part, BagClaim claim) {
+        return claim.reader && !patterns(part.effects).equals(patterns(claim.effects));
     }
 
     private static List<?> patterns(List<Effect> effects) {
@@ -327,8 +332,8 @@ final class Ballots {
     }
 
     /** Before the device has said ok nothing was vouched for, and the lines can simply be bound again. */
-    private void withdraw(BagClaim hold, String why) {
-        Progress.Status status = hold.hasVoted() ? Progress.Status.FAILED : Progress.Status.LOST;
-        listener.stop(hold.branch, hold.branch.stop(status, Reason.NOK, hold.bag, why));
+    private void withdraw(BagClaim claim, String why) {
+        Progress.Status status = claim.hasVoted() ? Progress.Status.FAILED : Progress.Status.LOST;
+        listener.stop(claim.branch, claim.branch.stop(status, Reason.NOK, claim.bag, why));
     }
 }

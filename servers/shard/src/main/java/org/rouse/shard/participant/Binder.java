@@ -31,7 +31,7 @@ final class Binder {
     private static final int MOST_TUPLES_IN_A_BAG = 2_000_000;
 
     private final Tenure tenure;
-    private final BagClaims holds;
+    private final BagClaims claims;
     private final Reach reach;
     private final Promises promises;
     private final Searches searches;
@@ -43,10 +43,10 @@ final class Binder {
 
     record Stopped(Progress progress) implements Result {}
 
-    Binder(Tenure tenure, BagClaims holds, Reach reach, Promises promises, Searches searches) {
+    Binder(Tenure tenure, BagClaims claims, Reach reach, Promises promises, Searches searches) {
         this.searches = searches;
         this.tenure = tenure;
-        this.holds = holds;
+        this.claims = claims;
         this.reach = reach;
         this.promises = promises;
     }
@@ -219,8 +219,8 @@ final class Binder {
                 || tenure.heap().tuples().permits(tenure.building(), counted)) {
             return null;
         }
-        for (BagClaim hold : branch.holds.values()) {
-            growth += hold.effects.stream().mapToLong(Binder::growth).sum();
+        for (BagClaim claim : branch.claims.values()) {
+            growth += claim.effects.stream().mapToLong(Binder::growth).sum();
         }
         return growth > 0 ? bag : null;
     }
@@ -243,8 +243,8 @@ final class Binder {
     /** A value that another transaction has yet to commit is no ground for an abort, so then the branch waits. */
     private Progress nok(Branch branch, String bag, String detail) {
         boolean speculative = branch.unbound.stream()
-                .flatMap(line -> line instanceof Line.Seek seek ? holds.on(seek.bag()).stream() : Stream.empty())
-                .anyMatch(hold -> hold.branch != branch && hold.writes);
+                .flatMap(line -> line instanceof Line.Seek seek ? claims.on(seek.bag()).stream() : Stream.empty())
+                .anyMatch(claim -> claim.branch != branch && claim.writes);
         return branch.stop(
                 speculative || readsPuts(branch) ? Progress.Status.UNMET : Progress.Status.FAILED,
                 Reason.NOK,
@@ -254,9 +254,9 @@ final class Binder {
 
     private static boolean readsPuts(Branch branch) {
         return branch.predecessors.stream()
-                .flatMap(earlier -> earlier.holds.values().stream())
-                .anyMatch(hold -> branch.holds.containsKey(hold.bag)
-                        && hold.effects.stream().anyMatch(Effect.Put.class::isInstance));
+                .flatMap(earlier -> earlier.claims.values().stream())
+                .anyMatch(claim -> branch.claims.containsKey(claim.bag)
+                        && claim.effects.stream().anyMatch(Effect.Put.class::isInstance));
     }
 
     /** A field whose variable is used by another line has to keep its very value, not merely go on fitting. A sensor's value that only goes to actuators is pinned by its vote instead. */
@@ -316,6 +316,6 @@ final class Binder {
                 return bag;
             }
         }
-        return branch.holds.keySet().stream().findFirst().orElse("");
+        return branch.claims.keySet().stream().findFirst().orElse("");
     }
 }

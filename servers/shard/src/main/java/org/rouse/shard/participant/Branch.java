@@ -33,7 +33,7 @@ final class Branch {
     final long token;
     final Rank rank;
     final Urgency urgency;
-    final Map<String, BagClaim> holds = new LinkedHashMap<>();
+    final Map<String, BagClaim> claims = new LinkedHashMap<>();
     /** The undecided branches that this one was bound on top of. Each ranks before it or waits only for votes, so they form no cycle. */
     final Set<Branch> predecessors = new LinkedHashSet<>();
 
@@ -67,7 +67,7 @@ final class Branch {
 
     /** It has had its turn at long searches, and keeps it for its later lines. */
     boolean searchesLong;
-    /** Set once the branch is of no more use. A prepared one keeps its holds until its home concludes it. */
+    /** Set once the branch is of no more use. A prepared one keeps its claims until its home concludes it. */
     @Nullable
     Progress end;
 
@@ -110,15 +110,16 @@ final class Branch {
             Map<String, Value> values = new LinkedHashMap<>();
             pins.forEach((variable, read) -> values.put(
                     variable,
-                    requireNonNull(holds.get(read.bag()))
+                    requireNonNull(claims.get(read.bag()))
                             .readingFor(read)
                             .tuple()
                             .get(1)));
             done.addAllPinned(Bindings.write(values));
             toldPins |= wantsVotes();
         }
-        for (BagClaim hold : holds.values()) {
-            done.setHasDevices(done.getHasDevices() || hold.device != null).setSenses(done.getSenses() || hold.senses);
+        for (BagClaim claim : claims.values()) {
+            done.setHasDevices(done.getHasDevices() || claim.device != null)
+                    .setSenses(done.getSenses() || claim.senses);
         }
         for (Branch earlier : prepared ? predecessors : Set.<Branch>of()) {
             done.addAfter(Conclusion.newBuilder()
@@ -149,8 +150,8 @@ final class Branch {
     }
 
     boolean hasHeardAllDevices() {
-        for (BagClaim hold : holds.values()) {
-            if (hold.device != null && (hold.part == null || !hold.part.hasAnswered())) {
+        for (BagClaim claim : claims.values()) {
+            if (claim.device != null && (claim.part == null || !claim.part.hasAnswered())) {
                 return false;
             }
         }
@@ -160,9 +161,9 @@ final class Branch {
     /** Of its oldest vote that vouches for the room. */
     long voteAgeUs(long nowUs) {
         long ageUs = 0;
-        for (BagClaim hold : holds.values()) {
-            if (hold.senses && hold.part != null && hold.part.hasVote()) {
-                ageUs = Math.max(ageUs, nowUs - hold.part.vouchedUs());
+        for (BagClaim claim : claims.values()) {
+            if (claim.senses && claim.part != null && claim.part.hasVote()) {
+                ageUs = Math.max(ageUs, nowUs - claim.part.vouchedUs());
             }
         }
         return ageUs;
@@ -178,14 +179,14 @@ final class Branch {
 
     /** What it is waiting for. */
     Progress working() {
-        for (BagClaim hold : holds.values()) {
-            if (hold.awaitsVote()) {
+        for (BagClaim claim : claims.values()) {
+            if (claim.awaitsVote()) {
                 return doubt != null
-                        ? stop(Progress.Status.WORKING, Reason.DEADLINE, hold.bag, doubt.why())
-                        : stop(Progress.Status.WORKING, Reason.UNREACHABLE, hold.bag, "the device has not voted");
+                        ? stop(Progress.Status.WORKING, Reason.DEADLINE, claim.bag, doubt.why())
+                        : stop(Progress.Status.WORKING, Reason.UNREACHABLE, claim.bag, "the device has not voted");
             }
         }
-        String bag = Stream.concat(unboundBags().stream(), holds.keySet().stream())
+        String bag = Stream.concat(unboundBags().stream(), claims.keySet().stream())
                 .findFirst()
                 .orElse("");
         return stop(Progress.Status.WORKING, Reason.DEADLINE, bag, "it was waiting for other transactions");
@@ -203,14 +204,14 @@ final class Branch {
     }
 
     Stream<Effect> takes() {
-        return holds.values().stream().flatMap(hold -> hold.effects.stream()).filter(Effect.Take.class::isInstance);
+        return claims.values().stream().flatMap(claim -> claim.effects.stream()).filter(Effect.Take.class::isInstance);
     }
 
     List<Op> ops() {
         List<Op> ops = new ArrayList<>();
-        holds.values()
-                .forEach(hold -> hold.effects.forEach(effect ->
-                        ops.add(Ops.op(hold.pins() ? NumberedPart.exact(effect) : effect, hold.number(), urgency))));
+        claims.values()
+                .forEach(claim -> claim.effects.forEach(effect ->
+                        ops.add(Ops.op(claim.pins() ? NumberedPart.exact(effect) : effect, claim.number(), urgency))));
         return ops;
     }
 

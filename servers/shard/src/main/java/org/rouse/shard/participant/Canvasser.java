@@ -29,39 +29,39 @@ final class Canvasser {
     private static final long ASKING_US_A_SENSOR = 2_000;
 
     private final Tenure tenure;
-    private final BagClaims holds;
+    private final BagClaims claims;
     private final DeviceOrders orders;
     private final Offers offers;
     private final SharedVotes sharing;
 
-    Canvasser(Tenure tenure, BagClaims holds, DeviceOrders orders, Offers offers, SharedVotes sharing) {
+    Canvasser(Tenure tenure, BagClaims claims, DeviceOrders orders, Offers offers, SharedVotes sharing) {
         this.tenure = tenure;
-        this.holds = holds;
+        this.claims = claims;
         this.orders = orders;
         this.offers = offers;
         this.sharing = sharing;
     }
 
-    /** Logs a number for each of these holds of one branch, and asks the devices whose votes are not at hand. */
+    /** Logs a number for each of these claims of one branch, and asks the devices whose votes are not at hand. */
     void ask(Branch branch, List<BagClaim> unasked) {
         if (unasked.isEmpty()) {
             return;
         }
         Numbered.Builder numbered = Numbered.newBuilder().setTxn(branch.txn);
-        for (BagClaim hold : unasked) {
-            NumberedPart part = hold.part != null ? hold.part : partFor(hold);
+        for (BagClaim claim : unasked) {
+            NumberedPart part = claim.part != null ? claim.part : partFor(claim);
             numbered.addParts(PartId.newBuilder()
-                    .setDevice(hold.bag)
+                    .setDevice(claim.bag)
                     .setNumber(part.number)
                     .setShared(part.wasAsked()));
         }
         tenure.log().record(Fact.newBuilder().setNumbered(numbered));
-        for (BagClaim hold : unasked) {
-            NumberedPart part = requireNonNull(hold.part);
+        for (BagClaim claim : unasked) {
+            NumberedPart part = requireNonNull(claim.part);
             if (!part.wasAsked()) {
-                askFirst(hold, part);
+                askFirst(claim, part);
             } else if (!part.offered && isAging(part, branch, 1)) {
-                askAgain(hold, part);
+                askAgain(claim, part);
             }
         }
     }
@@ -71,10 +71,10 @@ final class Canvasser {
         int devices = 0;
         int missing = 0;
         int sensors = 0;
-        for (BagClaim hold : branch.holds.values()) {
-            devices += hold.device == null ? 0 : 1;
-            missing += hold.device == null || hold.hasVoted() ? 0 : 1;
-            sensors += hold.senses ? 1 : 0;
+        for (BagClaim claim : branch.claims.values()) {
+            devices += claim.device == null ? 0 : 1;
+            missing += claim.device == null || claim.hasVoted() ? 0 : 1;
+            sensors += claim.senses ? 1 : 0;
         }
         if (missing == 0
                 && branch.isClear()
@@ -99,14 +99,14 @@ final class Canvasser {
     /** True if a reader has moved, perhaps to a part whose vote is in. */
     private boolean refresh(Branch branch, int sensors) {
         List<BagClaim> moving = new ArrayList<>(0);
-        for (BagClaim hold : branch.holds.values()) {
-            NumberedPart part = hold.part;
-            if (hold.senses && part != null && isAging(part, branch, sensors)) {
+        for (BagClaim claim : branch.claims.values()) {
+            NumberedPart part = claim.part;
+            if (claim.senses && part != null && isAging(part, branch, sensors)) {
                 if (part.offered && part.served.size() > 1) {
                     sharing.close(part);
-                    moving.add(hold);
+                    moving.add(claim);
                 } else {
-                    askAgain(hold, part);
+                    askAgain(claim, part);
                 }
             }
         }
@@ -119,41 +119,41 @@ final class Canvasser {
     private NumberedPart partFor(BagClaim reader) {
         DeviceSpec sensor = requireNonNull(reader.device);
         boolean busy = sharing.read(sensor);
-        long number = holds.nextNumber(reader.bag);
+        long number = claims.nextNumber(reader.bag);
         boolean offered = offers.wouldServe(reader, number);
         NumberedPart part = offered ? null : sharing.find(reader, agingSinceUs(reader.branch, 1));
         if (part == null) {
-            part = holds.newPart(sensor, number);
+            part = claims.newPart(sensor, number);
             part.open = true;
             part.kept = busy && !offered && !reader.pins();
         }
-        holds.serve(reader, part);
+        claims.serve(reader, part);
         return part;
     }
 
-    private void askFirst(BagClaim hold, NumberedPart part) {
+    private void askFirst(BagClaim claim, NumberedPart part) {
         part.firstAskedUs = tenure.steadyUs();
-        hold.paid = true;
-        part.urgency = hold.branch.urgency;
-        if (!offers.voteFor(hold, part)) {
-            part.effects = hold.reader ? sharing.toLock(hold) : hold.toVoteOn();
-            send(hold, part);
+        claim.paid = true;
+        part.urgency = claim.branch.urgency;
+        if (!offers.voteFor(claim, part)) {
+            part.effects = claim.reader ? sharing.toLock(claim) : claim.toVoteOn();
+            send(claim, part);
         }
     }
 
-    /** A prepare takes the place of an offer, which locked the very reading, and locks only what its one hold needs. */
-    private void askAgain(BagClaim hold, NumberedPart part) {
+    /** A prepare takes the place of an offer, which locked the very reading, and locks only what its one claim needs. */
+    private void askAgain(BagClaim claim, NumberedPart part) {
         if (part.offered && part.served.size() == 1) {
-            part.effects = List.copyOf(hold.toVoteOn());
+            part.effects = List.copyOf(claim.toVoteOn());
         }
-        send(hold, part);
+        send(claim, part);
     }
 
-    private void send(BagClaim hold, NumberedPart part) {
-        part.effort = DeviceOrders.effort(hold.branch);
+    private void send(BagClaim claim, NumberedPart part) {
+        part.effort = DeviceOrders.effort(claim.branch);
         part.pins = part.served.stream().anyMatch(BagClaim::pins);
         part.asked(tenure.steadyUs());
-        tenure.trace().called(hold.branch.txn, hold.bag, part.number);
+        tenure.trace().called(claim.branch.txn, claim.bag, part.number);
         orders.ask(part);
     }
 

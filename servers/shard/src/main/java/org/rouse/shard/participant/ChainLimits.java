@@ -25,16 +25,16 @@ final class ChainLimits {
 
     /** The branch has let go, and takes those that were bound on top of it along. */
     void broken(Branch branch) {
-        for (BagClaim hold : branch.holds.values()) {
-            if (hold.wasAsked() && branch.successors.stream().anyMatch(later -> later.holds.containsKey(hold.bag))) {
-                limits.put(hold.bag, Math.max(SHORTEST, of(hold.bag) / 2));
+        for (BagClaim claim : branch.claims.values()) {
+            if (claim.wasAsked() && branch.successors.stream().anyMatch(later -> later.claims.containsKey(claim.bag))) {
+                limits.put(claim.bag, Math.max(SHORTEST, of(claim.bag) / 2));
             }
         }
     }
 
     void committed(Branch branch) {
         if (!limits.isEmpty()) {
-            branch.holds
+            branch.claims
                     .keySet()
                     .forEach(bag ->
                             limits.computeIfPresent(bag, (any, limit) -> limit + 1 < LONGEST ? limit + 1 : null));

@@ -29,12 +29,12 @@ import org.rouse.tuples.HoldTerms;
 final class DeviceOrders {
     private final Tenure tenure;
     private final Cells cells;
-    private final BagClaims holds;
+    private final BagClaims claims;
 
-    DeviceOrders(Tenure tenure, Cells cells, BagClaims holds) {
+    DeviceOrders(Tenure tenure, Cells cells, BagClaims claims) {
         this.tenure = tenure;
         this.cells = cells;
-        this.holds = holds;
+        this.claims = claims;
     }
 
     /**
@@ -78,7 +78,7 @@ final class DeviceOrders {
      */
     void commitAsHomeHas(DeviceSpec device, long number, Effort effort) {
         send(device, commitItem(device, number, effort));
-        ShardItem.Builder again = commitItem(device, number, effort).setFloor(holds.floor(device.getName()));
+        ShardItem.Builder again = commitItem(device, number, effort).setFloor(claims.floor(device.getName()));
         tenure.log().afterCommit(() -> {
             if (tenure.state().device(device.getName()).pending().containsKey(number)) {
                 send(device, again);
@@ -194,7 +194,7 @@ final class DeviceOrders {
     /** The gateway counts a vote's wait from the first copy of the prepare that it gets. */
     private void onceLogged(NumberedPart part, ShardItem.Builder prepare) {
         int ask = part.ask();
-        prepare.setFloor(holds.floor(part.device.getName()));
+        prepare.setFloor(claims.floor(part.device.getName()));
         tenure.log().afterCommit(() -> {
             if (part.ask() == ask) {
                 part.askedUs = part.logged || ask == 0 ? part.askedUs : tenure.steadyUs();
@@ -214,7 +214,7 @@ final class DeviceOrders {
     }
 
     private void afterCommit(DeviceSpec device, ShardItem.Builder item) {
-        item.setFloor(holds.floor(device.getName()));
+        item.setFloor(claims.floor(device.getName()));
         tenure.log().afterCommit(() -> send(device, item));
     }
 

@@ -41,7 +41,7 @@ public final class Devices implements Cells.Listener {
     private static final int JOINS_AT_ONCE = 8;
 
     private final Tenure tenure;
-    private final BagClaims holds;
+    private final BagClaims claims;
     private final DeviceOrders orders;
     private final Reach reach;
     private final Ballots ballots;
@@ -56,7 +56,7 @@ public final class Devices implements Cells.Listener {
 
     Devices(
             Tenure tenure,
-            BagClaims holds,
+            BagClaims claims,
             DeviceOrders orders,
             Reach reach,
             Ballots ballots,
@@ -66,7 +66,7 @@ public final class Devices implements Cells.Listener {
         this.nameplates = nameplates;
         this.offers = offers;
         this.tenure = tenure;
-        this.holds = holds;
+        this.claims = claims;
         this.orders = orders;
         this.reach = reach;
         this.ballots = ballots;
@@ -97,7 +97,7 @@ public final class Devices implements Cells.Listener {
                                 ? device
                                 : device.toBuilder().clearLabels().build())
                 .setIncarnation(state.incarnation())
-                .setFloor(holds.floor(device.getName()))
+                .setFloor(claims.floor(device.getName()))
                 .setLoggedSample(state.loggedSample())
                 .build();
     }
@@ -120,7 +120,7 @@ public final class Devices implements Cells.Listener {
         if (item.hasOrphan()) {
             if (item.getIncarnation() == state.incarnation()
                     && item.getOrphan() < state.nextNumber()
-                    && holds.numbered(device.getName(), item.getOrphan()) == null) {
+                    && claims.numbered(device.getName(), item.getOrphan()) == null) {
                 ballots.tellOutcome(device, item.getOrphan());
             }
             return;
@@ -161,7 +161,7 @@ public final class Devices implements Cells.Listener {
     private void join(DeviceSpec device, DeviceState state, long nonce) {
         if (state.incarnation() == 0 || state.mustJoin() || state.nonce() != nonce) {
             ballots.wiped(device);
-            if (!holds.parts(device.getName()).isEmpty()
+            if (!claims.parts(device.getName()).isEmpty()
                     || (!state.fits() && state.pendingCount() > 0)
                     || !mayJoin(device)) {
                 return;

@@ -4,16 +4,16 @@ import java.util.stream.Stream;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.LockRow;
 
-/** An undecided branch's holds, as the console shows them. */
+/** An undecided branch's claims, as the console shows them. */
 final class Locks {
     private Locks() {}
 
     static Stream<LockRow> of(Branch branch) {
-        return branch.holds.values().stream().map(hold -> LockRow.newBuilder()
-                .setBag(hold.bag)
+        return branch.claims.values().stream().map(claim -> LockRow.newBuilder()
+                .setBag(claim.bag)
                 .setTxn(Protos.text(branch.txn))
-                .setState(hold.hasVoted() ? "locked" : hold.wasAsked() ? "asked" : "bound")
-                .setSinceUs(hold.boundWallUs)
+                .setState(claim.hasVoted() ? "locked" : claim.wasAsked() ? "asked" : "bound")
+                .setSinceUs(claim.boundWallUs)
                 .build());
     }
 }

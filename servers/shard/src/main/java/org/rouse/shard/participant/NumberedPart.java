@@ -21,7 +21,7 @@ import org.rouse.tuples.Tuple;
  * reserved --an offer--> voted --grown old--> asked, with no vote, since a prepare ends an offer
  * </pre>
  *
- * <p>A part that only reads sensors can serve many holds. Any other serves one.
+ * <p>A part that only reads sensors can serve many claims. Any other serves one.
  */
 final class NumberedPart {
     private static final int NOT_YET = -1;

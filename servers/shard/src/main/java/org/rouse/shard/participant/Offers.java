@@ -38,7 +38,7 @@ final class Offers {
     private static final int FURTHEST_AHEAD = 256;
 
     private final Tenure tenure;
-    private final BagClaims holds;
+    private final BagClaims claims;
     private final Ballots ballots;
     private final Map<Key, Unused> unused = new HashMap<>();
 
@@ -47,15 +47,15 @@ final class Offers {
     /** {@code vouchedUs} allows for the time that the report may have waited for this leader. */
     private record Unused(Offer offer, int incarnation, long heardUs, long vouchedUs) {}
 
-    Offers(Tenure tenure, BagClaims holds, Ballots ballots) {
+    Offers(Tenure tenure, BagClaims claims, Ballots ballots) {
         this.tenure = tenure;
-        this.holds = holds;
+        this.claims = claims;
         this.ballots = ballots;
     }
 
     void offered(DeviceSpec device, Offer offer) {
         Key key = new Key(device.getName(), offer.getNumber());
-        NumberedPart part = holds.numbered(key.device, key.number);
+        NumberedPart part = claims.numbered(key.device, key.number);
         boolean withReport = offer.getKind() == Offer.Kind.WITH_REPORT;
         if (part != null && (part.wasAsked() || !withReport)) {
             // A lapsed "ready" may have overtaken the one that would be counted, so it needs none before it.
@@ -64,47 +64,47 @@ final class Offers {
             } else if (offer.getKind() == Offer.Kind.COVERS && part.ask() == 0 && part.awaitsAnswer()) {
                 ballots.covered(part, offer);
             }
-        } else if (key.number > holds.nextNumber(key.device) + FURTHEST_AHEAD) {
+        } else if (key.number > claims.nextNumber(key.device) + FURTHEST_AHEAD) {
             ballots.showsMoreThanTheLog(device);
-        } else if (withReport && (part != null || key.number >= holds.nextNumber(key.device))) {
+        } else if (withReport && (part != null || key.number >= claims.nextNumber(key.device))) {
             keep(device, key, offer);
         } else {
             tenure.agenda().atEnd(() -> declineIfUnused(device, key));
         }
     }
 
-    /** Whether there is an offer under this number for exactly the hold's part. */
-    boolean wouldServe(BagClaim hold, long number) {
-        Unused found = unused.isEmpty() ? null : unused.get(new Key(hold.bag, number));
+    /** Whether there is an offer under this number for exactly the claim's part. */
+    boolean wouldServe(BagClaim claim, long number) {
+        Unused found = unused.isEmpty() ? null : unused.get(new Key(claim.bag, number));
         if (found == null
                 || !found.offer.hasAgeMs()
-                || hold.effects.size() != 1
-                || hold.effects.get(0) instanceof Effect.Absent) {
+                || claim.effects.size() != 1
+                || claim.effects.get(0) instanceof Effect.Absent) {
             return false;
         }
-        Effect effect = hold.effects.get(0);
-        DeviceState state = tenure.state().device(hold.bag);
+        Effect effect = claim.effects.get(0);
+        DeviceState state = tenure.state().device(claim.bag);
         long sample = found.offer.getSample();
         if (DeviceLines.entry(effect).id() != DeviceTupleIds.sampled(found.incarnation, sample)
                 || found.incarnation != state.incarnation()) {
             return false;
         }
         long ageUs = tenure.steadyUs() - found.heardUs + found.offer.getAgeMs() * 1000;
-        return hold.senses ? ageUs <= OLDEST_US && state.loggedSample() == sample : effect instanceof Effect.Take;
+        return claim.senses ? ageUs <= OLDEST_US && state.loggedSample() == sample : effect instanceof Effect.Take;
     }
 
     /** Takes such an offer as the part's vote. */
-    boolean voteFor(BagClaim hold, NumberedPart part) {
-        if (!wouldServe(hold, part.number)) {
+    boolean voteFor(BagClaim claim, NumberedPart part) {
+        if (!wouldServe(claim, part.number)) {
             return false;
         }
-        Effect effect = hold.effects.get(0);
-        part.effects = List.of(hold.senses ? NumberedPart.pin(hold.bag, DeviceLines.entry(effect)) : effect);
+        Effect effect = claim.effects.get(0);
+        part.effects = List.of(claim.senses ? NumberedPart.pin(claim.bag, DeviceLines.entry(effect)) : effect);
         part.offered = true;
-        part.vouched(requireNonNull(unused.get(new Key(hold.bag, part.number))).vouchedUs);
+        part.vouched(requireNonNull(unused.get(new Key(claim.bag, part.number))).vouchedUs);
 
-        tenure.trace().called(hold.branch.txn, hold.bag, part.number);
-        tenure.trace().voted(hold.bag, part.number, true);
+        tenure.trace().called(claim.branch.txn, claim.bag, part.number);
+        tenure.trace().voted(claim.bag, part.number, true);
         return true;
     }
 
@@ -122,10 +122,11 @@ final class Offers {
 
     /** A firing whose other lines lie in another shard asks for its votes a trip later. */
     private void keepWhileWanted(DeviceSpec device, Key key, long untilUs) {
-        NumberedPart part = holds.numbered(key.device, key.number);
+        NumberedPart part = claims.numbered(key.device, key.number);
         if ((part == null || !part.wasAsked())
                 && tenure.steadyUs() < untilUs
-                && holds.allOn(key.device).stream().anyMatch(hold -> !hold.sealed && wouldServe(hold, key.number))) {
+                && claims.allOn(key.device).stream()
+                        .anyMatch(claim -> !claim.sealed && wouldServe(claim, key.number))) {
             tenure.agenda().after(LOOK_AGAIN_US, () -> keepWhileWanted(device, key, untilUs));
         } else {
             unused.remove(key);
@@ -134,7 +135,7 @@ final class Offers {
     }
 
     private void declineIfUnused(DeviceSpec device, Key key) {
-        if (holds.numbered(key.device, key.number) != null
+        if (claims.numbered(key.device, key.number) != null
                 || !tenure.plan().devices().containsKey(key.device)) {
             return;
         }

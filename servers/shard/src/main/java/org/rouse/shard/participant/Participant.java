@@ -51,7 +51,7 @@ public final class Participant {
 
     private final Tenure tenure;
     private final ShardSender peers;
-    private final BagClaims holds;
+    private final BagClaims claims;
     private final DeviceOrders orders;
     private final Reach reach;
     private final Promises promises;
@@ -69,26 +69,26 @@ public final class Participant {
     public Participant(Tenure tenure, ShardSender peers, Cells cells) {
         this.tenure = tenure;
         this.peers = peers;
-        holds = new BagClaims(tenure);
+        claims = new BagClaims(tenure);
         promises = new Promises(tenure);
-        orders = new DeviceOrders(tenure, cells, holds);
+        orders = new DeviceOrders(tenure, cells, claims);
         reach = new Reach(tenure, cells, orders);
-        searches = new Searches(tenure, holds);
+        searches = new Searches(tenure, claims);
         wideRounds = new WideRounds(tenure, cells);
         admission = new Admission(
                 tenure,
-                holds,
+                claims,
                 chains,
-                new Binder(tenure, holds, reach, promises, searches),
+                new Binder(tenure, claims, reach, promises, searches),
                 this::pursueGoal,
                 this::stop);
-        sharing = new SharedVotes(tenure, holds, orders);
-        ballots = new Ballots(tenure, holds, orders, cells, sharing, new News());
-        Offers offers = new Offers(tenure, holds, ballots);
-        canvasser = new Canvasser(tenure, holds, orders, offers, sharing);
+        sharing = new SharedVotes(tenure, claims, orders);
+        ballots = new Ballots(tenure, claims, orders, cells, sharing, new News());
+        Offers offers = new Offers(tenure, claims, ballots);
+        canvasser = new Canvasser(tenure, claims, orders, offers, sharing);
         devices = new Devices(
-                tenure, holds, orders, reach, ballots, offers, new Nameplates(tenure, cells), this::reportSettled);
-        sweeps = new Sweeps(tenure, peers, cells, holds, sharing, branches.values(), this::stop);
+                tenure, claims, orders, reach, ballots, offers, new Nameplates(tenure, cells), this::reportSettled);
+        sweeps = new Sweeps(tenure, peers, cells, claims, sharing, branches.values(), this::stop);
     }
 
     public Sweeps sweeps() {
@@ -102,7 +102,7 @@ public final class Participant {
     /** Takes up the promises of earlier leaders. Their votes can no longer be renewed, so only a commit already made stands. */
     public void inherit() {
         for (Prepared prepared : tenure.state().prepared()) {
-            Branch branch = holds.inherit(prepared);
+            Branch branch = claims.inherit(prepared);
             for (Branch earlier : prepared.getAfterCount() == 0 ? List.<Branch>of() : branches.values()) {
                 if (prepared.getAfterList().contains(earlier.token)) {
                     branch.predecessors.add(earlier);
@@ -192,11 +192,11 @@ public final class Participant {
 
     /** The undecided transactions that hold tuples in the bag. */
     public List<TxnId> holders(String bag) {
-        return holds.allOn(bag).stream().map(hold -> hold.branch.txn).toList();
+        return claims.allOn(bag).stream().map(claim -> claim.branch.txn).toList();
     }
 
     public boolean isBeingAsked(String device) {
-        return !holds.parts(device).isEmpty();
+        return !claims.parts(device).isEmpty();
     }
 
     public Stream<LockRow> locks() {
@@ -241,21 +241,21 @@ public final class Participant {
         }
         if (branch.wantsVotes()) {
             List<BagClaim> unasked = new ArrayList<>();
-            for (BagClaim hold : branch.holds.values()) {
-                if (!hold.sealed) {
-                    hold.sealed = true;
-                    admission.freed(hold.bag);
-                    if (hold.device != null) {
-                        unasked.add(hold);
+            for (BagClaim claim : branch.claims.values()) {
+                if (!claim.sealed) {
+                    claim.sealed = true;
+                    admission.freed(claim.bag);
+                    if (claim.device != null) {
+                        unasked.add(claim);
                     }
                 }
             }
             branch.waitsOnlyForVotes = branch.request.getLast()
                     && branch.predecessors.stream().allMatch(earlier -> earlier.waitsOnlyForVotes);
             canvasser.ask(branch, unasked);
-            for (BagClaim hold : unasked) {
-                if (holds.parts(hold.bag).stream().anyMatch(part -> part.drifted)) {
-                    tenure.agenda().soon(() -> ballots.makeWay(hold.bag));
+            for (BagClaim claim : unasked) {
+                if (claims.parts(claim.bag).stream().anyMatch(part -> part.drifted)) {
+                    tenure.agenda().soon(() -> ballots.makeWay(claim.bag));
                 }
             }
         }
@@ -366,36 +366,36 @@ public final class Participant {
                                     .setCommit(commit)
                                     .setSteadyUs(tenure.steadyUs())));
         }
-        for (BagClaim hold : branch.holds.values()) {
-            holds.remove(hold);
-            searches.resolved(hold, commit);
-            admission.freed(hold.bag);
-            if (hold.sealed && (hold.writes || branch.prepared)) {
-                tenure.wakeups().signal(hold.bag);
+        for (BagClaim claim : branch.claims.values()) {
+            claims.remove(claim);
+            searches.resolved(claim, commit);
+            admission.freed(claim.bag);
+            if (claim.sealed && (claim.writes || branch.prepared)) {
+                tenure.wakeups().signal(claim.bag);
             }
-            if (hold.part != null && hold.wasAsked()) {
-                charge(hold, hold.part, commit);
+            if (claim.part != null && claim.wasAsked()) {
+                charge(claim, claim.part, commit);
             }
-            if (hold.part != null && commit && hold.writes) {
-                holds.remove(hold.part);
+            if (claim.part != null && commit && claim.writes) {
+                claims.remove(claim.part);
                 if (branch.prepared) {
-                    orders.commitAsHomeHas(hold.part.device, hold.number(), DeviceOrders.effort(branch));
+                    orders.commitAsHomeHas(claim.part.device, claim.number(), DeviceOrders.effort(branch));
                 } else {
-                    orders.commit(hold.part.device, hold.number(), DeviceOrders.effort(branch));
+                    orders.commit(claim.part.device, claim.number(), DeviceOrders.effort(branch));
                 }
-            } else if (hold.part != null) {
-                sharing.leave(hold, !commit);
+            } else if (claim.part != null) {
+                sharing.leave(claim, !commit);
             }
         }
     }
 
     /** A reader that has joined another's vote has cost the sensor nothing, and an outage is not the rule's waste. */
-    private void charge(BagClaim hold, NumberedPart part, boolean commit) {
-        Spender spender = Spender.of(hold.branch.request);
+    private void charge(BagClaim claim, NumberedPart part, boolean commit) {
+        Spender spender = Spender.of(claim.branch.request);
         if (commit) {
-            tenure.rations().committed(part.device, spender, hold.branch.txn, hold.paid);
-        } else if (hold.paid && (part.hasVote() || tenure.steadyUs() - part.firstAskedUs < UNANSWERED_US)) {
-            tenure.rations().failed(part.device, spender, hold.branch.txn, tenure.steadyUs() - part.firstAskedUs);
+            tenure.rations().committed(part.device, spender, claim.branch.txn, claim.paid);
+        } else if (claim.paid && (part.hasVote() || tenure.steadyUs() - part.firstAskedUs < UNANSWERED_US)) {
+            tenure.rations().failed(part.device, spender, claim.branch.txn, tenure.steadyUs() - part.firstAskedUs);
         }
     }
 
@@ -420,9 +420,9 @@ public final class Participant {
 
     private final class News implements Ballots.Listener {
         @Override
-        public void voted(BagClaim hold) {
-            admission.voted(hold);
-            checkGoal(hold.branch);
+        public void voted(BagClaim claim) {
+            admission.voted(claim);
+            checkGoal(claim.branch);
         }
 
         /** Once its home has been told that it is prepared, the branch may have committed on the vote that it had. */

@@ -39,7 +39,7 @@ final class Searches {
     private static final int MOST_ARRIVALS = 4_096;
 
     private final Tenure tenure;
-    private final BagClaims holds;
+    private final BagClaims claims;
     private final Map<TxnId, Seeker> seekers = new HashMap<>();
     private final Deque<TxnId> line = new ArrayDeque<>();
 
@@ -76,9 +76,9 @@ final class Searches {
         }
     }
 
-    Searches(Tenure tenure, BagClaims holds) {
+    Searches(Tenure tenure, BagClaims claims) {
         this.tenure = tenure;
-        this.holds = holds;
+        this.claims = claims;
     }
 
     Finding solve(Branch branch) {
@@ -89,7 +89,7 @@ final class Searches {
                 tenure.plan().source().getVersion());
         Seeker seeker = seekers.isEmpty() ? null : seekers.get(branch.txn);
         if (seeker == null || !seeker.question.equals(question)) {
-            Rationed bags = new Rationed(holds.seenBy(branch), tenure.indexer(), SHORT_TUPLES);
+            Rationed bags = new Rationed(claims.seenBy(branch), tenure.indexer(), SHORT_TUPLES);
             Finding finding = search(question, bags);
             if (bags.cutShort == null) {
                 return finding;
@@ -107,11 +107,11 @@ final class Searches {
         return seekers.containsKey(branch.txn);
     }
 
-    /** The hold has committed or been let go. */
-    void resolved(BagClaim hold, boolean commit) {
-        for (Effect effect : seekers.isEmpty() || hold.device != null ? List.<Effect>of() : hold.effects) {
+    /** The claim has committed or been let go. */
+    void resolved(BagClaim claim, boolean commit) {
+        for (Effect effect : seekers.isEmpty() || claim.device != null ? List.<Effect>of() : claim.effects) {
             if (commit ? effect instanceof Effect.Put : effect instanceof Effect.Take) {
-                arrivals.add(new Effect.Put(hold.bag, DeviceLines.entry(effect), false));
+                arrivals.add(new Effect.Put(claim.bag, DeviceLines.entry(effect), false));
                 arrived++;
                 if (arrivals.size() > MOST_ARRIVALS) {
                     arrivals.remove();
@@ -154,7 +154,7 @@ final class Searches {
                     seeker.bag, "it waited behind other long searches of large bags; make the patterns narrower");
         }
         long startedUs = tenure.steadyUs();
-        Rationed bags = new Rationed(holds.seenBy(branch), tenure.indexer(), Integer.MAX_VALUE);
+        Rationed bags = new Rationed(claims.seenBy(branch), tenure.indexer(), Integer.MAX_VALUE);
         Finding finding = search(seeker.question, bags);
         seeker.unmet = finding instanceof Searched done && done.result() instanceof Matcher.Unmet unmet ? unmet : null;
         seeker.ruledOut = arrived;
@@ -182,7 +182,7 @@ final class Searches {
                 || seeker.question.skip > 0
                 || !((Line.Seek) seeks.get(0)).verb().binds()
                 || !tenure.plan().stores().contains(seeker.bag)
-                || branch.holds.containsKey(seeker.bag)
+                || branch.claims.containsKey(seeker.bag)
                 || arrived - seeker.ruledOut > arrivals.size()) {
             return null;
         }

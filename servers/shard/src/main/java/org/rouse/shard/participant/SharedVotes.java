@@ -39,7 +39,7 @@ final class SharedVotes {
     private static final long KEPT_FOR_A_RETRY_US = 20_000;
 
     private final Tenure tenure;
-    private final BagClaims holds;
+    private final BagClaims claims;
     private final DeviceOrders orders;
     private final Map<String, Demand> demands = new HashMap<>();
 
@@ -50,9 +50,9 @@ final class SharedVotes {
         int reads;
     }
 
-    SharedVotes(Tenure tenure, BagClaims holds, DeviceOrders orders) {
+    SharedVotes(Tenure tenure, BagClaims claims, DeviceOrders orders) {
         this.tenure = tenure;
-        this.holds = holds;
+        this.claims = claims;
         this.orders = orders;
     }
 
@@ -70,7 +70,7 @@ final class SharedVotes {
     /** The newest part that the reader may join. An offer cannot be asked again under others, so it must be recent. */
     @Nullable
     NumberedPart find(BagClaim reader, long offeredSinceUs) {
-        List<NumberedPart> parts = holds.parts(reader.bag);
+        List<NumberedPart> parts = claims.parts(reader.bag);
         for (int index = parts.size() - 1; index >= 0; index--) {
             NumberedPart part = parts.get(index);
             long ageUs = tenure.steadyUs() - part.firstAskedUs;
@@ -78,7 +78,7 @@ final class SharedVotes {
                     && (ageUs <= TOGETHER_US || ageUs + reader.branch.request.getLeftUs() <= LONGEST_LOCK_US)
                     && !(part.offered && part.vouchedUs() < offeredSinceUs)
                     && (part.hasVote() || part.urgency == Urgency.SAFETY || reader.branch.urgency != Urgency.SAFETY)
-                    && holds.nextNumber(reader.bag) - part.number <= MOST_NUMBERS_AHEAD
+                    && claims.nextNumber(reader.bag) - part.number <= MOST_NUMBERS_AHEAD
                     && part.serves(reader)) {
                 return part;
             }
@@ -88,20 +88,20 @@ final class SharedVotes {
 
     /** What to lock for a reader that has found no part to join. */
     List<Effect> toLock(BagClaim reader) {
-        if (holds.parts(reader.bag).stream().filter(part -> part.open).count() <= MOST_PATTERNS) {
+        if (claims.parts(reader.bag).stream().filter(part -> part.open).count() <= MOST_PATTERNS) {
             return List.copyOf(reader.effects);
         }
         return reader.effects.stream().map(this::pinned).distinct().toList();
     }
 
-    /** The hold needs its part no more. {@code mayRetry} is whether its transaction could soon be back. */
-    void leave(BagClaim hold, boolean mayRetry) {
-        NumberedPart part = requireNonNull(hold.part);
-        part.served.remove(hold);
-        hold.part = null;
+    /** The claim needs its part no more. {@code mayRetry} is whether its transaction could soon be back. */
+    void leave(BagClaim claim, boolean mayRetry) {
+        NumberedPart part = requireNonNull(claim.part);
+        part.served.remove(claim);
+        claim.part = null;
         long forUs = !part.open ? 0 : part.kept ? BUSY_GAP_US : mayRetry ? KEPT_FOR_A_RETRY_US : 0;
         if (!part.served.isEmpty() || forUs > 0) {
-            tenure.trace().released(hold.bag, part.number);
+            tenure.trace().released(claim.bag, part.number);
         }
         part.endsUs = tenure.steadyUs() + forUs;
         if (forUs == 0) {
@@ -125,7 +125,7 @@ final class SharedVotes {
 
     void followPlan() {
         demands.keySet().retainAll(tenure.plan().devices().keySet());
-        holds.allParts().stream()
+        claims.allParts().stream()
                 .filter(part -> !part.device.equals(tenure.plan().devices().get(part.device.getName())))
                 .forEach(this::close);
     }
@@ -141,7 +141,7 @@ final class SharedVotes {
     private void endIfUnused(NumberedPart part) {
         if (part.served.isEmpty()) {
             part.open = false;
-            holds.remove(part);
+            claims.remove(part);
             if (part.wasAsked()) {
                 orders.release(part.device, part.number);
             }

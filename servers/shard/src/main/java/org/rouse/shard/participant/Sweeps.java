@@ -23,7 +23,7 @@ public final class Sweeps {
     private final Tenure tenure;
     private final ShardSender peers;
     private final Cells cells;
-    private final BagClaims holds;
+    private final BagClaims claims;
     private final SharedVotes sharing;
     private final Collection<Branch> branches;
     private final BiConsumer<Branch, Progress> stop;
@@ -32,14 +32,14 @@ public final class Sweeps {
             Tenure tenure,
             ShardSender peers,
             Cells cells,
-            BagClaims holds,
+            BagClaims claims,
             SharedVotes sharing,
             Collection<Branch> branches,
             BiConsumer<Branch, Progress> stop) {
         this.tenure = tenure;
         this.peers = peers;
         this.cells = cells;
-        this.holds = holds;
+        this.claims = claims;
         this.sharing = sharing;
         this.branches = branches;
         this.stop = stop;
@@ -48,18 +48,18 @@ public final class Sweeps {
     void tick() {
         long nowUs = tenure.steadyUs();
         for (Branch branch : List.copyOf(branches)) {
-            for (BagClaim hold : branch.holds.values()) {
-                if (hold.device != null && hold.awaitsVote() && !cells.isServed(hold.device.getCell())) {
+            for (BagClaim claim : branch.claims.values()) {
+                if (claim.device != null && claim.awaitsVote() && !cells.isServed(claim.device.getCell())) {
                     stop.accept(
                             branch,
                             branch.stop(
-                                    Progress.Status.LOST, Reason.UNREACHABLE, hold.bag, "no gateway serves its cell"));
+                                    Progress.Status.LOST, Reason.UNREACHABLE, claim.bag, "no gateway serves its cell"));
                 } else if (branch.end == null
-                        && hold.part != null
-                        && hold.awaitsVote()
-                        && nowUs - CROWDED_OUT_AFTER_US >= Math.max(hold.part.askedUs, hold.madeRoomUs)) {
-                    hold.madeRoomUs = nowUs;
-                    makeRoomFor(hold);
+                        && claim.part != null
+                        && claim.awaitsVote()
+                        && nowUs - CROWDED_OUT_AFTER_US >= Math.max(claim.part.askedUs, claim.madeRoomUs)) {
+                    claim.madeRoomUs = nowUs;
+                    makeRoomFor(claim);
                 }
             }
             if (!branch.txn.getHome().equals(tenure.building()) && nowUs - branch.heardUs >= INQUIRE_AFTER_US) {
@@ -80,21 +80,21 @@ public final class Sweeps {
     /** Stops the branches that hold any of these bags. False if one is left, which is prepared and waits for its home. */
     public boolean vacate(Collection<String> bags) {
         for (String bag : bags) {
-            for (BagClaim hold : holds.allOn(bag)) {
-                stop.accept(hold.branch, hold.branch.lost(bag, "the site is changing"));
+            for (BagClaim claim : claims.allOn(bag)) {
+                stop.accept(claim.branch, claim.branch.lost(bag, "the site is changing"));
             }
         }
-        return bags.stream().allMatch(bag -> holds.allOn(bag).isEmpty());
+        return bags.stream().allMatch(bag -> claims.allOn(bag).isEmpty());
     }
 
     /** Stops the branches that hold a bag which the new version of the site has changed or dropped. */
     public void followPlan() {
         sharing.followPlan();
         for (Branch branch : List.copyOf(branches)) {
-            for (BagClaim hold : branch.holds.values()) {
-                if (!tenure.plan().owns(hold.bag)
-                        || !Objects.equals(hold.device, tenure.plan().devices().get(hold.bag))) {
-                    stop.accept(branch, branch.lost(hold.bag, "the site changed"));
+            for (BagClaim claim : branch.claims.values()) {
+                if (!tenure.plan().owns(claim.bag)
+                        || !Objects.equals(claim.device, tenure.plan().devices().get(claim.bag))) {
+                    stop.accept(branch, branch.lost(claim.bag, "the site changed"));
                 }
             }
         }
@@ -102,26 +102,26 @@ public final class Sweeps {
 
     /** The clock or the bag {@code health} is about to show this, in place of the tuple with the same first field. */
     public void builtInShows(String bag, Tuple tuple) {
-        for (BagClaim hold : List.copyOf(holds.on(bag))) {
-            for (Effect effect : hold.effects) {
+        for (BagClaim claim : List.copyOf(claims.on(bag))) {
+            for (Effect effect : claim.effects) {
                 if (effect instanceof Effect.Absent absent
                         ? absent.pattern().fits(tuple)
                         : DeviceLines.entry(effect).tuple().get(0).equals(tuple.get(0))) {
-                    stop.accept(hold.branch, hold.branch.lost(bag, "what it shows has changed"));
+                    stop.accept(claim.branch, claim.branch.lost(bag, "what it shows has changed"));
                 }
             }
         }
     }
 
     /** Later parts of a chain that overtook this one may have left the device no room for it, and they wait for it. */
-    private void makeRoomFor(BagClaim hold) {
-        List<BagClaim> later = holds.on(hold.bag).stream()
-                .filter(other -> other.number() > hold.number() && other.branch.predecessors.contains(hold.branch))
+    private void makeRoomFor(BagClaim claim) {
+        List<BagClaim> later = claims.on(claim.bag).stream()
+                .filter(other -> other.number() > claim.number() && other.branch.predecessors.contains(claim.branch))
                 .toList();
-        if (!hold.hasVoted() && later.stream().anyMatch(BagClaim::hasVoted)) {
-            hold.crowdedOut = true;
+        if (!claim.hasVoted() && later.stream().anyMatch(BagClaim::hasVoted)) {
+            claim.crowdedOut = true;
             later.forEach(other ->
-                    stop.accept(other.branch, other.branch.lost(hold.bag, "it gave way to an older transaction")));
+                    stop.accept(other.branch, other.branch.lost(claim.bag, "it gave way to an older transaction")));
         }
     }
 }

@@ -42,16 +42,17 @@ final class WideRounds {
     /** For a branch that is bound, and about to ask its devices. */
     @Nullable
     Progress objection(Branch branch) {
-        if (branch.holds.size() < FEWEST_DEVICES
-                || branch.holds.values().stream().allMatch(hold -> hold.sealed || hold.device == null)) {
+        if (branch.claims.size() < FEWEST_DEVICES
+                || branch.claims.values().stream().allMatch(claim -> claim.sealed || claim.device == null)) {
             return null;
         }
         Map<String, VotingTime> times = new LinkedHashMap<>();
         Map<String, String> firstDevices = new HashMap<>();
-        for (BagClaim hold : branch.holds.values()) {
-            if (hold.device != null && !hold.sealed) {
-                times.computeIfAbsent(hold.device.getCell(), VotingTime::new).add(cells.path(hold.device), hold.senses);
-                firstDevices.putIfAbsent(hold.device.getCell(), hold.bag);
+        for (BagClaim claim : branch.claims.values()) {
+            if (claim.device != null && !claim.sealed) {
+                times.computeIfAbsent(claim.device.getCell(), VotingTime::new)
+                        .add(cells.path(claim.device), claim.senses);
+                firstDevices.putIfAbsent(claim.device.getCell(), claim.bag);
             }
         }
         for (Map.Entry<String, VotingTime> cell : times.entrySet()) {
