@@ -186,9 +186,11 @@ class SharedVotesTest {
 
     @Test
     void anOlderCommandFollowsAYoungerOneOnTheSameActuatorInsteadOfUndoingItsRound() {
+        String viaAnotherShard = "rd a/tokens (?t); rd b/count (\"n\", ?n); put a/fan (\"v\", ?n)";
+        campus.submit(viaAnotherShard);
+        campus.pass(100);
         gateway.mute.add("a/slot");
-
-        List<ShardReply> reply = campus.submit("rd a/tokens (?t); rd b/count (\"n\", ?n); put a/fan (\"v\", ?n)");
+        List<ShardReply> reply = campus.submit(viaAnotherShard);
         List<ShardReply> younger = campus.submit("put a/fan (\"v\", 2); put a/slot (\"v\", 2)");
         campus.pass(600);
         gateway.mute.clear();
