@@ -129,6 +129,20 @@ class MissedTest {
     }
 
     @Test
+    void aNewLeaderDoesNotTakeItsRulesOwnCommitInAnotherBuildingForAMiss() {
+        TestCampus campus = new TestCampus(CALL.replace("get a/reader", "rd a/tokens (_); get b/reader"));
+        campus.gateway("b").sample("b/reader", 1);
+        while (campus.decisions.isEmpty()) {
+            campus.clock.advance(100);
+        }
+        campus.log("a").electAnother();
+        campus.pass(3_000);
+
+        assertThat(reasons(campus)).containsExactly(NO_REASON);
+        assertThat(campus.alarms("a")).isEmpty();
+    }
+
+    @Test
     void aRuleThatIsRemovedWhileItOwesAFiringIsMissed() {
         TestCampus campus = new TestCampus(SMOKE);
         disable(campus);

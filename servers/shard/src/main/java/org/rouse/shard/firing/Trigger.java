@@ -75,6 +75,9 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
                 .distinct()
                 .toList();
         taken = takenBags(rule);
+        for (Op op : tenure.state().takenAbroad().by(rule.name())) {
+            gone.add(new Effect.Take(op.getBag(), Protos.entry(op.getEntry())));
+        }
         bags = rule.lines().stream()
                 .map(Line::bag)
                 .filter(Objects::nonNull)

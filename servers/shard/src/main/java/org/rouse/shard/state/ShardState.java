@@ -50,6 +50,7 @@ public final class ShardState {
 
     final Map<Long, Moment> moments = new LinkedHashMap<>();
 
+    final TakenAbroad takenAbroad = new TakenAbroad();
     final RaisedAlarms alarms = new RaisedAlarms();
     final Notes notes = new Notes();
     final StagedParts staged = new StagedParts(this);
@@ -162,6 +163,10 @@ public final class ShardState {
         return moments.get(rule);
     }
 
+    public TakenAbroad takenAbroad() {
+        return takenAbroad;
+    }
+
     public StagedParts staged() {
         return staged;
     }
@@ -238,6 +243,7 @@ public final class ShardState {
                 }
             }
         }
+        takenAbroad.forgetUnshown(this);
         followed.put(feed.getBuilding(), feed.getCursor());
     }
 }

@@ -50,6 +50,7 @@ public final class StateImages {
             image.setPause(state.epoch.pause());
         }
         state.shelves.feed().writeTo(image);
+        state.takenAbroad.writeTo(image);
         state.alarms.writeTo(image);
         state.notes.writeTo(image);
         state.followed.forEach((building, cursor) -> image.addFollowed(
@@ -74,6 +75,7 @@ public final class StateImages {
         image.getMomentsList().forEach(moment -> state.moments.put(moment.getRule(), moment));
         image.getRestsList().forEach(rest -> state.rests.put(rest.getRule(), rest.getSinceSteadyUs()));
         state.epoch = new Epoch(image.getEpoch(), image.getTermOffset(), image.hasPause() ? image.getPause() : null);
+        state.takenAbroad.readFrom(image);
         state.alarms.readFrom(image);
         image.getStagedList().forEach(state.staged::add);
         state.notes.readFrom(image);

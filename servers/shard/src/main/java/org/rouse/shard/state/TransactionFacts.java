@@ -69,6 +69,7 @@ final class TransactionFacts {
             if (ops.stream().anyMatch(op -> op.getStage() > 0)) {
                 state.staged.promise(txn, ops, decided.getUrgency(), decided.getSteadyUs());
             }
+            state.takenAbroad.note(decided.getDecision(), state);
             state.alarms.raise(decided.getDecision());
             if (decided.hasRests()) {
                 state.rests.put(decided.getRests(), ShardState.UNDATED);
