@@ -150,3 +150,48 @@ beside 16 busy ones, gave 70 times etcd's rate on the hot counter, and 1.75 time
 
 A second reader went over `stream-complete`, which now expects a `missed` event after a restore. With made-up histories it was as strict as before about
 lost and repeated commits, but passed any number of such events. It now allows one for each building. It has never judged the stream's order.
+
+## The review for 0.2.0
+
+A model that wrote none of the product read every change since 0.1.0 that removes or alters a line of a test, the verifier, the soak, the
+planted bugs or the model's script. It also listed the tests and planted bugs whose names are gone, and found each one's successor.
+
+### Not as strict, and tightened
+
+| change | what it let through | now |
+|---|---|---|
+| `no-match-forgotten` allows for the battery's pacing | After 4.3 s awake on any transactions, commits included, one abort bought a rule an hour of patience or more. A rule that never tried again passed. | Only the locks of aborted attempts count, and a `missed` or a `failover` buys nothing (0ff1a403). A history that it rejects came with it (1dde99df). |
+| `battery-bound` follows the new table | A device of 0.1 µA could spend about 20 days of its allowance in an hour, in any run with a fault. Only such devices reach the limits in the soak. Their test had been deleted. | Three days and one exchange, and the test is back (0ff1a403). |
+
+### Less strict, and left
+
+| change | verdict |
+|---|---|
+| `battery-bound` allows three days in an hour, where the bucket held one | The promise itself changed. But one commit in a stretch lifts the quarter day for waste from all of it, so the check cannot see waste beside work. `BatteryRationTest` does. |
+| `no-match-forgotten` passes over devices from 1.5 days on | Stricter than the 0.9 days before. It allows pacing from half the waste at which the product begins, and a slowed loop up to 2 minutes. |
+| `no-match-forgotten` passes over clock rules in a run that crosses a change of summer time | The old check would demand a second firing in the repeated hour. Only `TimeTest` now judges those nights. |
+| `no-silent-miss` passes over timed rules, and those on several sensors, if a device was interrupted or ever broke | A blind spot of a new check. The independent check has no rule on several sensors either. |
+| `final-bags` and `priority-array` pass over a device's empty snapshot | Only where the record has a `mismatch` fault for that device. |
+| A chain's pause in `FiringTest` is now tested on a `safety` rule | Other rules now pause for half of an attempt by design. `PaceTest` covers that, but no test has a chain of them. |
+| The backlog in `SamplesTest` may hold more than 128 samples | The limit now follows from the backlog's share of RAM, so the test would follow a larger share too. |
+| A vote may be 1.9 s old, not 1.8 s | The promise is 2 s, and both `fresh-votes` checks still demand that. |
+| `EstimatesTest` allows 50 ms, where its first guess was 10 ms | A new test. Its median error is 13 ms, so it catches only a gross fault. |
+| A device is called silent at odds of 1 in 100,000, not 10,000 | The product changed when `DeliveryTest` failed, and the test and its seed did not. |
+
+### As strict, or stricter
+
+| change | verdict |
+|---|---|
+| `missed` in `one-result`, `FiringTest` and `OddInputTest` | Allowed for rules only, and each test demands exactly one. |
+| `enough-committed`, and the soak's probes | Stricter. `budget` no longer excuses a run, boots excuse nothing, and store bags are probed too. |
+| `priority-array` and `then-order` by owner | Stricter. A release that ends another owner's hold fails. |
+| The time bounds under a `cut` | Stricter. A gateway that lost only some coordinators used to count as isolated. |
+| Checks that know a broken sensor | A broken sample counts against a commit in `fresh-votes` and `valid-at-decision`, and excuses only its own device. |
+| The device's and gateway's tests of the new radio protocol | The old timers are gone. Each test of locks, order and power cuts keeps its assertion. `SchedulerTest` keeps its limits, and `ThenTest` its 4.05 s. |
+| The device's battery tests | They follow the table, with upper and lower limits as before. |
+| `BusyDoorTest`'s rule that fills its own queue | Its count was changed with the protocol, and is back as it was. It now also demands a second between firings. |
+| Three witnesses behind one gateway halt their cell | The design changed. The test also demands that the rest of the building commits. |
+| `HoldTest`'s wrong priority, `Plant.always`, and a device that returns to its old address | Each still rejects its fault. `Plant.always` needs no act, but judges the first state, and every expected firing must still be served. |
+| Planted bugs | Two went with the shards' relay, and `replication/no-detour` is caught by the same test. The others were moved with their code. |
+| The soak has more kinds of fault | An old seed now means another run, so a seed that once failed is no longer a test of its fault. Seed 10043824 has `BrokenChainTest`. |
+| Names, paths, formats and counts in the tests of the API, console, site and command line | They follow the features, with the same assertions. |
