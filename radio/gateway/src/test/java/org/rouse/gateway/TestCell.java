@@ -195,13 +195,13 @@ final class TestCell {
                     }
 
                     @Override
-                    public void frameSent(long ticket, boolean left) {
-                        listener.frameSent(ticket, left);
+                    public void frameSent(long ticket, boolean left, long tookUs) {
+                        listener.frameSent(ticket, left, tookUs);
                     }
 
                     @Override
-                    public void callSent(long ticket, boolean left) {
-                        listener.callSent(ticket, left);
+                    public void callSent(long ticket, boolean left, long tookUs) {
+                        listener.callSent(ticket, left, tookUs);
                     }
                 });
             }

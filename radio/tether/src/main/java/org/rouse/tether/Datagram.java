@@ -40,6 +40,6 @@ public record Datagram(long cell, long radio, Body body) {
     /** From the cell. */
     public record Arrived(Frame frame, int hops) implements Body {}
 
-    /** From the cell. */
-    public record Sent(long ticket, boolean isCall, boolean left) implements Body {}
+    /** From the cell. {@code tookUs} is by the radio's clock, and 0 for a device. */
+    public record Sent(long ticket, boolean isCall, boolean left, long tookUs) implements Body {}
 }

@@ -56,7 +56,11 @@ public final class DatagramCodec {
         } else if (body instanceof Datagram.Arrived arrived) {
             putFrame(out.put(ARRIVED), arrived.frame()).put((byte) arrived.hops());
         } else if (body instanceof Datagram.Sent sent) {
-            out.put(SENT).putLong(sent.ticket()).put(flag(sent.isCall())).put(flag(sent.left()));
+            out.put(SENT)
+                    .putLong(sent.ticket())
+                    .put(flag(sent.isCall()))
+                    .put(flag(sent.left()))
+                    .putLong(sent.tookUs());
         }
         return Arrays.copyOf(out.array(), out.position());
     }
@@ -84,7 +88,7 @@ public final class DatagramCodec {
             case SEND_UP -> new Datagram.SendUp(in.getLong(), frame(in));
             case CALL -> new Datagram.Call(in.getLong(), addresses(in));
             case ARRIVED -> new Datagram.Arrived(frame(in), Byte.toUnsignedInt(in.get()));
-            case SENT -> new Datagram.Sent(in.getLong(), in.get() != 0, in.get() != 0);
+            case SENT -> new Datagram.Sent(in.getLong(), in.get() != 0, in.get() != 0, in.getLong());
             default -> throw new IllegalArgumentException("unknown kind of datagram");
         };
     }

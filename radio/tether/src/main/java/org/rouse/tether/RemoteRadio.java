@@ -54,9 +54,9 @@ public final class RemoteRadio implements GatewayRadio {
         } else if (body instanceof Datagram.Attached attached) {
             payloadLimitBytes = attached.payloadLimitBytes();
         } else if (body instanceof Datagram.Sent sent && sent.isCall()) {
-            listener.callSent(sent.ticket(), sent.left());
+            listener.callSent(sent.ticket(), sent.left(), sent.tookUs());
         } else if (body instanceof Datagram.Sent sent) {
-            listener.frameSent(sent.ticket(), sent.left());
+            listener.frameSent(sent.ticket(), sent.left(), sent.tookUs());
         } else {
             return false;
         }

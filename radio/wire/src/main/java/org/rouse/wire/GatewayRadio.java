@@ -27,15 +27,18 @@ public interface GatewayRadio {
      */
     void wake(long ticket, List<WakeAddress> addresses);
 
-    /** What the radio reports. A report from a radio behind a socket may be lost. */
+    /**
+     * What the radio reports. A report from a radio behind a socket may be lost or late, so {@code tookUs} is by the radio's
+     * own clock, from when it was handed the frame or call.
+     */
     interface Listener {
         /** A device's frame, and the hop count that its mesh header shows. */
         void received(Frame frame, int hops);
 
         /** The frame's first hop is over, or ({@code left} is false) the radio found no turn on the channel. */
-        void frameSent(long ticket, boolean left);
+        void frameSent(long ticket, boolean left, long tookUs);
 
         /** The call is over, or ({@code left} is false) it was dropped after waiting 250 ms. */
-        void callSent(long ticket, boolean left);
+        void callSent(long ticket, boolean left, long tookUs);
     }
 }

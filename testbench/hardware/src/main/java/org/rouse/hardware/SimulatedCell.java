@@ -202,6 +202,7 @@ public final class SimulatedCell {
         private final class Report implements Antenna.Sender {
             private final long ticket;
             private final boolean isCall;
+            private final long handedUs = agenda.nowUs();
 
             Report(long ticket, boolean isCall) {
                 this.ticket = ticket;
@@ -215,10 +216,11 @@ public final class SimulatedCell {
 
             @Override
             public void sent(boolean left) {
+                long tookUs = agenda.nowUs() - handedUs;
                 if (listener != null && isCall) {
-                    listener.callSent(ticket, left);
+                    listener.callSent(ticket, left, tookUs);
                 } else if (listener != null) {
-                    listener.frameSent(ticket, left);
+                    listener.frameSent(ticket, left, tookUs);
                 }
             }
         }

@@ -26,12 +26,12 @@ final class Ear implements GatewayRadio.Listener {
     }
 
     @Override
-    public void frameSent(long ticket, boolean hasLeft) {
+    public void frameSent(long ticket, boolean hasLeft, long tookUs) {
         (hasLeft ? left : dropped).add(loop.nowUs());
     }
 
     @Override
-    public void callSent(long ticket, boolean hasLeft) {
-        frameSent(ticket, hasLeft);
+    public void callSent(long ticket, boolean hasLeft, long tookUs) {
+        frameSent(ticket, hasLeft, tookUs);
     }
 }

@@ -69,13 +69,13 @@ final class GatewayMachine extends SimulatedNode {
                 }
 
                 @Override
-                public void frameSent(long ticket, boolean left) {
-                    process.after(RADIO_ROUND_TRIP_US, () -> listener.frameSent(ticket, left));
+                public void frameSent(long ticket, boolean left, long tookUs) {
+                    process.after(RADIO_ROUND_TRIP_US, () -> listener.frameSent(ticket, left, tookUs));
                 }
 
                 @Override
-                public void callSent(long ticket, boolean left) {
-                    process.after(RADIO_ROUND_TRIP_US, () -> listener.callSent(ticket, left));
+                public void callSent(long ticket, boolean left, long tookUs) {
+                    process.after(RADIO_ROUND_TRIP_US, () -> listener.callSent(ticket, left, tookUs));
                 }
             });
         }

@@ -72,11 +72,12 @@ public final class Air {
     private void hand(Frame frame, List<Long> hardwareIds, int hops, int tries, Sent sent) {
         long handedUs = loop.nowUs();
         boolean alone = frames.waiting.isEmpty() && handedUs >= ownUntilUs;
-        long ticket = frames.await(left -> {
+        long ticket = frames.await((left, radioUs) -> {
             long tookUs = loop.nowUs() - handedUs;
             ownUntilUs = loop.nowUs() + (hops - 1) * timing.hopUs(frame.payloadBytes());
+            timing.frameReported(tookUs - radioUs);
             if (left && alone) {
-                timing.frameTook(tookUs, frame.payloadBytes());
+                timing.frameTook(radioUs, frame.payloadBytes());
             }
             if (!left && tries > 1 && tookUs < GAVE_UP_EARLY_US) {
                 hand(frame, hardwareIds, hops, tries - 1, sent);
@@ -88,11 +89,10 @@ public final class Air {
     }
 
     public void wake(List<WakeAddress> addresses, Sent sent) {
-        long handedUs = loop.nowUs();
         boolean alone = calls.waiting.isEmpty() && addresses.size() == 1;
-        long ticket = calls.await(left -> {
+        long ticket = calls.await((left, radioUs) -> {
             if (left && alone) {
-                timing.callTook(loop.nowUs() - handedUs);
+                timing.callTook(radioUs);
             }
             sent.sent(left);
         });
@@ -108,12 +108,12 @@ public final class Air {
         epoch = newEpoch;
     }
 
-    void frameSent(long ticket, boolean left) {
-        frames.report(ticket, left);
+    void frameSent(long ticket, boolean left, long tookUs) {
+        frames.report(ticket, left, tookUs);
     }
 
-    void callSent(long ticket, boolean left) {
-        calls.report(ticket, left);
+    void callSent(long ticket, boolean left, long tookUs) {
+        calls.report(ticket, left, tookUs);
     }
 
     private void age() {
@@ -123,24 +123,28 @@ public final class Air {
         }
     }
 
-    private record Waiting(long ticket, long sinceUs, Sent sent) {}
+    private interface Reported {
+        void reported(boolean left, long radioUs);
+    }
+
+    private record Waiting(long ticket, long sinceUs, Reported then) {}
 
     /** What one channel has yet to report. */
     private final class Tickets {
         final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
         private boolean watching;
 
-        long await(Sent sent) {
-            waiting.add(new Waiting(++tickets, loop.nowUs(), sent));
+        long await(Reported then) {
+            waiting.add(new Waiting(++tickets, loop.nowUs(), then));
             watch();
             return tickets;
         }
 
-        void report(long ticket, boolean left) {
+        void report(long ticket, boolean left, long tookUs) {
             for (Waiting one : waiting) {
                 if (one.ticket() == ticket) {
                     waiting.remove(one);
-                    one.sent().sent(left);
+                    one.then().reported(left, Math.max(0, Math.min(tookUs, loop.nowUs() - one.sinceUs())));
                     return;
                 }
             }
@@ -155,7 +159,7 @@ public final class Air {
 
         private void giveUp() {
             while (!waiting.isEmpty() && loop.nowUs() - waiting.element().sinceUs() >= REPORT_LOST_AFTER_US) {
-                waiting.remove().sent().sent(false);
+                waiting.remove().then().reported(false, REPORT_LOST_AFTER_US);
             }
             watching = false;
             watch();

@@ -216,13 +216,13 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     }
 
     @Override
-    public void frameSent(long ticket, boolean left) {
-        air.frameSent(ticket, left);
+    public void frameSent(long ticket, boolean left, long tookUs) {
+        air.frameSent(ticket, left, tookUs);
     }
 
     @Override
-    public void callSent(long ticket, boolean left) {
-        air.callSent(ticket, left);
+    public void callSent(long ticket, boolean left, long tookUs) {
+        air.callSent(ticket, left, tookUs);
     }
 
     private void take(Peer peer, GatewayLink.Received received, int hops) {

@@ -2,7 +2,7 @@ package org.rouse.gateway.cell;
 
 import java.util.Arrays;
 
-/** How long this radio's frames and calls take, learnt from the gateway's own. */
+/** How long this radio's frames and calls take, learnt from the gateway's own, as the radio timed them. */
 public final class RadioTiming {
     /** What the protocol asks of a device: to listen this soon after a wake call, and to log a lock this fast. */
     public static final long WAKING_US = 2_000;
@@ -18,15 +18,19 @@ public final class RadioTiming {
     /** A frame that took this much longer than the quickest has queued, and says nothing of the radio. */
     private static final long QUEUED_US = 2_500;
 
-    /** Times this close together differ by the gateway's own delays. Random backoff spreads them twice as far. */
+    /** Times this close together differ by the radio's own delays. Random backoff spreads them twice as far. */
     private static final double STEADY_US = 300;
 
     private static final long USUAL_CALL_US = 14_000;
+
+    /** From the gateway to its radio and back, on a machine that keeps up. Each time here includes it. */
+    private static final long HANDOVER_US = 200;
 
     private final long[] tookUs = new long[FRAMES_KEPT];
     private int frames;
     private long emptyHopUs = 2_400;
     private double contention;
+    private long lateUs;
     private long callUs = USUAL_CALL_US;
 
     /** How long a frame takes the data channel for each hop. */
@@ -57,9 +61,18 @@ public final class RadioTiming {
         return (long) (contention * emptyHopUs / 2);
     }
 
+    /** How long the latest frame and its report were held up between gateway and radio, which says nothing of the channel. */
+    public long lateUs() {
+        return lateUs;
+    }
+
+    void frameReported(long handoverUs) {
+        lateUs = Math.max(0, handoverUs - HANDOVER_US);
+    }
+
     /** A frame that followed none of the gateway's own has had its first hop. */
     void frameTook(long us, int payloadBytes) {
-        tookUs[frames++ % FRAMES_KEPT] = us - BYTE_US * payloadBytes;
+        tookUs[frames++ % FRAMES_KEPT] = us + HANDOVER_US - BYTE_US * payloadBytes;
         if (frames % JUDGED_EVERY != 0) {
             return;
         }
@@ -78,6 +91,6 @@ public final class RadioTiming {
     }
 
     void callTook(long us) {
-        callUs += (Math.min(us, 2 * callUs) - callUs) / 4;
+        callUs += (Math.min(us + HANDOVER_US, 2 * callUs) - callUs) / 4;
     }
 }

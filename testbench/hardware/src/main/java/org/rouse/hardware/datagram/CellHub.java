@@ -118,13 +118,13 @@ public final class CellHub {
         }
 
         @Override
-        public void frameSent(long ticket, boolean left) {
-            tell(new Datagram.Sent(ticket, false, left));
+        public void frameSent(long ticket, boolean left, long tookUs) {
+            tell(new Datagram.Sent(ticket, false, left, tookUs));
         }
 
         @Override
-        public void callSent(long ticket, boolean left) {
-            tell(new Datagram.Sent(ticket, true, left));
+        public void callSent(long ticket, boolean left, long tookUs) {
+            tell(new Datagram.Sent(ticket, true, left, tookUs));
         }
     }
 
@@ -150,7 +150,7 @@ public final class CellHub {
 
                     @Override
                     public void sent(boolean left) {
-                        tell(new Datagram.Sent(up.ticket(), false, left));
+                        tell(new Datagram.Sent(up.ticket(), false, left, 0));
                     }
                 });
                 return true;
