@@ -19,8 +19,11 @@ import org.rouse.coordinator.proto.Seat;
 
 /** How many coordinators the cluster could lose just now, going by what each group's leader says of its voters. */
 final class Redundancy {
-    private final List<Placement> leaderless = new ArrayList<>();
+    /** The groups with no leader, or with one that vouches for no majority. */
+    private final List<Placement> stalled = new ArrayList<>();
+
     private final List<Voters> led = new ArrayList<>();
+    private final boolean changingLeader;
 
     private record Voters(int majority, List<String> ready) {
         int spare() {
@@ -45,26 +48,35 @@ final class Redundancy {
         }
         for (Placement group : Directories.placements(directory)) {
             Lead lead = leads.get(group.getGroup());
-            if (lead == null) {
-                leaderless.add(group);
+            Voters voters = lead == null
+                    ? null
+                    : new Voters(
+                            lead.getVotersCount() / 2 + 1,
+                            lead.getReadyList().stream()
+                                    .filter(staying::contains)
+                                    .toList());
+            if (voters == null || voters.spare() < 0) {
+                stalled.add(group);
             } else {
-                led.add(new Voters(
-                        lead.getVotersCount() / 2 + 1,
-                        lead.getReadyList().stream().filter(staying::contains).toList()));
+                led.add(voters);
             }
         }
+        changingLeader = !stalled.isEmpty() || leads.values().stream().anyMatch(Lead::getCounting);
+    }
+
+    /** Whether the figures may be too low only because a group is between two leaders. */
+    boolean mayBeChangingLeader() {
+        return changingLeader;
     }
 
     /** Whichever nodes they hit. */
     int failuresToSpare() {
-        return leaderless.isEmpty()
-                ? Math.max(0, led.stream().mapToInt(Voters::spare).min().orElse(0))
-                : 0;
+        return stalled.isEmpty() ? led.stream().mapToInt(Voters::spare).min().orElse(0) : 0;
     }
 
     /** A restart counts as a failure, because the node votes again only after a majority of the others has let it in. */
     boolean isSafeToRestart(String node) {
-        return leaderless.stream().noneMatch(group -> group.getHoldersList().contains(node))
+        return stalled.stream().noneMatch(group -> group.getHoldersList().contains(node))
                 && led.stream().noneMatch(voters -> voters.ready.contains(node) && voters.spare() < 1);
     }
 }

@@ -18,6 +18,7 @@ import org.rouse.messages.proto.ShardRequest;
 /** Asks every shard's leader for its status, and adds what the heartbeats say. It runs on the node's first loop. */
 final class StatusSurvey {
     private static final long LIMIT_US = 1_000_000;
+    private static final long LOOK_AGAIN_US = 20_000;
     private static final Question STATUS = Question.newBuilder()
             .setShard(ShardRequest.newBuilder().setStatus(true))
             .build();
@@ -25,12 +26,14 @@ final class StatusSurvey {
     private final Hosting hosting;
     private final Directory directory;
     private final CompletableFuture<ClusterStatus> done;
+    private final long dueUs;
     private final Map<String, ClusterStatus.Building> buildings = new TreeMap<>();
 
     private StatusSurvey(Hosting hosting, CompletableFuture<ClusterStatus> done) {
         this.hosting = hosting;
         this.directory = hosting.directory();
         this.done = done;
+        dueUs = hosting.loop().nowUs() + LIMIT_US;
     }
 
     static CompletableFuture<ClusterStatus> take(Hosting hosting) {
@@ -66,6 +69,12 @@ final class StatusSurvey {
         if (buildings.size() < directory.getBuildingsCount()) {
             return;
         }
+        Redundancy redundancy = new Redundancy(directory, hosting::heartbeat);
+        // A routine move of a leader is waited out, so that it does not read as a cluster with nothing to spare.
+        if (redundancy.mayBeChangingLeader() && hosting.loop().nowUs() < dueUs) {
+            hosting.loop().after(LOOK_AGAIN_US, this::finishIfAllAnswered);
+            return;
+        }
         List<ClusterStatus.Node> nodes = new ArrayList<>();
         for (Seat seat : directory.getCoordinatorsList()) {
             String node = seat.getNode();
@@ -92,11 +101,10 @@ final class StatusSurvey {
                 catalogLeader(),
                 nodes,
                 List.copyOf(buildings.values()),
-                margin()));
+                margin(redundancy)));
     }
 
-    private ClusterStatus.Margin margin() {
-        Redundancy redundancy = new Redundancy(directory, hosting::heartbeat);
+    private ClusterStatus.Margin margin(Redundancy redundancy) {
         return new ClusterStatus.Margin(
                 directory.getCatalog().getWantedCount(),
                 redundancy.failuresToSpare(),

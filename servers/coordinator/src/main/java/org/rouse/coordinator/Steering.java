@@ -35,6 +35,9 @@ final class Steering {
 
     private static final int RETURN_TURNS = 4;
 
+    /** A voter that has not answered a new leader by then is reported as missing. */
+    private static final long COUNTING_US = 400_000;
+
     private final Group group;
     private final Loop loop;
     private final NodeHeartbeats peers;
@@ -43,6 +46,7 @@ final class Steering {
     private final Member member;
     private final ReplicatedService service;
     private final long term;
+    private final long begunUs;
     private volatile @Nullable Lead lead;
     private long unfitUntilUs;
     private long load;
@@ -59,7 +63,8 @@ final class Steering {
         peers = node.peers();
         transport = node.transport();
         self = transport.self();
-        countedUs = loop.nowUs();
+        begunUs = loop.nowUs();
+        countedUs = begunUs;
         countedBytes = group.appliedBytes();
         unfitUntilUs = loop.nowUs() + PROBATION_US;
     }
@@ -73,16 +78,23 @@ final class Steering {
     /** Repeats itself until it is stopped. */
     void steer() {
         Placement placement = group.placement();
+        List<String> ready = member.status().ready().stream()
+                .filter(member.members()::contains)
+                .toList();
+        boolean counting = ready.size() < member.members().size() && loop.nowUs() - begunUs < COUNTING_US;
+        Lead before = lead;
         lead = Lead.newBuilder()
                 .setGroup(group.name())
                 .setTerm(term)
                 .setLoad(load())
                 .addAllVoters(member.members())
-                .addAllReady(member.status().ready().stream()
-                        .filter(member.members()::contains)
-                        .toList())
+                .addAllReady(ready)
+                .setCounting(counting)
                 .setSettledIn(steerMembers(placement) ? group.directoryVersion() : 0)
                 .build();
+        if (before != null && before.getCounting() && !counting) {
+            peers.announce();
+        }
         timer = loop.after(STEER_US, this::steer);
         boolean wasHung = service.isHung();
         service.probe();

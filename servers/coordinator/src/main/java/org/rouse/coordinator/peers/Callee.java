@@ -42,8 +42,10 @@ public final class Callee {
         Return.Builder reply = Return.newBuilder().setId(call.getId());
         if (open.contains(origin)) {
             back.accept(reply.setWorking(true).build());
-        } else if (service == null || !service.isLeading() || !call.hasQuestion()) {
+        } else if (service == null || !service.isLeading()) {
             back.accept(reply.setAgain(true).build());
+        } else if (!call.hasQuestion()) {
+            back.accept(reply.setAgain(true).setLeading(true).build());
         } else {
             open.add(origin);
             if (open.size() > MOST_CALLS) {

@@ -143,6 +143,9 @@ public final class LeaderCaller {
             call.encouragedUs = loop.nowUs();
         } else if (from.equals(leader)) {
             call.sent = false;
+            if (reply.getLeading()) {
+                call.encouragedUs = loop.nowUs();
+            }
         }
     }
 

@@ -1,0 +1,57 @@
+package org.rouse.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.coordinator.TestCluster.SECOND_US;
+import static org.rouse.coordinator.TestCluster.name;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.rouse.coordinator.proto.Directory;
+import org.rouse.coordinator.proto.Heartbeat;
+import org.rouse.coordinator.proto.Lead;
+import org.rouse.coordinator.proto.Placement;
+import org.rouse.coordinator.proto.Seat;
+
+class RedundancyTest {
+    @Test
+    void statusKeepsItsMarginWhileLeadersGoBackToANodeThatHasRestarted() {
+        TestCluster cluster = new TestCluster(5, 5);
+        cluster.await(cluster.node(1).apply(Sites.of(6, ""), "ann", "a test"));
+        cluster.kill(1);
+        cluster.clock.advance(3 * SECOND_US);
+        cluster.start(1);
+        cluster.clock.advance(3 * SECOND_US);
+        assertThat(cluster.status(3).coordinators().get(0).leads()).isZero();
+
+        List<CompletableFuture<ClusterStatus>> asked = new ArrayList<>();
+        for (int turn = 0; turn < 1_500; turn++) {
+            asked.add(cluster.node(1 + turn % 5).status());
+            cluster.clock.advance(10_000);
+        }
+
+        assertThat(cluster.status(3).coordinators().get(0).leads()).isPositive();
+        assertThat(asked).map(cluster::await).allSatisfy(status -> {
+            assertThat(status.margin().failuresToSpare()).isEqualTo(2);
+            assertThat(status.margin().safeToRestart()).hasSize(5);
+            assertThat(status.catalogLeader()).isNotNull();
+        });
+    }
+
+    @Test
+    void noMemberIsSafeToRestartWhileItsLeaderVouchesForNoMajority() {
+        List<String> voters = List.of(name(1), name(2), name(3));
+        Directory.Builder directory = Directory.newBuilder()
+                .setCatalog(Placement.newBuilder().setGroup("catalog").addAllHolders(voters));
+        voters.forEach(node -> directory.addCoordinators(Seat.newBuilder().setNode(node)));
+        Heartbeat beat = Heartbeat.newBuilder()
+                .addLeads(Lead.newBuilder().setGroup("catalog").addAllVoters(voters))
+                .build();
+
+        Redundancy redundancy = new Redundancy(directory.build(), node -> beat);
+
+        assertThat(redundancy.failuresToSpare()).isZero();
+        assertThat(voters).noneMatch(redundancy::isSafeToRestart);
+    }
+}
