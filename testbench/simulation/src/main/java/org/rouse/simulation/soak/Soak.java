@@ -28,6 +28,9 @@ public final class Soak {
             List.of(Duration.ofSeconds(2), Duration.ofSeconds(12), Duration.ofSeconds(120));
     private static final int LONGEST = CALMS.size() - 1;
     private static final int ALWAYS_LONG_EVERY = 100;
+    /** Odd, so that rough seeds meet every kind of radio. */
+    private static final int ROUGH_EVERY = 41;
+
     private static final int STACK_LINES = 8;
 
     private Soak() {}
@@ -41,6 +44,9 @@ public final class Soak {
 
     /** With a folder, it also writes the scenario, the record and its report there. */
     public static Verdict run(long seed, @Nullable Path out) {
+        if (seed % ROUGH_EVERY == 0) {
+            return runRough(seed, out);
+        }
         return caught(seed, () -> run(seed, seed % ALWAYS_LONG_EVERY == 0 ? LONGEST : 0, out));
     }
 
