@@ -140,7 +140,7 @@ final class Asking {
         if (lateTries > 0 && peer.hearsCalls()) {
             notBeforeUs = Math.max(
                     notBeforeUs,
-                    promptedUs + lateTries * contact.channel.knobs().us(Knob.BACKOFF_MS));
+                    promptedUs + lateTries * contact.knobs().us(Knob.BACKOFF_MS));
         }
     }
 
@@ -166,7 +166,7 @@ final class Asking {
         double useful = chase.asleep() + (repeats(nowUs) ? chase.listensAt(nowUs + MARGIN_US) : 0);
         // Those of a crowd are many, and those of no haste cost a call to themselves.
         boolean thrifty = rank == Rank.SPARE || isOneOfMany() || heat.isHot(nowUs);
-        return useful > (thrifty ? 0.45 : contact.channel.knobs().of(Knob.CALL_IF))
+        return useful > (thrifty ? 0.45 : contact.knobs().of(Knob.CALL_IF))
                 && !(thrifty && chase.awaitsAnswer());
     }
 
@@ -179,7 +179,7 @@ final class Asking {
         if (!hasItems || notBeforeUs > nowUs) {
             return false;
         }
-        double limit = contact.channel.knobs().of(rides ? Knob.ASK_RIDE_IF : Knob.ASK_IF);
+        double limit = contact.knobs().of(rides ? Knob.ASK_RIDE_IF : Knob.ASK_IF);
         double listens = chase.listensAt(nowUs + contact.leadUs());
         boolean patient = (rank == Rank.SPARE || isOneOfMany()) && chase.awaitsAnswer();
         return (!patient && listens > (callServes && repeats(nowUs) ? limit : Math.min(limit, MUST_ASK_IF)))
@@ -276,7 +276,7 @@ final class Asking {
             promptedUs = atUs;
         }
         long aloneUs = speaksUs + contact.hops() * channel.timing().hopUs(2);
-        long dueUs = Math.max(channel.clearUs(), aloneUs) + channel.knobs().us(Knob.MARGIN_MS);
+        long dueUs = Math.max(channel.clearUs(), aloneUs) + contact.knobs().us(Knob.MARGIN_MS);
         double worse = peer.path().worstDelivery() / contact.delivery();
         boolean counts = fair && !channel.isCongested(atUs);
         chase.answers(comes, dueUs, counts ? comes * worse * worse * worse : 0);
@@ -352,7 +352,7 @@ final class Asking {
             ofWide = Contact.isWide(effort);
         }
         long waitedUs =
-                nowUs - sinceUs + contact.hops() * contact.channel.knobs().us(Knob.HEAD_START_MS);
+                nowUs - sinceUs + contact.hops() * contact.knobs().us(Knob.HEAD_START_MS);
         orderUs = Math.min(orderUs, nowUs - (Contact.isWide(effort) ? waitedUs / WIDE_AGEING : waitedUs));
         raise(
                 switch (effort.getUrgency()) {

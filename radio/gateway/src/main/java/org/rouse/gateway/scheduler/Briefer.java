@@ -45,6 +45,9 @@ final class Briefer {
     /** From a vote's arrival until its outcome can be back, at the least. */
     private static final long DECIDING_US = 3_000;
 
+    /** The same for a sample and its "logged", with time for a queue. */
+    private static final long LOGGING_US = 12_000;
+
     private final Peer peer;
     private final Channel channel;
     private final Groups groups;
@@ -128,14 +131,14 @@ final class Briefer {
     int copies(Knob miss) {
         double loss = 1 - peer.path().delivery();
         int copies = 1;
-        for (double lost = loss; lost > channel.knobs().of(miss) && copies < Brief.MOST_COPIES; lost *= loss) {
+        for (double lost = loss; lost > channel.knobs(peer.path().hops()).of(miss) && copies < Brief.MOST_COPIES; lost *= loss) {
             copies++;
         }
         return copies;
     }
 
     private Brief wanted() {
-        Tuning.Values knobs = channel.knobs();
+        Tuning.Values knobs = channel.knobs(peer.path().hops());
         RadioTiming timing = channel.timing();
         int hops = peer.path().hops();
         boolean called = peer.hearsCalls();
@@ -143,12 +146,10 @@ final class Briefer {
         boolean wide = called && peer.spec().getWidestRule() >= Contact.WIDE;
         boolean offers = (hasBeenAsked || peer.spec().getWidestRule() > 0 || groups.isInAny(peer));
         long roundTripUs = 2 * peer.path().leadUs() + DECIDING_US;
-        double farness = Math.min(1, (hops - 1) / 2.0);
-        double callsUs = (1 - farness) * knobs.us(Knob.RECEIPT_NEAR_MS)
-                + farness * knobs.us(Knob.RECEIPT_FAR_MS)
+        double callsUs = knobs.us(Knob.RECEIPT_MS)
                 + Math.max(0, hops - 3) * 2.0 * timing.hopUs(0)
                 + timing.slowerCallUs();
-        double framesUs = (double) (roundTripUs + knobs.us(Knob.RECEIPT_NEAR_MS) / 2 + timing.jitterUs() * hops);
+        double framesUs = (double) (roundTripUs + LOGGING_US + timing.jitterUs() * hops);
         double turnUs = knobs.of(Knob.TURN_PATHS) * timing.contention() * hops * timing.hopUs(0);
         double listenMs = knobs.of(Knob.LISTEN_A_HOP_MS) * hops + timing.slowerCallUs() * (2.0 + hops) / 1_000;
         int listensMs = wide && !inCrowd && has(PointSpec.Role.ACTUATOR) ? WIDE_LISTEN_MS : (int) listenMs;

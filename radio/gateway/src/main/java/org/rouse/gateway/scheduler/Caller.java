@@ -51,9 +51,9 @@ final class Caller {
             }
         }
         boolean full = admit(asked, wanted, nowUs);
-        double receiptIf = wanted.isEmpty() ? 1 : channel.knobs().of(Knob.RECEIPT_IF);
+        boolean goesAnyway = !wanted.isEmpty();
         for (Contact contact : told) {
-            if (contact.telling.unreceipted(nowUs) > receiptIf
+            if ((goesAnyway && contact.telling.unreceipted(nowUs) > contact.knobs().of(Knob.RECEIPT_IF))
                     || contact.telling.receiptDueUs(nowUs) <= nowUs
                     || (!full && contact.telling.wantsCall(nowUs))) {
                 wanted.add(contact);
@@ -68,10 +68,10 @@ final class Caller {
     private boolean admit(List<Contact> asked, Set<Contact> wanted, long nowUs) {
         long answersBeginUs = nowUs + channel.timing().callUs() + RadioTiming.WAKING_US + RadioTiming.WRITING_US;
         double aheadUs = (double) Math.max(0, channel.clearUs() - answersBeginUs);
-        long horizonUs = channel.knobs().us(Knob.CALL_HORIZON_MS);
         boolean hurried = false;
         for (Contact contact : asked) {
             Asking asking = contact.asking;
+            long horizonUs = contact.knobs().us(Knob.CALL_HORIZON_MS);
             boolean spare = asking.rank() == Rank.SPARE;
             if (aheadUs > (spare ? horizonUs / 4.0 : (double) horizonUs) || (spare && hurried && wanted.size() > 1)) {
                 return true;

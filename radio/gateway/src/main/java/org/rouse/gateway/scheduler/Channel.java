@@ -18,7 +18,8 @@ final class Channel {
     final Bursts bursts = new Bursts();
     private final Air air;
     private final Tuning tuning;
-    private Tuning.Values knobs;
+    private double reviewedLoad;
+    private boolean inBursts;
     private boolean backlogged;
     private int devicesAsked;
     private long clearUs;
@@ -28,17 +29,17 @@ final class Channel {
     Channel(Air air, Tuning tuning) {
         this.air = air;
         this.tuning = tuning;
-        knobs = tuning.at(0, false);
     }
 
     /** At the start of each plan. */
     void review(int devicesWaiting) {
         backlogged = devicesWaiting > 2 * Contact.WIDE;
-        knobs = tuning.at(air.use(), bursts.areLikely());
+        reviewedLoad = air.use();
+        inBursts = bursts.areLikely();
     }
 
-    Tuning.Values knobs() {
-        return knobs;
+    Tuning.Values knobs(int hops) {
+        return tuning.at(reviewedLoad, inBursts, hops);
     }
 
     RadioTiming timing() {

@@ -51,6 +51,10 @@ final class Contact {
         return peer.path().hops();
     }
 
+    Tuning.Values knobs() {
+        return channel.knobs(hops());
+    }
+
     double delivery() {
         return peer.path().delivery();
     }

@@ -74,13 +74,13 @@ final class FrameDraft {
 
     /** Packs all that the device is asked, after what it has to be told. False if its answer has no room. */
     boolean ask(Contact contact) {
-        if (answersUs > channel.knobs().us(Knob.ANSWERS_MS) || frame.isNearlyFull() || !packed.add(contact)) {
+        if (answersUs > contact.knobs().us(Knob.ANSWERS_MS) || frame.isNearlyFull() || !packed.add(contact)) {
             return false;
         }
         Peer peer = contact.peer;
         int steps = (int) Math.round(answersUs
                 * channel.timing().contention()
-                * channel.knobs().of(Knob.TURN_PATHS)
+                * contact.knobs().of(Knob.TURN_PATHS)
                 / Downlink.Turn.STEP_US);
         Downlink.Turn turn = new Downlink.Turn(peer.address(), steps);
         if (steps > 0) {

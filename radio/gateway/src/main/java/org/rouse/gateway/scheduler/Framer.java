@@ -133,6 +133,6 @@ final class Framer {
                 ? 0
                 : Math.max(
                         rank == Rank.SAFETY ? SAFETY_HORIZON_US : 0,
-                        channel.knobs().us(Knob.ASK_HORIZON_MS));
+                        contact.knobs().us(Knob.ASK_HORIZON_MS));
     }
 }

@@ -10,10 +10,8 @@ public enum Knob {
     ASK_MISS,
     /** Between a device's copies, for each hop after the first. */
     COPY_GAP_MS,
-    /** How long a reporter one hop out waits for a call before it reports again. */
-    RECEIPT_NEAR_MS,
-    /** The same at three hops. */
-    RECEIPT_FAR_MS,
+    /** How long a reporter waits for a call before it reports again. */
+    RECEIPT_MS,
     /** How long after its sample a reporter begins to listen for its outcome. */
     MEET_MS,
     /** How long a locked device listens before it asks for its outcome. */
@@ -47,10 +45,8 @@ public enum Knob {
     /** Copies of an outcome go first while it is this likely to have been missed. */
     URGENT_MISS,
     URGENT_GAP_MS,
-    /** Further copies of a commit stop at this chance of a miss, one hop out. */
-    SPARE_MISS_NEAR,
-    /** The same on longer paths. */
-    SPARE_MISS_FAR,
+    /** Further copies of a commit stop at this chance of a miss. */
+    SPARE_MISS,
     SPARE_GAP_MS,
     /** Those copies are this much further apart while a far room's votes are being gathered. */
     SPARE_YIELD_MS,

@@ -194,7 +194,7 @@ final class Telling {
         if (peer.hearsCalls() && sleeps > (mustCallFirst() ? callsUntil() : 0.4)) {
             return callableUs(nowUs) > nowUs ? callableUs(nowUs) : NEVER;
         }
-        Tuning.Values knobs = contact.channel.knobs();
+        Tuning.Values knobs = contact.knobs();
         long reachableUs = contact.listensFromUs() - contact.leadUs();
         if (missed <= enough() / 2) {
             return NEVER;
@@ -418,8 +418,7 @@ final class Telling {
         if (ofCrowd) {
             return CROWD_MISS;
         }
-        Knob spare = contact.hops() == 1 ? Knob.SPARE_MISS_NEAR : Knob.SPARE_MISS_FAR;
-        return knob(moves || unwanted ? spare : hasOutcome ? Knob.READER_MISS : Knob.LOGGED_MISS);
+        return knob(moves || unwanted ? Knob.SPARE_MISS : hasOutcome ? Knob.READER_MISS : Knob.LOGGED_MISS);
     }
 
     private double callsUntil() {
@@ -432,7 +431,7 @@ final class Telling {
     }
 
     private double knob(Knob knob) {
-        return contact.channel.knobs().of(knob);
+        return contact.knobs().of(knob);
     }
 
     private static boolean isAwaited(Part part) {

@@ -15,26 +15,30 @@ import java.util.stream.Collectors;
 
 /**
  * The value of each {@link Knob} in a calm cell, in a crowded one, and where losses come in bursts. Between calm and
- * crowded, values are blended geometrically by the channel's load. The table is {@code tuning.csv}, which {@code
- * benchmarks/tune} writes.
+ * crowded, values are blended geometrically by the channel's load. They are for a device one hop out. The column {@code
+ * far} multiplies them for three hops or more, and its root for two, so near rooms can save the airtime that far ones
+ * need. The table is {@code tuning.csv}, which {@code benchmarks/tune} writes.
  */
 public final class Tuning {
     /** The table's columns. */
     public enum Column {
         CALM,
         CROWDED,
-        BURSTY
+        BURSTY,
+        FAR
     }
 
     private static final double CALM_LOAD = 0.15;
     private static final double CROWDED_LOAD = 0.8;
     private static final int STEPS = 8;
+    private static final int FAR_HOPS = 3;
 
     public static final Tuning DEFAULT = parse(shipped());
 
     private final Map<Column, Map<Knob, Double>> table;
-    private final Values[] byLoad = new Values[STEPS + 1];
-    private final Values bursty;
+
+    /** By hops, and then by load, with the values for bursts last. */
+    private final Values[][] blends = new Values[FAR_HOPS][STEPS + 2];
 
     /** Every knob's value under some conditions. */
     static final class Values {
@@ -56,15 +60,23 @@ public final class Tuning {
 
     private Tuning(Map<Column, Map<Knob, Double>> table) {
         this.table = table;
-        for (int step = 0; step <= STEPS; step++) {
-            Map<Knob, Double> blend = new EnumMap<>(Knob.class);
-            for (Knob knob : Knob.values()) {
-                double calm = value(knob, Column.CALM);
-                blend.put(knob, calm * StrictMath.pow(value(knob, Column.CROWDED) / calm, (double) step / STEPS));
+        for (int hops = 1; hops <= FAR_HOPS; hops++) {
+            for (int step = 0; step <= STEPS + 1; step++) {
+                blends[hops - 1][step] = blend(step, (hops - 1.0) / (FAR_HOPS - 1));
             }
-            byLoad[step] = new Values(blend);
         }
-        bursty = new Values(requireNonNull(table.get(Column.BURSTY)));
+    }
+
+    private Values blend(int step, double farness) {
+        Map<Knob, Double> blend = new EnumMap<>(Knob.class);
+        for (Knob knob : Knob.values()) {
+            double calm = value(knob, Column.CALM);
+            double near = step > STEPS
+                    ? value(knob, Column.BURSTY)
+                    : calm * StrictMath.pow(value(knob, Column.CROWDED) / calm, (double) step / STEPS);
+            blend.put(knob, near * StrictMath.pow(value(knob, Column.FAR), farness));
+        }
+        return new Values(blend);
     }
 
     /** Reads what {@link #toString} writes. */
@@ -92,9 +104,9 @@ public final class Tuning {
         return new Tuning(changed);
     }
 
-    Values at(double load, boolean inBursts) {
+    Values at(double load, boolean inBursts, int hops) {
         double crowding = Math.max(0, Math.min(1, (load - CALM_LOAD) / (CROWDED_LOAD - CALM_LOAD)));
-        return inBursts ? bursty : byLoad[(int) Math.round(crowding * STEPS)];
+        return blends[Math.max(1, Math.min(hops, FAR_HOPS)) - 1][inBursts ? STEPS + 1 : (int) Math.round(crowding * STEPS)];
     }
 
     @Override
@@ -105,7 +117,7 @@ public final class Tuning {
                                 .stripTrailingZeros()
                                 .toPlainString())
                         .collect(Collectors.joining(",", knob + ",", "\n")))
-                .collect(Collectors.joining("", "knob,calm,crowded,bursty\n", ""));
+                .collect(Collectors.joining("", "knob,calm,crowded,bursty,far\n", ""));
     }
 
     private static String shipped() {

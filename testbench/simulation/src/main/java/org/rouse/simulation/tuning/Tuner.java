@@ -59,7 +59,7 @@ public final class Tuner {
             throws IOException {
         List<Constant> constants = new ArrayList<>();
         for (Column column :
-                courses.contains(Course.BURSTS) ? List.of(Column.BURSTY) : List.of(Column.CALM, Column.CROWDED)) {
+                courses.contains(Course.BURSTS) ? List.of(Column.BURSTY) : List.of(Column.CALM, Column.CROWDED, Column.FAR)) {
             Arrays.stream(Knob.values()).forEach(knob -> constants.add(new Constant(knob, column)));
         }
         Tuning tuning = start;
