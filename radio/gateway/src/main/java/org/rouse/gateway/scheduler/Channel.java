@@ -22,6 +22,7 @@ final class Channel {
     private boolean inBursts;
     private boolean backlogged;
     private int devicesAsked;
+    private long queueUs;
     private long clearUs;
     private long ownClearUs;
     private long congestedUntilUs;
@@ -55,6 +56,11 @@ final class Channel {
         return clearUs;
     }
 
+    /** How long the gateway's last frames waited for each hop. */
+    long queueUs() {
+        return queueUs;
+    }
+
     /** Where frames collide, the next one waits until the relays are done with the last. */
     long nextFrameUs() {
         return ownClearUs;
@@ -83,6 +89,7 @@ final class Channel {
         long noWaitUs = NO_WAIT_US + timing().jitterUs();
         clearUs = nowUs + (waitedUs < noWaitUs ? Math.min(othersUs, NO_WAIT_US) : othersUs) + otherHopsUs;
         ownClearUs = nowUs + (long) (otherHopsUs * timing().contention());
+        queueUs = Math.max(waitedUs, (queueUs + waitedUs) / 2);
         if (waitedUs > CONGESTED_US) {
             congestedUntilUs = nowUs + 4 * waitedUs;
         }
