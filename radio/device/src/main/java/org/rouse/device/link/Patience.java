@@ -184,6 +184,7 @@ final class Patience {
         }
         if (brief().repeatsAtCalls()
                 && !memory.hasOffer()
+                && restsAfterUs == 0
                 && nowUs - spokeUs > brief().guardMs() * MS + queuesUs() / 2) {
             enter(State.WAITING);
             outbox.waitForTurn(brief().turnMs() * MS);

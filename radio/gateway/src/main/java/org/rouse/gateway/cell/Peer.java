@@ -59,6 +59,7 @@ public final class Peer {
 
     long offerClockAheadUs;
     boolean owesGroups;
+    boolean knowsGroups;
     boolean loggedNews;
     boolean onAir;
 
@@ -190,6 +191,11 @@ public final class Peer {
     /** The highest sample number that is logged or has been heard. */
     public long newestSample() {
         return samples.newest();
+    }
+
+    /** A gateway that died may have owed it its groups, so it is told them again, once. */
+    public void doubtGroups() {
+        owesGroups |= !knowsGroups && spec.getGroupsCount() > 0;
     }
 
     public boolean hasErrand(long nowUs) {

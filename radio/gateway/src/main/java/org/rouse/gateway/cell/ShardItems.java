@@ -172,6 +172,7 @@ final class ShardItems {
     private static void welcome(Peer peer, Welcome welcome) {
         if (welcome.getIncarnation() != peer.incarnation) {
             reincarnate(peer, welcome.getIncarnation());
+            peer.knowsGroups = true;
         }
         try {
             peer.joining.welcome(peer, Translation.welcome(peer, welcome, peer.floor));

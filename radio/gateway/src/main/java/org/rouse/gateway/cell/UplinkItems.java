@@ -33,6 +33,7 @@ final class UplinkItems {
                 pong(peer, pong, nowUs);
             } else if (item instanceof Uplink.Grouped) {
                 peer.owesGroups = false;
+                peer.knowsGroups = true;
             } else if (item instanceof Uplink.Spending spending) {
                 peer.tell(peer.item().setSpending(Translation.spending(spending)));
             }

@@ -69,6 +69,7 @@ final class Asking {
     private long promptedUs = LONG_AGO;
     private long windowTryUs;
     private Hints hints = Hints.PLAIN;
+    private boolean toldToRest;
 
     Asking(Contact contact) {
         this.contact = contact;
@@ -170,6 +171,11 @@ final class Asking {
                 && !(thrifty && chase.awaitsAnswer());
     }
 
+    /** Whether a call alone draws the answer that is wanted. Otherwise a frame must follow while the device listens. */
+    boolean answersAtCall() {
+        return callServes && contact.brief().answersCalls();
+    }
+
     /** The airtime that a call now would lead to. */
     double airtimeOfCallUs() {
         return chase.asleep() * contact.delivery() * contact.answerUs();
@@ -198,7 +204,7 @@ final class Asking {
         }
         long awakeUs = endUs + RadioTiming.WAKING_US;
         double woken = chase.reachSleeper(contact.delivery());
-        if (callServes && contact.brief().answersCalls()) {
+        if (answersAtCall()) {
             double again = repeats(endUs) ? chase.reachListener(contact.delivery(), awakeUs) : 0;
             long spokeUs = awakeUs + contact.brief().turnMs() * 1_000L;
             prompted(woken + again, contact.brief().voteCopies(), spokeUs, contact.afterVoteUs(), true);
@@ -215,6 +221,7 @@ final class Asking {
         boolean hot = heat.isHot(nowUs);
         int restsAfterMs = !peer.hearsCalls() && !inCrowd ? 0 : inCrowd ? 64 : hot || part.isKept() ? 24 : 0;
         hints = new Hints(part.isSafety(), isOneOfMany() ? 1 : contact.briefer.copies(Knob.ASK_MISS), restsAfterMs);
+        toldToRest = restsAfterMs > 0;
         return hints;
     }
 
@@ -287,6 +294,8 @@ final class Asking {
     private boolean repeats(long nowUs) {
         return contact.brief().repeatsAtCalls()
                 && callServes
+                && wantsVote()
+                && !toldToRest
                 && nowUs + contact.channel.timing().callUs() - promptedUs
                         > contact.brief().guardMs() * 1_000L;
     }
@@ -326,6 +335,7 @@ final class Asking {
         }
         if (partsAsked == 0) {
             setOffUs = NEVER;
+            toldToRest = false;
         }
         boolean polls = partsAsked == 0 && contact.telling.pollsUs() <= nowUs;
         if (polls) {

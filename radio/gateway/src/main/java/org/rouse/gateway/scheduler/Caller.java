@@ -9,6 +9,7 @@ import org.rouse.gateway.cell.Air;
 import org.rouse.gateway.cell.RadioTiming;
 import org.rouse.gateway.scheduler.Asking.Rank;
 import org.rouse.platform.Loop;
+import org.rouse.wire.Brief;
 import org.rouse.wire.WakeAddress;
 
 /**
@@ -23,6 +24,9 @@ final class Caller {
 
     /** A device may have missed the news of its groups, so one that does not answer is called by name. */
     private static final int TRIES_BY_GROUP = 8;
+
+    /** One of a crowd that is called to be asked listens briefly, and that must do for several tries. */
+    private static final long ASKED_WITHIN_US = Brief.AFTER_CALL_MS * 1_000L / 4;
 
     private final Loop loop;
     private final Air air;
@@ -71,7 +75,7 @@ final class Caller {
         boolean hurried = false;
         for (Contact contact : asked) {
             Asking asking = contact.asking;
-            long horizonUs = contact.knobs().us(Knob.CALL_HORIZON_MS);
+            long horizonUs = asking.isOfCrowd() && !asking.answersAtCall() ? ASKED_WITHIN_US : contact.knobs().us(Knob.CALL_HORIZON_MS);
             boolean spare = asking.rank() == Rank.SPARE;
             if (aheadUs > (spare ? horizonUs / 4.0 : (double) horizonUs) || (spare && hurried && wanted.size() > 1)) {
                 return true;
@@ -81,7 +85,7 @@ final class Caller {
                 aheadUs += asking.airtimeOfCallUs();
                 hurried |= !spare;
             }
-            if (!contact.brief().answersCalls()) {
+            if (!asking.answersAtCall()) {
                 // Those that are awake already have yet to be asked.
                 aheadUs += asking.chase().listensAt(answersBeginUs) * contact.delivery() * contact.answerUs();
             }
@@ -146,6 +150,12 @@ final class Caller {
             return member.brief().repeatsAtCalls() && nowUs >= member.listensFromUs() ? -LISTENER_COST : 0;
         }
         return member.brief().answersCalls() || member.awaitsOutcome() ? -VOTER_COST : -LISTENER_COST;
+    }
+
+    /** Whether a device that is heard now answered to its name as soon as its groups had failed. */
+    static boolean answeredOnlyToItsName(Contact contact) {
+        int tries = contact.peer.silence().tries();
+        return contact.peer.hearsCalls() && tries >= TRIES_BY_GROUP && tries < TRIES_BY_GROUP * 3 / 2;
     }
 
     private static boolean trustsGroups(Contact contact) {

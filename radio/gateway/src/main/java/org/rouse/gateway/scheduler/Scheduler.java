@@ -82,6 +82,9 @@ public final class Scheduler implements RadioPolicy {
             reportedUs = nowUs;
         }
         channel.bursts.lost(peer.path().lostBeforeNewest(), contact.delivery());
+        if (Caller.answeredOnlyToItsName(contact) && !channel.isCongested(nowUs)) {
+            peer.doubtGroups();
+        }
         boolean awaited = contact.asking.awaitsAnswer();
         contact.heard(items, nowUs);
         if (awaited && active.stream().noneMatch(other -> other.asking.awaitsAnswer())) {
