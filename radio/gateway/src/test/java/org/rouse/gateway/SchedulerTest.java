@@ -56,6 +56,24 @@ class SchedulerTest {
     }
 
     @Test
+    void devicesWhoseGroupsChangedWhileTheirGatewayDiedAreSlowOnlyOnce() {
+        TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 3, new Link(1, 0));
+        cell.startGateway("backup");
+        cell.shard.devices.values().forEach(device -> device.spec =
+                device.spec.toBuilder().addGroups(7).build());
+        cell.shard.front.passCellTo("backup");
+        cell.clock.advance(5 * SECOND);
+        List<Long> tookUs = new ArrayList<>();
+        for (int value = 1; value <= 2; value++) {
+            Transaction command = cell.command(0, 3, value);
+            cell.clock.advance(10 * SECOND);
+            tookUs.add(command.decidedUs - command.begunUs);
+        }
+        assertThat(tookUs.get(0)).isGreaterThan(SECOND / 10);
+        assertThat(tookUs.get(1)).isBetween(0L, SECOND / 20);
+    }
+
+    @Test
     void aDeviceThatHasLostItsBriefSaysSoAndOffersAgainOnceItIsTold() {
         Link perfect = new Link(1, 0);
         var sensor =

@@ -40,7 +40,7 @@ final class ToyShard {
     private long transactions;
 
     static final class Device {
-        final DeviceSpec spec;
+        DeviceSpec spec;
         final TreeMap<Long, Piece> pieces = new TreeMap<>();
         final TreeMap<Long, Sample> early = new TreeMap<>();
         final List<Long> silentAtUs = new ArrayList<>();

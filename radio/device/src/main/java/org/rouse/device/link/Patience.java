@@ -48,7 +48,7 @@ final class Patience {
     private static final long CONGESTED_US = 30 * MS;
 
     private static final long LONGEST_QUEUES_US = 250 * MS;
-    private static final int QUIET_QUEUES = 16;
+    private static final int QUIET_QUEUES = 8;
     private static final long QUIET_LOCKED_US = 1_500 * MS;
     private static final long QUIET_REPORTING_US = 3 * SECOND;
     private static final long HURRIES_EVERY_US = 20 * SECOND;
@@ -57,7 +57,7 @@ final class Patience {
     private static final long RESTING_US = 8 * SECOND;
 
     /** A quiet device sends only its oldest samples. */
-    private static final int QUIET_SAMPLES = 4;
+    private static final int QUIET_SAMPLES = 8;
 
     private final Board board;
     private final Memory memory;
@@ -280,6 +280,11 @@ final class Patience {
     private void spoke(boolean asleep, long queued) {
         long nowUs = board.uptimeUs();
         spokeUs = nowUs;
+        if (state == State.QUIET && queuedUs > CONGESTED_US && queued < CONGESTED_US / 3 && hasSamples()) {
+            // The rush is over, so an answer that does not come soon was lost.
+            hurriedUs = nowUs;
+            queuedUs = queued;
+        }
         // One long wait may be bad luck, so only a very long one counts in full.
         queuedUs = queued > 4 * CONGESTED_US ? queued : (queued + (tries == 0 ? queued / 2 : queuedUs)) / 2;
         firstSpokeUs = Math.min(firstSpokeUs, nowUs);
