@@ -213,6 +213,9 @@ final class ShardItems {
         }
         if (effort.getUrgency() == Effort.Lane.SAFETY) {
             peer.urgentUntilUs = peer.probedUntilUs;
+            if (peer.hearsCalls()) {
+                peer.silence().hurry();
+            }
         }
     }
 }

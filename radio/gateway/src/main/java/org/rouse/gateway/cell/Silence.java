@@ -15,6 +15,7 @@ public final class Silence {
     private double chanceOfLoss = 1;
     private boolean paced = true;
     private int tries;
+    private int hurriedUntilTry;
     private long firstUs;
     private long lastUs;
 
@@ -29,7 +30,7 @@ public final class Silence {
 
     /** The earliest time for the next try. */
     public long nextTryUs() {
-        if (!paced) {
+        if (!paced || isHurried()) {
             return Long.MIN_VALUE;
         }
         if (!isSilent() || tries % TRIES_TOGETHER != 0) {
@@ -46,6 +47,16 @@ public final class Silence {
         chanceOfLoss *= 1 - chanceOfAnswer;
     }
 
+    /** Whether a {@code safety} transaction has just begun to wait for it. */
+    public boolean isHurried() {
+        return tries < hurriedUntilTry;
+    }
+
+    /** It may be back, so the next few tries go at once. */
+    void hurry() {
+        hurriedUntilTry = tries + 2 * TRIES_TOGETHER;
+    }
+
     void unpace() {
         paced = false;
     }
@@ -54,5 +65,6 @@ public final class Silence {
         paced = true;
         chanceOfLoss = 1;
         tries = 0;
+        hurriedUntilTry = 0;
     }
 }

@@ -60,6 +60,7 @@ final class Asking {
     private boolean callServes;
     private boolean ofWide;
     private boolean ofCrowd;
+    private boolean refreshes;
     private long transaction;
 
     private Effort expected = Effort.getDefaultInstance();
@@ -99,6 +100,11 @@ final class Asking {
     /** The oldest transaction that wants its vote. */
     long transaction() {
         return transaction;
+    }
+
+    /** Whether it is locked already, and only its vote has grown stale. */
+    boolean refreshes() {
+        return refreshes;
     }
 
     boolean isOfCrowd() {
@@ -220,7 +226,7 @@ final class Asking {
     Hints hints(Part part, boolean inCrowd, long nowUs) {
         boolean hot = heat.isHot(nowUs);
         int restsAfterMs = !peer.hearsCalls() && !inCrowd ? 0 : inCrowd ? 64 : hot || part.isKept() ? 24 : 0;
-        hints = new Hints(part.isSafety(), isOneOfMany() ? 1 : contact.briefer.copies(Knob.ASK_MISS), restsAfterMs);
+        hints = new Hints(part.isSafety(), isOneOfMany() ? 1 : contact.briefer.copies(contact.knobs(), Knob.ASK_MISS), restsAfterMs);
         toldToRest = restsAfterMs > 0;
         return hints;
     }
@@ -317,12 +323,14 @@ final class Asking {
         callServes = true;
         ofWide = false;
         ofCrowd = false;
+        refreshes = false;
         for (Part part : peer.parts()) {
             if (part.stage() == Part.Stage.ASKING) {
                 expectedUs = part.sinceUs() >= expectedUs ? LONG_AGO : expectedUs;
                 callServes &= partsAsked > 0 || part.mayBeCovered();
                 hasItems |= !part.isTentative();
                 ofCrowd |= part.isOfCrowd();
+                refreshes |= part.isRefresh();
                 want(part.effort(), part.isRefresh() ? LONG_AGO : Math.min(part.sinceUs(), setOffUs), nowUs);
             } else if (part.stage() == Part.Stage.VOTED) {
                 // Its ready may have come before the prepare, or be for another part.
@@ -351,7 +359,9 @@ final class Asking {
             callServes &= partsAsked > 0 || peer.isOnlyProbed(nowUs);
         }
         hasItems |= polls || peer.hasErrand(nowUs);
-        if (rank != Rank.NONE && peer.silence().tries() >= DOUBTFUL_TRIES) {
+        if (rank != Rank.NONE && peer.silence().isHurried()) {
+            rank = Rank.SAFETY;
+        } else if (rank != Rank.NONE && peer.silence().tries() >= DOUBTFUL_TRIES) {
             rank = Rank.SPARE;
         }
     }

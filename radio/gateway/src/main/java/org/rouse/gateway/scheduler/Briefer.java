@@ -128,17 +128,17 @@ final class Briefer {
     }
 
     /** The fewest copies that are all lost with at most the knob's chance. */
-    int copies(Knob miss) {
+    int copies(Tuning.Values knobs, Knob miss) {
         double loss = 1 - peer.path().delivery();
         int copies = 1;
-        for (double lost = loss; lost > channel.knobs(peer.path().hops()).of(miss) && copies < Brief.MOST_COPIES; lost *= loss) {
+        for (double lost = loss; lost > knobs.of(miss) && copies < Brief.MOST_COPIES; lost *= loss) {
             copies++;
         }
         return copies;
     }
 
     private Brief wanted() {
-        Tuning.Values knobs = channel.knobs(peer.path().hops());
+        Tuning.Values knobs = channel.usualKnobs(peer.path().hops());
         RadioTiming timing = channel.timing();
         int hops = peer.path().hops();
         boolean called = peer.hearsCalls();
@@ -158,8 +158,8 @@ final class Briefer {
                 offers && !inCrowd && !(chatty && !has(PointSpec.Role.EVENT)),
                 offers && called && !isUnheard(),
                 !inCrowd && !wide && knobs.of(Knob.REPEATS_AT_CALLS) > 0.5,
-                offers && !chatty ? copies(Knob.REPORT_MISS) : 1,
-                inCrowd ? 1 : copies(Knob.VOTE_MISS),
+                offers && !chatty ? copies(knobs, Knob.REPORT_MISS) : 1,
+                inCrowd ? 1 : copies(knobs, Knob.VOTE_MISS),
                 wide || inCrowd ? 0 : ASKS,
                 ms(turnUs * groups.placeOf(peer)),
                 ms((knobs.us(Knob.COPY_GAP_MS) + timing.contention() * timing.hopUs(0)) * (hops - 1)),

@@ -75,7 +75,7 @@ final class Caller {
         boolean hurried = false;
         for (Contact contact : asked) {
             Asking asking = contact.asking;
-            long horizonUs = asking.isOfCrowd() && !asking.answersAtCall() ? ASKED_WITHIN_US : contact.knobs().us(Knob.CALL_HORIZON_MS);
+            long horizonUs = asking.isOfCrowd() && !asking.answersAtCall() && !asking.refreshes() ? ASKED_WITHIN_US : contact.knobs().us(Knob.CALL_HORIZON_MS);
             boolean spare = asking.rank() == Rank.SPARE;
             if (aheadUs > (spare ? horizonUs / 4.0 : (double) horizonUs) || (spare && hurried && wanted.size() > 1)) {
                 return true;
@@ -155,7 +155,7 @@ final class Caller {
     /** Whether a device that is heard now answered to its name as soon as its groups had failed. */
     static boolean answeredOnlyToItsName(Contact contact) {
         int tries = contact.peer.silence().tries();
-        return contact.peer.hearsCalls() && tries >= TRIES_BY_GROUP && tries < TRIES_BY_GROUP * 3 / 2;
+        return contact.peer.hearsCalls() && tries >= TRIES_BY_GROUP && tries < 2 * TRIES_BY_GROUP;
     }
 
     private static boolean trustsGroups(Contact contact) {

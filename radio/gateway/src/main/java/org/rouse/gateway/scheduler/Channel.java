@@ -40,6 +40,11 @@ final class Channel {
     }
 
     Tuning.Values knobs(int hops) {
+        return backlogged || devicesAsked >= Contact.WIDE ? tuning.swamped() : usualKnobs(hops);
+    }
+
+    /** For what outlasts a rush. */
+    Tuning.Values usualKnobs(int hops) {
         return tuning.at(reviewedLoad, inBursts, hops);
     }
 

@@ -64,7 +64,7 @@ final class FrameDraft {
             return;
         }
         if (contact.peer.hasReplies()) {
-            contact.peer.packReplies(frame, contact.briefer.copies(Knob.REPORT_MISS));
+            contact.peer.packReplies(frame, contact.briefer.copies(contact.knobs(), Knob.REPORT_MISS));
         } else if (contact.telling.pack(frame, false, false, handedUs)) {
             brief(contact, contact.delivery());
             contact.telling.sent(handedUs, own);

@@ -17,7 +17,8 @@ import java.util.stream.Collectors;
  * The value of each {@link Knob} in a calm cell, in a crowded one, and where losses come in bursts. Between calm and
  * crowded, values are blended geometrically by the channel's load. They are for a device one hop out. The column {@code
  * far} multiplies them for three hops or more, and its root for two, so near rooms can save the airtime that far ones
- * need. The table is {@code tuning.csv}, which {@code benchmarks/tune} writes.
+ * need. A cell is swamped while a crowd of devices has work: what counts then is how much gets done, and not how soon.
+ * The table is {@code tuning.csv}, which {@code benchmarks/tune} writes.
  */
 public final class Tuning {
     /** The table's columns. */
@@ -25,6 +26,7 @@ public final class Tuning {
         CALM,
         CROWDED,
         BURSTY,
+        SWAMPED,
         FAR
     }
 
@@ -39,6 +41,8 @@ public final class Tuning {
 
     /** By hops, and then by load, with the values for bursts last. */
     private final Values[][] blends = new Values[FAR_HOPS][STEPS + 2];
+
+    private final Values swamped;
 
     /** Every knob's value under some conditions. */
     static final class Values {
@@ -60,6 +64,7 @@ public final class Tuning {
 
     private Tuning(Map<Column, Map<Knob, Double>> table) {
         this.table = table;
+        swamped = new Values(requireNonNull(table.get(Column.SWAMPED)));
         for (int hops = 1; hops <= FAR_HOPS; hops++) {
             for (int step = 0; step <= STEPS + 1; step++) {
                 blends[hops - 1][step] = blend(step, (hops - 1.0) / (FAR_HOPS - 1));
@@ -104,6 +109,10 @@ public final class Tuning {
         return new Tuning(changed);
     }
 
+    Values swamped() {
+        return swamped;
+    }
+
     Values at(double load, boolean inBursts, int hops) {
         double crowding = Math.max(0, Math.min(1, (load - CALM_LOAD) / (CROWDED_LOAD - CALM_LOAD)));
         return blends[Math.max(1, Math.min(hops, FAR_HOPS)) - 1][inBursts ? STEPS + 1 : (int) Math.round(crowding * STEPS)];
@@ -117,7 +126,7 @@ public final class Tuning {
                                 .stripTrailingZeros()
                                 .toPlainString())
                         .collect(Collectors.joining(",", knob + ",", "\n")))
-                .collect(Collectors.joining("", "knob,calm,crowded,bursty,far\n", ""));
+                .collect(Collectors.joining("", "knob,calm,crowded,bursty,swamped,far\n", ""));
     }
 
     private static String shipped() {
