@@ -8,7 +8,7 @@ package org.rouse.wire;
  * @param hops scales the waits that the device adds when its own frames have to queue
  * @param offers lock each new reading, and send that vote with its report
  * @param answersCalls when it holds no lock, take a wake call for a prepare
- * @param repeatsAtCalls when it holds one, vote again at a wake call; if {@code asks} is 0, only soon after its last vote
+ * @param repeatsAtCalls when it holds one, vote again at a wake call
  * @param asks how often to repeat a vote and go on listening, before it sleeps on its lock
  * @param turnMs how long to wait before answering a wake call, so that a room's answers do not collide
  * @param gapMs between the copies of a frame
@@ -46,9 +46,6 @@ public record Brief(
 
     /** How long a device listens after a wake call that draws no vote, unless what it was woken for comes sooner. */
     public static final int AFTER_CALL_MS = 60;
-
-    /** One that never asks for its outcome is of a crowd, whose call for that outcome must not draw votes again. */
-    public static final int CROWD_REPEATS_WITHIN_MS = 600;
 
     /** What a device goes by until it is told otherwise. It says so in each frame. */
     public static final Brief NONE =

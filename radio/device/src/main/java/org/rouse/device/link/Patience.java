@@ -185,14 +185,10 @@ final class Patience {
         if (brief().repeatsAtCalls()
                 && !memory.hasOffer()
                 && restsAfterUs == 0
-                && (brief().asks() > 0 || nowUs - spokeUs < Brief.CROWD_REPEATS_WITHIN_MS * MS)
                 && nowUs - spokeUs > brief().guardMs() * MS + queuesUs() / 2) {
             enter(State.WAITING);
             outbox.waitForTurn(brief().turnMs() * MS);
             sayAll(brief().voteCopies());
-            if (brief().asks() == 0) {
-                return true;
-            }
         }
         listenFromUs = nowUs;
         listenUntilUs = Math.max(listenUntilUs, nowUs + brief().calledMs() * MS);

@@ -32,10 +32,6 @@ final class Asking {
 
     private static final long EXPECT_LASTS_US = 50_000;
     private static final int QUICK_TRIES = 3;
-
-    /** One of a crowd that has missed so many calls may no longer repeat its vote at one. */
-    private static final int CROWD_CALLS = Integer.getInteger("c",6);
-
     private static final int DOUBTFUL_TRIES = 32;
 
     /** A wide transaction ages this many times more slowly, so that small ones pass it. */
@@ -276,7 +272,7 @@ final class Asking {
     private boolean isOneOfMany() {
         return ofCrowd
                 && contact.channel.devicesAsked() >= Contact.WIDE / 2
-                && peer.silence().tries() < (contact.brief().repeatsAtCalls() ? CROWD_CALLS : QUICK_TRIES);
+                && peer.silence().tries() < QUICK_TRIES;
     }
 
     private long listensAfterUs() {
@@ -306,7 +302,6 @@ final class Asking {
                 && callServes
                 && wantsVote()
                 && !toldToRest
-                && (contact.brief().asks() > 0 || peer.silence().tries() < CROWD_CALLS)
                 && nowUs + contact.channel.timing().callUs() - promptedUs
                         > contact.brief().guardMs() * 1_000L;
     }

@@ -157,7 +157,7 @@ final class Briefer {
                 hops,
                 offers && !inCrowd && !(chatty && !has(PointSpec.Role.EVENT)),
                 offers && called && !isUnheard(),
-                inCrowd || (!wide && knobs.of(Knob.REPEATS_AT_CALLS) > 0.5),
+                !inCrowd && !wide && knobs.of(Knob.REPEATS_AT_CALLS) > 0.5,
                 offers && !chatty ? copies(knobs, Knob.REPORT_MISS) : 1,
                 inCrowd ? 1 : copies(knobs, Knob.VOTE_MISS),
                 wide || inCrowd ? 0 : ASKS,
