@@ -59,8 +59,11 @@ class SchedulerTest {
     void devicesWhoseGroupsChangedWhileTheirGatewayDiedAreSlowOnlyOnce() {
         TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 3, new Link(1, 0));
         cell.startGateway("backup");
-        cell.shard.devices.values().forEach(device -> device.spec =
-                device.spec.toBuilder().addGroups(7).build());
+        cell.shard
+                .devices
+                .values()
+                .forEach(device ->
+                        device.spec = device.spec.toBuilder().addGroups(7).build());
         cell.shard.front.passCellTo("backup");
         cell.clock.advance(5 * SECOND);
         List<Long> tookUs = new ArrayList<>();

@@ -32,6 +32,8 @@ final class Asking {
 
     private static final long EXPECT_LASTS_US = 50_000;
     private static final int QUICK_TRIES = 3;
+    private static final int CROWD_TRIES = 12;
+    private static final long CROWD_MARGIN_US_A_HOP = 20_000;
     private static final int DOUBTFUL_TRIES = 32;
 
     /** A wide transaction ages this many times more slowly, so that small ones pass it. */
@@ -146,8 +148,7 @@ final class Asking {
         int lateTries = Math.min(peer.silence().tries() - QUICK_TRIES, 2 * QUICK_TRIES);
         if (lateTries > 0 && peer.hearsCalls()) {
             notBeforeUs = Math.max(
-                    notBeforeUs,
-                    promptedUs + lateTries * contact.knobs().us(Knob.BACKOFF_MS));
+                    notBeforeUs, promptedUs + lateTries * contact.knobs().us(Knob.BACKOFF_MS));
         }
     }
 
@@ -173,8 +174,7 @@ final class Asking {
         double useful = chase.asleep() + (repeats(nowUs) ? chase.listensAt(nowUs + MARGIN_US) : 0);
         // Those of a crowd are many, and those of no haste cost a call to themselves.
         boolean thrifty = rank == Rank.SPARE || isOneOfMany() || heat.isHot(nowUs);
-        return useful > (thrifty ? 0.45 : contact.knobs().of(Knob.CALL_IF))
-                && !(thrifty && chase.awaitsAnswer());
+        return useful > (thrifty ? 0.45 : contact.knobs().of(Knob.CALL_IF)) && !(thrifty && chase.awaitsAnswer());
     }
 
     /** Whether a call alone draws the answer that is wanted. Otherwise a frame must follow while the device listens. */
@@ -226,7 +226,10 @@ final class Asking {
     Hints hints(Part part, boolean inCrowd, long nowUs) {
         boolean hot = heat.isHot(nowUs);
         int restsAfterMs = !peer.hearsCalls() && !inCrowd ? 0 : inCrowd ? 64 : hot || part.isKept() ? 24 : 0;
-        hints = new Hints(part.isSafety(), isOneOfMany() ? 1 : contact.briefer.copies(contact.knobs(), Knob.ASK_MISS), restsAfterMs);
+        hints = new Hints(
+                part.isSafety(),
+                isOneOfMany() ? 1 : contact.briefer.copies(contact.knobs(), Knob.ASK_MISS),
+                restsAfterMs);
         toldToRest = restsAfterMs > 0;
         return hints;
     }
@@ -272,7 +275,14 @@ final class Asking {
     private boolean isOneOfMany() {
         return ofCrowd
                 && contact.channel.devicesAsked() >= Contact.WIDE / 2
-                && peer.silence().tries() < QUICK_TRIES;
+                && peer.silence().tries() < (contact.briefer.isInCrowd() ? CROWD_TRIES : QUICK_TRIES);
+    }
+
+    /** A crowd's answers queue for longer than can be foreseen, and a needless try keeps a device awake. */
+    private long marginUs() {
+        return isOneOfMany() && contact.briefer.isInCrowd()
+                ? CROWD_MARGIN_US_A_HOP * contact.hops()
+                : contact.knobs().us(Knob.MARGIN_MS);
     }
 
     private long listensAfterUs() {
@@ -289,7 +299,7 @@ final class Asking {
             promptedUs = atUs;
         }
         long aloneUs = speaksUs + contact.hops() * channel.timing().hopUs(2);
-        long dueUs = Math.max(channel.clearUs(), aloneUs) + contact.knobs().us(Knob.MARGIN_MS);
+        long dueUs = Math.max(channel.clearUs(), aloneUs) + marginUs();
         double worse = peer.path().worstDelivery() / contact.delivery();
         boolean counts = fair && !channel.isCongested(atUs);
         chase.answers(comes, dueUs, counts ? comes * worse * worse * worse : 0);
@@ -371,8 +381,7 @@ final class Asking {
             transaction = effort.getTransaction();
             ofWide = Contact.isWide(effort);
         }
-        long waitedUs =
-                nowUs - sinceUs + contact.hops() * contact.knobs().us(Knob.HEAD_START_MS);
+        long waitedUs = nowUs - sinceUs + contact.hops() * contact.knobs().us(Knob.HEAD_START_MS);
         orderUs = Math.min(orderUs, nowUs - (Contact.isWide(effort) ? waitedUs / WIDE_AGEING : waitedUs));
         raise(
                 switch (effort.getUrgency()) {

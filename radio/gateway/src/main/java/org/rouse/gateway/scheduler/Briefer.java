@@ -146,9 +146,8 @@ final class Briefer {
         boolean wide = called && peer.spec().getWidestRule() >= Contact.WIDE;
         boolean offers = (hasBeenAsked || peer.spec().getWidestRule() > 0 || groups.isInAny(peer));
         long roundTripUs = 2 * peer.path().leadUs() + DECIDING_US;
-        double callsUs = knobs.us(Knob.RECEIPT_MS)
-                + Math.max(0, hops - 3) * 2.0 * timing.hopUs(0)
-                + timing.slowerCallUs();
+        double callsUs =
+                knobs.us(Knob.RECEIPT_MS) + Math.max(0, hops - 3) * 2.0 * timing.hopUs(0) + timing.slowerCallUs();
         double framesUs = (double) (roundTripUs + LOGGING_US + timing.jitterUs() * hops);
         double turnUs = knobs.of(Knob.TURN_PATHS) * timing.contention() * hops * timing.hopUs(0);
         double listenMs = knobs.of(Knob.LISTEN_A_HOP_MS) * hops + timing.slowerCallUs() * (2.0 + hops) / 1_000;

@@ -57,7 +57,9 @@ final class Caller {
         boolean full = admit(asked, wanted, nowUs);
         boolean goesAnyway = !wanted.isEmpty();
         for (Contact contact : told) {
-            if ((goesAnyway && contact.telling.unreceipted(nowUs) > contact.knobs().of(Knob.RECEIPT_IF))
+            if ((goesAnyway
+                            && contact.telling.unreceipted(nowUs)
+                                    > contact.knobs().of(Knob.RECEIPT_IF))
                     || contact.telling.receiptDueUs(nowUs) <= nowUs
                     || (!full && contact.telling.wantsCall(nowUs))) {
                 wanted.add(contact);
@@ -75,7 +77,9 @@ final class Caller {
         boolean hurried = false;
         for (Contact contact : asked) {
             Asking asking = contact.asking;
-            long horizonUs = asking.isOfCrowd() && !asking.answersAtCall() && !asking.refreshes() ? ASKED_WITHIN_US : contact.knobs().us(Knob.CALL_HORIZON_MS);
+            long horizonUs = asking.isOfCrowd() && !asking.answersAtCall() && !asking.refreshes()
+                    ? ASKED_WITHIN_US
+                    : contact.knobs().us(Knob.CALL_HORIZON_MS);
             boolean spare = asking.rank() == Rank.SPARE;
             if (aheadUs > (spare ? horizonUs / 4.0 : (double) horizonUs) || (spare && hurried && wanted.size() > 1)) {
                 return true;

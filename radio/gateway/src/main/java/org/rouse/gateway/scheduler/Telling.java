@@ -322,7 +322,9 @@ final class Telling {
     /** Whether a frame that shows this part still locked left the device after its outcome should have come. */
     private boolean lacks(@Nullable Part part, long nowUs) {
         Told told = part == null ? null : outcomes.get(part);
-        long crossingUs = 2 * (contact.leadUs() + contact.hops() * contact.channel.queueUs()) + contact.channel.timing().hopUs(0) + MARGIN_US;
+        long crossingUs = 2 * (contact.leadUs() + contact.hops() * contact.channel.queueUs())
+                + contact.channel.timing().hopUs(0)
+                + MARGIN_US;
         if (told == null || (told.blind && (told.firstUs == NEVER || nowUs < told.firstUs + crossingUs))) {
             return false;
         }

@@ -115,7 +115,8 @@ public final class Tuning {
 
     Values at(double load, boolean inBursts, int hops) {
         double crowding = Math.max(0, Math.min(1, (load - CALM_LOAD) / (CROWDED_LOAD - CALM_LOAD)));
-        return blends[Math.max(1, Math.min(hops, FAR_HOPS)) - 1][inBursts ? STEPS + 1 : (int) Math.round(crowding * STEPS)];
+        return blends[Math.max(1, Math.min(hops, FAR_HOPS)) - 1][
+                inBursts ? STEPS + 1 : (int) Math.round(crowding * STEPS)];
     }
 
     @Override

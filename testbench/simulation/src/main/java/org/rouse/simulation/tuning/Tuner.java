@@ -22,7 +22,7 @@ public final class Tuner {
     /** Constants are nudged by this much of their logarithm, and move by this many nudges for each unit of cost. */
     private static final double NUDGE = 0.3;
 
-    private static final double STEP = 1.2;
+    private static final double STEP = 0.7;
 
     /** One odd site must not throw the search off. */
     private static final double MOST_DIFFERENCE = 0.12;
@@ -58,8 +58,9 @@ public final class Tuner {
     private static void search(Tuning start, Path table, List<Course> courses, SplittableRandom random, int rounds)
             throws IOException {
         List<Constant> constants = new ArrayList<>();
-        for (Column column :
-                courses.contains(Course.BURSTS) ? List.of(Column.BURSTY) : List.of(Column.CALM, Column.CROWDED, Column.FAR)) {
+        for (Column column : courses.contains(Course.BURSTS)
+                ? List.of(Column.BURSTY)
+                : List.of(Column.CALM, Column.CROWDED, Column.FAR)) {
             Arrays.stream(Knob.values()).forEach(knob -> constants.add(new Constant(knob, column)));
         }
         Tuning tuning = start;
