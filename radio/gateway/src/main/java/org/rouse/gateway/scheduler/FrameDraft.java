@@ -130,7 +130,7 @@ final class FrameDraft {
     /** The frame's first hop is over, so the time of its answers can be told. */
     void sent(long nowUs, boolean left) {
         long hopUs = channel.timing().hopUs(frame.sizeBytes());
-        channel.sent(nowUs, nowUs - handedUs - hopUs, (frame.hops() - 1) * hopUs);
+        channel.sent(nowUs, nowUs - handedUs - hopUs - channel.timing().lateUs(), (frame.hops() - 1) * hopUs);
         packed.forEach(contact -> contact.idleUntilUs = 0);
         turnsUs.forEach((contact, turnUs) -> {
             contact.idleUntilUs = 0;
