@@ -180,6 +180,7 @@ final class ToyShard {
             case JOIN -> join(device, item.getJoin());
             case REACHABLE_MS -> device.reachableMs.add(item.getReachableMs());
             case SILENT -> device.silentAtUs.add(loop.nowUs());
+            case PATH, RADIO_VERSION, SPENDING -> {}
             case KIND_NOT_SET -> throw new AssertionError("an empty item");
         }
     }
