@@ -49,6 +49,9 @@ final class Caller {
             return;
         }
         Set<Contact> wanted = new LinkedHashSet<>();
+        told.stream()
+                .filter(contact -> contact.telling.isForSafety() && contact.telling.wantsCall(nowUs))
+                .forEach(wanted::add);
         for (Contact contact : told) {
             if (contact.telling.wantsCall(nowUs) && contact.telling.hasOutcome()) {
                 wanted.add(contact);

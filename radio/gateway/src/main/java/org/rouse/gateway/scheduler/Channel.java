@@ -40,7 +40,11 @@ final class Channel {
     }
 
     Tuning.Values knobs(int hops) {
-        return backlogged || devicesAsked >= Contact.WIDE ? tuning.swamped() : usualKnobs(hops);
+        return isSwamped() ? tuning.swamped() : usualKnobs(hops);
+    }
+
+    boolean isSwamped() {
+        return backlogged || devicesAsked >= Contact.WIDE;
     }
 
     /** For what outlasts a rush. */

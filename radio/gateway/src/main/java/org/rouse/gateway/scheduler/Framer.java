@@ -95,6 +95,14 @@ final class Framer {
                 .takeWhile(contact -> many && contact.asking.rank() == Rank.SAFETY)
                 .limit(SHARE_A_FRAME / 4)
                 .forEach(draft::ask);
+        // Or else the outcomes of a busy cell would fill every frame.
+        asked.stream()
+                .takeWhile(contact -> contact.asking.rank() == Rank.SAFETY)
+                .filter(contact -> !contact.asking.isOfCrowd() && contact.asking.wantsFrame(nowUs, false))
+                .forEach(draft::ask);
+        toTell.stream()
+                .filter(contact -> contact.telling.isForSafety() && !contact.asking.wantsFrame(nowUs, true))
+                .forEach(contact -> draft.tell(contact, true));
         int hops = many ? toTell.get(0).hops() : Integer.MAX_VALUE;
         boolean roomToAsk = channel.clearUs() - nowUs <= RIDE_HORIZON_US;
         for (boolean farthest : List.of(true, false)) {

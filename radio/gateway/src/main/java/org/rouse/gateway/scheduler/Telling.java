@@ -59,6 +59,7 @@ final class Telling {
 
     private double sleeps;
     private boolean moves;
+    private boolean forSafety;
     private boolean unwanted;
     private boolean hasOutcome;
     private boolean inCrowd;
@@ -168,6 +169,11 @@ final class Telling {
         return inCrowd;
     }
 
+    /** Whether it has a {@code safety} commit that need not take turns with a crowd's. */
+    boolean isForSafety() {
+        return forSafety;
+    }
+
     boolean hasOutcome() {
         return hasOutcome;
     }
@@ -199,7 +205,9 @@ final class Telling {
         if (missed <= enough() / 2) {
             return NEVER;
         }
-        if (ofCrowd || missed > (moves ? knobs.of(Knob.URGENT_MISS) : 0.6)) {
+        if (ofCrowd
+                || (forSafety && contact.channel.isSwamped())
+                || missed > (moves ? knobs.of(Knob.URGENT_MISS) : 0.6)) {
             return Math.max(reachableUs, toldUs + (ofCrowd ? 0 : knobs.us(Knob.URGENT_GAP_MS)));
         }
         long gapUs = knobs.us(Knob.SPARE_GAP_MS) + (farVotesAwaited ? knobs.us(Knob.SPARE_YIELD_MS) : 0);
@@ -349,6 +357,7 @@ final class Telling {
 
     private void survey() {
         moves = false;
+        forSafety = false;
         unwanted = false;
         hasOutcome = false;
         inCrowd = false;
@@ -359,6 +368,7 @@ final class Telling {
             if (told != null && told.blind) {
                 hasOutcome = true;
                 moves |= part.moves();
+                forSafety |= part.moves() && part.isSafety() && !part.isOfCrowd();
                 unwanted |= part.isUnwantedReady();
                 inCrowd |= part.isOfCrowd();
                 ofCrowd |= part.moves() && part.isOfCrowd() && contact.briefer.isInCrowd();
