@@ -5,10 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,12 +41,17 @@ class WideCommitFailoverTest {
         long killedUs = record.faults().get(0).atUs();
         assertThat(record.faults()).hasSize(2);
         assertThat(lockedAt(record, killedUs)).hasSizeGreaterThanOrEqualTo(300);
-        assertThat(lockedAt(record, killedUs + 30 * SECOND_US)).isEmpty();
 
         List<Attempt> attempts = record.transactions();
         assertThat(attempts.get(0).reason()).isEqualTo(moment.equals("locked") ? "failover" : null);
         List<Attempt> commits = attempts.stream().filter(Attempt::committed).toList();
         assertThat(commits).extracting(Attempt::rule).containsExactly("close", "open");
+        // A heartbeat's call may draw a new "ready", which the second rule then takes as its vote.
+        assertThat(lockedAt(record, killedUs + 30 * SECOND_US).values()).allSatisfy(lock -> {
+            assertThat(lock.atUs()).isGreaterThan(commits.get(0).decidedUs());
+            assertThat(lock.txn()).isEqualTo(commits.get(1).txn());
+        });
+        assertThat(lockedAt(record, Long.MAX_VALUE)).isEmpty();
         Map<String, Long> acts = record.devices().stream()
                 .filter(line -> line.event() == DeviceLine.Event.ACT)
                 .collect(Collectors.groupingBy(line -> String.valueOf(line.txn()), Collectors.counting()));
@@ -56,11 +60,11 @@ class WideCommitFailoverTest {
                         commits.get(0).txn(), (long) DAMPERS, commits.get(1).txn(), (long) DAMPERS));
     }
 
-    private static Set<String> lockedAt(RunRecord record, long atUs) {
-        Set<String> locks = new HashSet<>();
+    private static Map<String, DeviceLine> lockedAt(RunRecord record, long atUs) {
+        Map<String, DeviceLine> locks = new HashMap<>();
         for (DeviceLine line : record.devices()) {
             if (line.atUs() <= atUs && line.event() == DeviceLine.Event.LOCK) {
-                locks.add(line.device() + " " + line.number());
+                locks.put(line.device() + " " + line.number(), line);
             } else if (line.atUs() <= atUs && line.event() == DeviceLine.Event.UNLOCK) {
                 locks.remove(line.device() + " " + line.number());
             }
