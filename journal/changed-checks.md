@@ -192,6 +192,6 @@ planted bugs or the model's script. It also listed the tests and planted bugs wh
 | `BusyDoorTest`'s rule that fills its own queue | Its count was changed with the protocol, and is back as it was. It now also demands a second between firings. |
 | Three witnesses behind one gateway halt their cell | The design changed. The test also demands that the rest of the building commits. |
 | `HoldTest`'s wrong priority, `Plant.always`, and a device that returns to its old address | Each still rejects its fault. `Plant.always` needs no act, but judges the first state, and every expected firing must still be served. |
-| Planted bugs | Two went with the shards' relay, and `replication/no-detour` is caught by the same test. The others were moved with their code. |
+| Planted bugs | Two went with the shards' relay. `PartitionTest` remains, and `replication/no-detour` stands for the new relay. The others were moved with their code. |
 | The soak has more kinds of fault | An old seed now means another run, so a seed that once failed is no longer a test of its fault. Seed 10043824 has `BrokenChainTest`. |
 | Names, paths, formats and counts in the tests of the API, console, site and command line | They follow the features, with the same assertions. |
