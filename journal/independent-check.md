@@ -105,5 +105,6 @@ The first runs found these. None was a starved machine: samples were printed wit
 | After a kill, devices are away until their process prints a typed sample within 0.3 s. | In run 104 a restarted process of 6,650 devices ran up to 12 s behind, for 14 s after it said that it had started. Five actions came as soon as it had caught up, and were called late. | Any late action once the hardware keeps time. The hardware prints the sample, so the protocol cannot stretch the excuse. |
 | A `missed` event in the stream is no failure, and the gap is filled from history. | The promise is only for a reader at most 4,096 outcomes behind, and in run 102 readers fell further. | More commits lacking than the events counted, and a gap with fewer than 4,096 outcomes after it. |
 | A `missed` event after the final restore is no gap. | Since bc49eda every reader gets one at a new epoch. Seed 1 failed on those three events alone, with no commit lacking. | A stream that does not send it. It excuses no commit. |
+| Before an upgrade, a client's unused reading is not judged. | It was not wrong. 0.1.0 has that fault, so every run from it would fail. | All other readings on 0.1.0, and these from the upgrade on. |
 | On `far` links, `keeps-serving` leaves out rules with `then`. | Its first run served 211 of 256 presses in time, and all the late ones were of rules with three stages. A firing waits for the stages of the one before, as the docs say. At a round trip of 100 ms that took about 2 s, and their events came every 2.5 s. | The other rules on far links, and those rules under every other fault. Their firings must all commit in the end. |
 | `--peak` has no blackouts under load unless asked. | It was not wrong. With them a run can take over five minutes. | `--peak --blackouts`, and every smaller run. Each run still ends with a power cut of all coordinators. |

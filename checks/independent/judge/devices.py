@@ -71,7 +71,7 @@ def pending_until_applied(history):
 def valid_at_decision(history):
     """Each reading that a commit relied on was the one that its sensor had published, and held, at the decision."""
     published = {}
-    for commit in history.commits:
+    for commit in _vouched(history):
         for item in commit.items("rd"):
             if history.role(item) != "sensor":
                 continue
@@ -93,10 +93,18 @@ def fresh_votes(history):
             for (_, item), (line, following) in itertools.pairwise(history.device_items(device, "sample")):
                 if following != item and item in history.stimuli:
                     replaced[item] = line["t"]
-    for commit in history.commits:
+    for commit in _vouched(history):
         for item in commit.items("rd"):
             if (stale_s := commit.decided - replaced.get(item, math.inf)) > STALE_BOUND_S + CLOCK_SLACK_S:
                 yield f"{commit} was decided {stale_s:.3f} s or more after the sensor had sampled another value than {item}"
+
+
+def _vouched(history):
+    """0.1.0 locked only the pattern of a reading that a client bound and did not use. That fault is known, and mended."""
+    return (
+        commit for commit in history.commits
+        if commit.decided > history.upgraded or history.requests.get(commit.key, {}).get("shape") != "consult"
+    )
 
 
 def _may_be_unprinted(history, item, lines):

@@ -74,6 +74,15 @@ class Votes(Case):
         self.story.commit("second", 11, 13.1, ("rd", CO2, "ppm", 5))
         self.breaks("fresh-votes")
 
+    def test_a_replaced_reading_is_excused_only_for_the_release_that_was_known_to_give_it(self):
+        self.story.sense(10, CO2, "ppm", 5)
+        self.story.sense(11, CO2, "ppm", 6)
+        self.story.commit("k", 12, 13, ("rd", CO2, "ppm", 5), shape="consult")
+        upgrade = self.story.note("upgrade", 14)
+        self.breaks()
+        upgrade["t"] = 12
+        self.breaks("valid-at-decision")
+
     def test_an_offer_is_a_lock_that_must_end(self):
         self.story.device(10, CO2, "offer")
         self.breaks("locks-end")
