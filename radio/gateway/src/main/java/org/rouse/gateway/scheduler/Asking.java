@@ -266,6 +266,9 @@ final class Asking {
             Part part = item instanceof Uplink.Vote vote ? peer.part(vote.number()) : null;
             if (item instanceof Uplink.Vote vote && part != null && part.stage() == Part.Stage.ASKING) {
                 heat.voted(nowUs);
+                if (callServes) {
+                    contact.briefer.voted(vote.answer().isUnasked());
+                }
                 retryUs = vote.answer() == Uplink.Answer.RETRY ? peer.retryUs(part, nowUs) : retryUs;
             }
         }

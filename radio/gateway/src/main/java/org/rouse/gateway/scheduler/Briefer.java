@@ -24,6 +24,7 @@ final class Briefer {
     private static final double RETIMED_UNTIL_MISS = 0.25;
 
     private static final int ASKS = 3;
+    private static final int ASKED_IN_A_ROW = 3;
 
     /** An acknowledgement waits long for a ride only where airtime is worth saving. */
     private static final double LAZY_ABOVE_LOAD = 0.15;
@@ -57,6 +58,7 @@ final class Briefer {
     private boolean chatty;
     private boolean first = true;
     private boolean hasBeenAsked;
+    private int askedInARow;
     private double missed;
     private double toldLoad;
     private long toldUs = Contact.LONG_AGO;
@@ -76,6 +78,15 @@ final class Briefer {
         unbriefed = saysUnbriefed;
         first |= saysUnbriefed;
         missed = saysUnbriefed ? 1 : missed;
+    }
+
+    /** A wanted vote has come. One that keeps waiting to be asked has most likely missed its invitation. */
+    void voted(boolean unasked) {
+        askedInARow = unasked || !inForce().answersCalls() ? 0 : askedInARow + 1;
+        if (askedInARow == ASKED_IN_A_ROW) {
+            askedInARow = 0;
+            missed = Math.max(missed, TOLD_UNTIL_MISS / RETIMED_UNTIL_MISS);
+        }
     }
 
     /** Whether the device may have had no brief from this gateway before. */
