@@ -52,6 +52,16 @@ class SessionTest {
     }
 
     @Test
+    void everyBatchEchoesTheClockOfItsOwnLeaderALittleBehind() {
+        TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 1, PERFECT);
+        lockAll(cell);
+        cell.shard.front.failOver("coordinator-3");
+        int before = cell.shard.front.echoLagsUs.size();
+        cell.clock.advance(60 * SECOND);
+        assertThat(cell.shard.front.echoLagsUs).hasSizeGreaterThan(before).allMatch(us -> us >= 0 && us < 10_000);
+    }
+
+    @Test
     void aBackupDoesNotReleaseALockThatItKnowsNothingOf() {
         TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 1, PERFECT);
         cell.startGateway("backup");

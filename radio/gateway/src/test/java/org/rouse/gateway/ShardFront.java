@@ -27,6 +27,8 @@ final class ShardFront {
     long term = 1;
     int rosters;
     boolean losesNextBatch;
+    /** For each batch, how far behind the leader's clock its echo was on arrival. */
+    final List<Long> echoLagsUs = new ArrayList<>();
 
     private final Loop loop;
     private final Wires wires;
@@ -82,6 +84,7 @@ final class ShardFront {
             ShardBatch.Builder batch = ShardBatch.newBuilder()
                     .setSession(session)
                     .setBatch(++batches)
+                    .setStampUs(leaderUs())
                     .addAllItems(outgoing);
             if (losesNextBatch && !outgoing.isEmpty()) {
                 losesNextBatch = false;
@@ -104,6 +107,7 @@ final class ShardFront {
         } else if (!from.equals(serving)) {
             reply(member, from, ToGateway.newBuilder().setStandby(true));
         } else if (session != 0 && message.getSession() == session) {
+            echoLagsUs.add(leaderUs() - message.getLeaderUs());
             message.getItemsList().forEach(shard::receive);
             if (message.getItemsCount() == 0 || loop.nowUs() - openedUs > 200_000) {
                 openedUs = loop.nowUs();
@@ -122,11 +126,17 @@ final class ShardFront {
         epochs.putIfAbsent(boot, epochs.size() + 1);
         Roster.Builder roster = Roster.newBuilder()
                 .setSession(session)
+                .setStampUs(leaderUs())
                 .setBoot(boot)
                 .setEpoch(epochs.getOrDefault(boot, 0))
                 .addAllMembers(shard.members());
         reply(leader, serving, ToGateway.newBuilder().setRoster(roster));
         shard.sendAgain();
+    }
+
+    /** Each leader's clock is an hour behind the last one's. */
+    private long leaderUs() {
+        return loop.nowUs() - term * 3_600_000_000L;
     }
 
     private void reply(String member, String gateway, ToGateway.Builder message) {

@@ -56,6 +56,59 @@ class ShardOfferTest {
     }
 
     @Test
+    void anOfferThatWasHeldUpOnItsWayFromTheGatewayIsAskedForAgain() {
+        gateway.mute.add("a/co2");
+        gateway.holdUpFor(3_700);
+        gateway.offer("a/co2", 11, 10);
+        campus.pass(4_200);
+
+        assertThat(campus.outcomes("high")).isEmpty();
+        assertThat(gateway.told).contains("prepare a/co2");
+    }
+
+    @Test
+    void aShorterWayFromTheGatewayCountsTowardTheTwoSeconds() {
+        gateway.mute.addAll(List.of("a/co2", "a/fan"));
+        gateway.holdUpFor(900);
+        gateway.offer("a/co2", 11, 10);
+        campus.pass(2_100);
+        gateway.mute.remove("a/fan");
+        campus.pass(100);
+
+        assertThat(campus.outcomes("high")).isEmpty();
+    }
+
+    @Test
+    void anOfferFromADistantGatewayIsStillTheSensorsVote() {
+        gateway.holdUpFor(200);
+        gateway.offer("a/co2", 11, 100);
+        campus.pass(300);
+
+        assertThat(campus.outcomes("high")).containsExactly(Outcome.COMMITTED);
+        assertThat(gateway.told).doesNotContain("prepare a/co2");
+    }
+
+    @Test
+    void anOfferThatCannotBeDatedIsAskedForAgain() {
+        gateway.echoes = false;
+        gateway.offer("a/co2", 11, 10);
+        campus.pass(200);
+
+        assertThat(campus.outcomes("high")).containsExactly(Outcome.COMMITTED);
+        assertThat(gateway.told).contains("prepare a/co2");
+    }
+
+    @Test
+    void anEventThatExpiredOnItsWayFromTheGatewayFiresNothing() {
+        gateway.holdUpFor(61_000);
+        gateway.sample("a/reader", 7);
+        campus.pass(62_000);
+
+        assertThat(campus.outcomes("look")).doesNotContain(Outcome.COMMITTED);
+        assertThat(campus.tuples("a/reader")).isEmpty();
+    }
+
+    @Test
     void anOffersAgeCountsTowardTheTwoSeconds() {
         gateway.mute.addAll(List.of("a/co2", "a/fan"));
         gateway.offer("a/co2", 11, 900);

@@ -40,6 +40,9 @@ final class TestGateway {
     /** The prepares that must not go on the air yet. They are in neither list above. */
     final List<ShardItem> tentative = new ArrayList<>();
 
+    /** Whether its batches say what the leader's clock showed. */
+    boolean echoes = true;
+
     private final TestCampus campus;
     private final BuildingPlan plan;
     private final Transport transport;
@@ -48,6 +51,9 @@ final class TestGateway {
     private final Map<String, Long> onlyLocks = new HashMap<>();
     private long session;
     private long batch;
+    private long leaderAheadUs;
+    private long heldUntilUs;
+    private final List<byte[]> held = new ArrayList<>();
 
     TestGateway(TestCampus campus, BuildingPlan plan) {
         this.campus = campus;
@@ -91,6 +97,12 @@ final class TestGateway {
                         .setOffer(Offer.newBuilder().setNumber(1).setSample(1).setAgeMs(ageMs)));
     }
 
+    /** What it sends in this time arrives at its end, in order. */
+    void holdUpFor(long ms) {
+        heldUntilUs = campus.clock.nowUs() + ms * 1000;
+        campus.clock.after(ms * 1000, this::sendHeld);
+    }
+
     void vote(String device, Vote.Builder vote) {
         send(device, GatewayItem.newBuilder().setVote(vote));
     }
@@ -117,16 +129,25 @@ final class TestGateway {
                 .setSession(session)
                 .setBatch(++batch)
                 .addAllItems(said);
-        transport.send(
-                plan.getBuilding(),
-                "cells/" + plan.getBuilding(),
-                message.build().toByteArray());
+        if (echoes) {
+            message.setLeaderUs(campus.clock.nowUs() + leaderAheadUs);
+        }
+        held.add(message.build().toByteArray());
+        if (campus.clock.nowUs() >= heldUntilUs) {
+            sendHeld();
+        }
+    }
+
+    private void sendHeld() {
+        held.forEach(bytes -> transport.send(plan.getBuilding(), "cells/" + plan.getBuilding(), bytes));
+        held.clear();
     }
 
     private void receive(ToGateway message) {
         if (message.hasRoster()) {
             session = message.getRoster().getSession();
             batch = 0;
+            leaderAheadUs = message.getRoster().getStampUs() - campus.clock.nowUs();
         }
         for (ShardItem item : message.getBatch().getItemsList()) {
             if (item.getPrepare().getTentative()) {

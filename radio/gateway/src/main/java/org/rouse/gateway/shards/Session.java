@@ -78,7 +78,9 @@ public final class Session {
     private final Transport transport;
     private final List<GatewayItem> outgoing = new ArrayList<>();
     private final Gathering gathering = new Gathering();
+    private LeaderClock leaderClock = new LeaderClock(0, 0);
     private boolean flushing;
+    private long flushingSinceUs;
     private List<String> members = List.of();
     private @Nullable String leader;
     private long term;
@@ -137,9 +139,10 @@ public final class Session {
         outgoing.add(item);
         if (!gathering.canWait(item) && !flushing) {
             flushing = true;
+            flushingSinceUs = loop.nowUs();
             loop.execute(() -> {
-                flushing = false;
                 flush();
+                flushing = false;
             });
         }
         if (outgoing.size() == MAX_ITEMS_A_BATCH) {
@@ -172,6 +175,7 @@ public final class Session {
             return;
         }
         id = roster.getSession();
+        leaderClock = new LeaderClock(roster.getStampUs(), loop.nowUs());
         batchesSent = 0;
         batchesReceived = 0;
         outgoing.clear();
@@ -185,6 +189,7 @@ public final class Session {
             return;
         }
         heard(from);
+        leaderClock.heard(batch.getStampUs(), loop.nowUs());
         if (batch.getBatch() == ++batchesReceived) {
             batch.getItemsList().forEach(gathering::note);
             cell.received(this, batch.getItemsList());
@@ -267,6 +272,7 @@ public final class Session {
         }
         if (id != 0) {
             message.setSession(id).setBatch(++batchesSent).addAllItems(outgoing);
+            message.setLeaderUs(leaderClock.atLeastUs(flushing ? flushingSinceUs : loop.nowUs()));
         }
         outgoing.clear();
         sentUs = loop.nowUs();

@@ -62,6 +62,7 @@ final class CellSession {
         long received;
         long sent;
         long sentUs;
+        long quickestRoundTripUs = Long.MAX_VALUE;
 
         Session(long id, String gateway, long boot, int epoch) {
             this.id = id;
@@ -148,6 +149,7 @@ final class CellSession {
         }
         monitor.heard(gateway, message);
         heardUs = tenure.steadyUs();
+        Transit transit = transit(message);
         Session current = session;
         if (current == null || !continues(current, gateway, message)) {
             ration.spend(ITEMS_FOR_A_ROSTER + devices.size(), tenure.steadyUs());
@@ -163,7 +165,7 @@ final class CellSession {
                         item.getRadioVersion(),
                         tenure.loop().wallUs());
             } else if (device != null) {
-                listener.heard(device, item);
+                listener.heard(device, transit.aged(item));
             }
         }
         if (current == sending && outbox.isEmpty() && heardUs - current.sentUs > HEARTBEAT_US) {
@@ -179,6 +181,17 @@ final class CellSession {
             }
             outbox.add(item);
         }
+    }
+
+    /** A batch of another session may echo another leader's clock. */
+    private Transit transit(FromGateway message) {
+        Session of = sending;
+        if (of == null || message.getSession() != of.id || !message.hasLeaderUs()) {
+            return Transit.UNKNOWN;
+        }
+        long roundTripUs = Math.max(0, tenure.steadyUs() - Math.max(message.getLeaderUs(), of.rosterSentUs));
+        of.quickestRoundTripUs = Math.min(of.quickestRoundTripUs, roundTripUs);
+        return Transit.of(roundTripUs, of.quickestRoundTripUs);
     }
 
     private boolean continues(Session current, String gateway, FromGateway message) {
@@ -205,7 +218,7 @@ final class CellSession {
             }
             sending = opened;
             opened.rosterSentUs = tenure.steadyUs();
-            tell(gateway, ToGateway.newBuilder().setRoster(roster));
+            tell(gateway, ToGateway.newBuilder().setRoster(roster.setStampUs(opened.rosterSentUs)));
         });
         devices.values().forEach(listener::sessionOpened);
         return opened;
@@ -225,6 +238,7 @@ final class CellSession {
                         .setBatch(ShardBatch.newBuilder()
                                 .setSession(to.id)
                                 .setBatch(++to.sent)
+                                .setStampUs(to.sentUs)
                                 .addAllItems(outbox)));
         outbox.clear();
     }

@@ -1,0 +1,48 @@
+package org.rouse.shard.cells;
+
+import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Offer;
+
+/**
+ * How long a gateway's batch was on its way, which the times in its items do not count.
+ *
+ * <p>Votes that answer a prepare, and readies that cover one, need none of this: the leader dates them from its own asking.
+ *
+ * @param atMostMs it includes the way to the gateway of the stamp that the batch echoes
+ * @param likelyMs for samples, whose time should be neither early nor late
+ */
+record Transit(long atMostMs, long likelyMs) {
+    /** Of a batch that echoes no stamp of this leader's. No sensor's offer in it is young enough to count. */
+    static final Transit UNKNOWN = new Transit(2_000, 0);
+
+    static Transit of(long roundTripUs, long quickestRoundTripUs) {
+        return new Transit((roundTripUs + 999) / 1_000, (roundTripUs - quickestRoundTripUs / 2) / 1_000);
+    }
+
+    /** The item as it stands on arrival. */
+    GatewayItem aged(GatewayItem item) {
+        Offer offer = item.getOffer();
+        if (offer.hasAgeMs() && offer.getKind() == Offer.Kind.WITH_REPORT) {
+            return item.toBuilder()
+                    .setOffer(offer.toBuilder().setAgeMs(older(offer.getAgeMs(), atMostMs)))
+                    .build();
+        }
+        if (likelyMs > 0 && item.hasSample() && !item.getSample().hasAfterPreviousMs()) {
+            return item.toBuilder()
+                    .setSample(item.getSample().toBuilder()
+                            .setAgeMs(older(item.getSample().getAgeMs(), likelyMs)))
+                    .build();
+        }
+        if (likelyMs > 0 && item.getReachableMs() > 0) {
+            // Zero would mean until further notice.
+            return item.toBuilder()
+                    .setReachableMs((int) Math.max(1, item.getReachableMs() - likelyMs))
+                    .build();
+        }
+        return item;
+    }
+
+    private static long older(long unsignedMs, long byMs) {
+        return unsignedMs < 0 ? unsignedMs : unsignedMs + byMs;
+    }
+}
