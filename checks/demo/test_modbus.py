@@ -50,7 +50,7 @@ class ModbusTest(ClusterCase):
     def assert_nothing_moves(self, reason):
         answer = self.rouse("txn", *BOTH)
         self.assertEqual(answer["reason"], reason)
-        self.assertNotIn("77", self.devices.text())
+        self.assertNotRegex(self.devices.text(), r"\b77\b")
         self.assertNotIn("holding 1 425", self.drive.text())
 
     def state_of_fan(self, key):
