@@ -77,6 +77,35 @@ class SchedulerTest {
     }
 
     @Test
+    void aCellServesAgainWhenItsRadioAndDevicesReturnAfterAMinute() {
+        TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 20, LINK);
+        List<Transaction> waiting = new ArrayList<>();
+        for (boolean off : List.of(true, false)) {
+            cell.unplugged = off;
+            for (int index = 0; index < 20; index++) {
+                cell.fault("a" + index, Action.KILL, off);
+                waiting.add(cell.command(index, index + 1, off ? 1 : 2));
+            }
+            cell.clock.advance((off ? 75 : 10) * SECOND);
+            assertThat(waiting).allMatch(transaction -> transaction.isApplied() != off);
+        }
+    }
+
+    @Test
+    void aDeviceThatMissedItsInvitationSoonVotesAtCalls() {
+        TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 1, new Link(1, 0));
+        cell.deaf.add(HardwareId.of("a0"));
+        cell.command(0, 1, 0);
+        cell.clock.advance(SECOND / 5);
+        cell.deaf.clear();
+        for (int value = 1; value <= 8; value++) {
+            cell.clock.advance(2 * SECOND);
+            cell.command(0, 1, value);
+        }
+        assertThat(cell.lines(DeviceLine.Event.OFFER)).isNotEmpty();
+    }
+
+    @Test
     void aDeviceThatHasLostItsBriefSaysSoAndOffersAgainOnceItIsTold() {
         Link perfect = new Link(1, 0);
         var sensor =

@@ -63,6 +63,9 @@ final class TestCell {
 
     int framesSent;
 
+    /** The line to the radio is down: nothing is sent, and nothing is reported. */
+    boolean unplugged;
+
     private final List<GatewayRadio.Listener> listeners = new ArrayList<>();
     private final MemoryRecorder recorder = new MemoryRecorder();
     private final SplittableRandom random;
@@ -209,6 +212,9 @@ final class TestCell {
             @Override
             public void send(long ticket, Frame frame, List<Long> hardwareIds) {
                 framesSent++;
+                if (unplugged) {
+                    return;
+                }
                 radio.send(
                         ticket,
                         frame,
@@ -217,7 +223,9 @@ final class TestCell {
 
             @Override
             public void wake(long ticket, List<WakeAddress> addresses) {
-                radio.wake(ticket, addresses);
+                if (!unplugged) {
+                    radio.wake(ticket, addresses);
+                }
             }
         };
     }
