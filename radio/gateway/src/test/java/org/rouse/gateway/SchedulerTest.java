@@ -102,7 +102,7 @@ class SchedulerTest {
             cell.clock.advance(2 * SECOND);
             cell.command(0, 1, value);
         }
-        assertThat(cell.lines(DeviceLine.Event.OFFER)).isNotEmpty();
+        assertThat(cell.shard.covered).isPositive();
     }
 
     @Test
