@@ -190,6 +190,7 @@ planted bugs or the model's script. It also listed the tests and planted bugs wh
 | The device's and gateway's tests of the new radio protocol | The old timers are gone. Each test of locks, order and power cuts keeps its assertion. `SchedulerTest` keeps its limits, and `ThenTest` its 4.05 s. |
 | The device's battery tests | They follow the table, with upper and lower limits as before. |
 | `BusyDoorTest`'s rule that fills its own queue | Its count was changed with the protocol, and is back as it was. It now also demands a second between firings. |
+| `WideCommitFailoverTest` allows a lock 30 s after the kill | The old assertion took a fresh vote for the next transaction for a stranded lock. Such a lock must now be taken after the commit and belong to the next one, and none may stand at the end. Its limits and seed are the same. |
 | Three witnesses behind one gateway halt their cell | The design changed. The test also demands that the rest of the building commits. |
 | `HoldTest`'s wrong priority, `Plant.always`, and a device that returns to its old address | Each still rejects its fault. `Plant.always` needs no act, but judges the first state, and every expected firing must still be served. |
 | Planted bugs | Two went with the shards' relay. `PartitionTest` remains, and `replication/no-detour` stands for the new relay. The others were moved with their code. |
