@@ -5,7 +5,12 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.gateway.TestCell.SECOND;
 
+import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.rouse.gateway.TestCell.Installed;
+import org.rouse.scenario.Settings;
+import org.rouse.site.Point;
 import org.junit.jupiter.api.Test;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordLine;
@@ -25,6 +30,27 @@ class JoiningTest {
                 .allSatisfy((second, joins) -> assertThat(joins).isLessThan(15));
         assertThat(cell.all(RecordLine.ColdStart.class)).singleElement().satisfies(dearest -> assertThat(dearest.days())
                 .isLessThan(0.02));
+    }
+
+    @Test
+    void aWipedDeviceThatIsSoughtForACommitStillGetsItsChallenge() {
+        var contended = new Settings.Radio(Duration.ZERO, Duration.ofMillis(50), 0, 0, Settings.Access.CSMA, 0);
+        for (long seed = 1; seed <= 5; seed++) {
+            Installed far = TestCell.device("a0", Point.Role.ACTUATOR, new Link(3, 0.15), false, Duration.ofSeconds(1));
+            TestCell small = new TestCell(Protocol.WAKE_AWARE, seed, contended, List.of(far));
+            small.startGateway("backup");
+            ToyShard.Transaction command = small.command(0, 1, 5);
+            small.runUntil(() -> command.decidedUs >= 0, 30 * SECOND);
+            small.fault("a0", Action.WIPE, true);
+            // The backup does not know its windows, so it seeks it without a pause.
+            small.wires.cut.add(ShardFront.CELL);
+            small.shard.front.passCellTo("backup");
+            small.clock.advance(SECOND);
+            small.fault("a0", Action.WIPE, false);
+            small.clock.advance(8 * SECOND);
+
+            assertThat(small.lines(DeviceLine.Event.RESTORE)).as("seed %d", seed).hasSize(2);
+        }
     }
 
     @Test

@@ -239,7 +239,9 @@ public final class Part {
     boolean prepare(Prepare asked, List<Op> newOps, long floor) {
         unasked = wasOffered() ? null : unasked;
         prepare = asked;
+        // A number that the log never had may come again for another part.
         ops = newOps;
+        pieces = List.of();
         if (OpCodec.sizeOf(ops) <= SURELY_FITS_BYTES) {
             return true;
         }

@@ -74,6 +74,11 @@ final class FrameDraft {
 
     /** Packs all that the device is asked, after what it has to be told. False if its answer has no room. */
     boolean ask(Contact contact) {
+        if (contact.peer.hasReplies()) {
+            // It is blank or has yet to become so, and can answer nothing else.
+            tell(contact, true);
+            return true;
+        }
         if (answersUs > contact.knobs().us(Knob.ANSWERS_MS) || frame.isNearlyFull() || !packed.add(contact)) {
             return false;
         }
