@@ -1,6 +1,7 @@
 package org.rouse.shard.firing;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -216,7 +217,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         return firings.home.begin(
                 new Work(
                         choice.program(pinned),
-                        pinned,
+                        withoutTaken(pinned),
                         Protos.urgency(rule.priority()),
                         rule.deadline(),
                         sinceWallUs,
@@ -258,6 +259,18 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         return taken.isEmpty()
                 || (tenure.plan().stores().containsAll(taken)
                         && watched.stream().anyMatch(tenure.plan().devices()::containsKey));
+    }
+
+    /** If another transaction takes the match's tuple first, the firing must take the next, and not a later one with equal values. */
+    private Map<String, Value> withoutTaken(Map<String, Value> pinned) {
+        if (taken.isEmpty() || pinned.isEmpty()) {
+            return pinned;
+        }
+        Map<String, Value> kept = new LinkedHashMap<>(pinned);
+        rule.when().stream()
+                .filter(line -> line instanceof Line.Seek seek && seek.verb() == Line.Verb.GET)
+                .forEach(line -> line.variables().forEach(kept::remove));
+        return kept;
     }
 
     private void lapse(String why) {
