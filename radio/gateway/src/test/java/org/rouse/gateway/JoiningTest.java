@@ -8,14 +8,14 @@ import static org.rouse.gateway.TestCell.SECOND;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.rouse.gateway.TestCell.Installed;
-import org.rouse.scenario.Settings;
-import org.rouse.site.Point;
 import org.junit.jupiter.api.Test;
+import org.rouse.gateway.TestCell.Installed;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordLine;
 import org.rouse.scenario.Fault.Action;
 import org.rouse.scenario.Link;
+import org.rouse.scenario.Settings;
+import org.rouse.site.Point;
 
 class JoiningTest {
     private static final int DEVICES = 130;
@@ -49,7 +49,9 @@ class JoiningTest {
             small.fault("a0", Action.WIPE, false);
             small.clock.advance(8 * SECOND);
 
-            assertThat(small.lines(DeviceLine.Event.RESTORE)).as("seed %d", seed).hasSize(2);
+            assertThat(small.lines(DeviceLine.Event.RESTORE))
+                    .as("seed %d", seed)
+                    .hasSize(2);
         }
     }
 

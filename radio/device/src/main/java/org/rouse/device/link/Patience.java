@@ -71,6 +71,10 @@ final class Patience {
     private long retryUs = NEVER;
     private long listenFromUs;
     private long listenUntilUs;
+
+    /** The end of the listening after a quiet device's last repeat, which nobody asked of it. */
+    private long ownListeningUntilUs;
+
     private long restsAfterUs;
     private long queuedUs;
     private long spokeUs = Long.MIN_VALUE / 2;
@@ -233,9 +237,9 @@ final class Patience {
         return listenFromUs <= board.uptimeUs() && board.uptimeUs() < listenUntilUs;
     }
 
-    /** Whether it listens for a transaction, which the battery account pays for. */
+    /** Whether it listens for a transaction, which the battery account pays for. What an outage makes it repeat is none. */
     boolean listensForOutcome() {
-        return listens() && hasLocks();
+        return listens() && hasLocks() && listenUntilUs != ownListeningUntilUs && account.mayListen();
     }
 
     /** Whether it sleeps until it meets its outcome, and has no use for a call. */
@@ -293,7 +297,8 @@ final class Patience {
         naps = false;
         if (state == State.QUIET) {
             long listensUs = asleep || !unprompted ? 0 : Brief.NONE.receiptMs() * MS + queuesUs();
-            listenUntilUs = Math.max(listenUntilUs, nowUs + listensUs);
+            ownListeningUntilUs = nowUs + listensUs;
+            listenUntilUs = Math.max(listenUntilUs, ownListeningUntilUs);
             retryUs = nowUs + Math.max(listensUs, jittered(quietUs()));
         } else if (state == State.REPORTING || memory.locks().stream().anyMatch(Lock::withdrawn)) {
             long waitUs = brief().receiptMs() * MS + Math.max(0L, tries - 1L) * brief().napMs() * MS + queuesUs();

@@ -74,8 +74,8 @@ public final class Rations {
     }
 
     /** A round that reached the device so long ago has let it go. */
-    public void failed(DeviceSpec device, Spender spender, TxnId txn, long tookUs) {
-        open(device).failed(spender, txn, tookUs);
+    public void failed(DeviceSpec device, Spender spender, TxnId txn, long tookUs, boolean pinned) {
+        open(device).failed(spender, txn, tookUs, pinned);
     }
 
     /** {@code paid} is false if it only used a vote that the device had given for another. */

@@ -401,7 +401,7 @@ final class Round {
                 .setStaged(script.staged())
                 .setFollowUp(transaction.work.cause().getDecision().hasFollows())
                 .setToken(share.token())
-                .setCause(transaction.work.causeOn(script.homeBags()))
+                .setCause(transaction.work.causeOn(script.lines()))
                 .setOnReadings(transaction.work.owner().isOnReadings())
                 .setLast(takes != null
                         && nextStep == script.steps().size()

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Urgency;
+import org.rouse.rules.Line;
 import org.rouse.shard.proto.Decided;
 import org.rouse.tuples.Value;
 
@@ -50,8 +51,11 @@ public record Work(
     }
 
     /** Equal for the attempts whose failures count together against a battery. */
-    int causeOn(List<String> bags) {
-        return isRule() ? cause.getDecision().getRule().hashCode() : 31 * bags.hashCode() + urgency.getNumber();
+    int causeOn(List<Line> lines) {
+        if (isRule()) {
+            return cause.getDecision().getRule().hashCode();
+        }
+        return 31 * lines.stream().map(Line::bag).distinct().toList().hashCode() + urgency.getNumber();
     }
 
     /** Whether no client waits for it: it is a firing, or a follow-up. */

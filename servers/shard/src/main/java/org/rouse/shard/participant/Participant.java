@@ -395,7 +395,8 @@ public final class Participant {
         if (commit) {
             tenure.rations().committed(part.device, spender, claim.branch.txn, claim.paid);
         } else if (claim.paid && (part.hasVote() || tenure.steadyUs() - part.firstAskedUs < UNANSWERED_US)) {
-            tenure.rations().failed(part.device, spender, claim.branch.txn, tenure.steadyUs() - part.firstAskedUs);
+            tenure.rations()
+                    .failed(part.device, spender, claim.branch.txn, tenure.steadyUs() - part.firstAskedUs, part.pins);
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,32 @@ class BatteryRationTest {
                 .singleElement()
                 .asString()
                 .contains("a/valve", "times its allowance", "follow", "years");
+    }
+
+    @Test
+    void aRuleWhoseReadingKeepsOutrunningItsActuatorsIsPacedByWhatItsSensorReallySpends() {
+        String[] blinds =
+                IntStream.range(0, 100).mapToObj(index -> "a/blind-" + index).toArray(String[]::new);
+        stage.path(3, 0.2).device("a/temp", "sensor", "0").actuators(blinds).rules(FOLLOW.replace("valve", "blind-*"));
+        LongStream.rangeClosed(1, 60).forEach(step -> stage.sample(step * 1_000, "a/temp", step, ""));
+        Played played = stage.play(61);
+
+        assertThat(played.attempts("follow")).anyMatch(attempt -> "nok".equals(attempt.reason()));
+        assertThat(spentDays(played, "a/temp")).isLessThan(0.18);
+    }
+
+    @Test
+    void askingForAnOutcomeThroughAnOutageUsesUpNothingOfTheRation() {
+        stage.withoutWakeReceiver()
+                .device("a/reader", "event", "")
+                .actuators("a/latch")
+                .rules(DOOR)
+                .sample(1_000, "a/reader", 1, "")
+                .fault("when: locked door, after: 0s, do: kill, target: gateway a/gw, for: 1800s");
+        Played played = stage.play(1_830);
+
+        assertThat(played.totalEnergy("a/latch").days()).isGreaterThan(0.08);
+        assertThat(spentDays(played, "a/latch")).isLessThan(0.04);
     }
 
     @Test
@@ -120,6 +147,23 @@ class BatteryRationTest {
             assertThat(played.commits("door"))
                     .anyMatch(commit -> commit.decidedUs() > fromUs && commit.decidedUs() < fromUs + 10_000_000);
         }
+    }
+
+    @Test
+    void aPowerCutInAnotherBuildingDoesNotCostClientsAHealthySensor() {
+        stage.device("a/heat", "sensor", "1").fault("at: 1s, do: kill, target: device b/vent-*, for: 75s");
+        IntStream.range(0, 20).forEach(vent -> stage.actuators("b/vent-" + vent));
+        for (int request = 0; request < 70; request++) {
+            // Every other one is for the same vent.
+            int vent = request % 2 == 0 ? 0 : request / 2 % 20;
+            String lines = "rd a/heat (\"v\", > 0)\nput b/vent-" + vent + " (\"v\", 1)";
+            stage.request(2_000 + request * 2_000L, "k" + request, Priority.NORMAL, lines);
+        }
+        Played played = stage.play(145);
+
+        assertThat(IntStream.range(50, 70))
+                .allMatch(request -> played.result("k" + request).committed());
+        assertThat(spentDays(played, "a/heat")).isLessThan(0.25);
     }
 
     private static double spentDays(Played played, String device) {
