@@ -43,11 +43,11 @@ final class Briefer {
     private static final int SPACING_MS = 10;
     private static final double CHATTY_SAMPLES = 9;
 
-    /** From a vote's arrival until its outcome can be back, at the least. */
-    private static final long DECIDING_US = 3_000;
+    /** From a vote's arrival until its outcome can be back, at the least. A longer nap misses the first copy. */
+    private static final long DECIDING_US = 500;
 
     /** The same for a sample and its "logged", with time for a queue. */
-    private static final long LOGGING_US = 12_000;
+    private static final long LOGGING_US = 14_500;
 
     private final Peer peer;
     private final Channel channel;
