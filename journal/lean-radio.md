@@ -36,6 +36,7 @@ The scheduler has 28 constants in a table. `benchmarks/tune` nudges all of them 
 | Near rooms thrifty and far ones not, by hand | 64.9 / 230.4 | 51.0 | 900 |
 | The reporter wakes sooner where its outcome comes sooner (e828f103) | 64.5 / 228.3 | 47.0 | 924 |
 | After 55 more rounds (1cfb5c16; 24 sites) | 63.3 / 225.4 | 51.7 | 895 |
+| Voters wake in time for the first copy (5245f251; the same 24) | 61.9 / 223.1 | 50.4 | 904 |
 
 I expected far more from treating near and far rooms apart. It gave 3 ms. The surface is flat: each constant trades airtime against waiting,
 and the channel prices both about the same. A first search with a step of 3 only wandered; 0.7 to 1.2 works.
@@ -73,6 +74,8 @@ Earlier wrong turns, before the first commit:
 
 - **A device that missed its invitation was slow for a minute.** Briefs are never acknowledged, and 3% are missed. The gateway went on expecting
   votes at calls, and the room took about 110 ms in place of 57. Three asked votes in a row now bring the brief again.
+- **The last voter of a room slept through the first copy of its commit.** It napped 3 ms for the decision, and a quick shard takes less. I found
+  this only because a test's brief never arrived. No search could have found it, as the nap was no knob.
 - **In an overloaded cell, outcomes filled every frame,** and a `safety` prepare waited 700 ms for room. It is now packed first.
 - **After a power cut a smoke alarm's reading waited 2.2 s** behind its own four boot samples, as a quiet device sent only four.
 - **Stragglers slept through an empty channel.** One frame that had queued for 250 ms put the next off by 4 s. A quiet device that finds the channel
@@ -81,6 +84,9 @@ Earlier wrong turns, before the first commit:
   198 ms, and costs 20% in time, for 120 actuators without a group.
 
 ## Why it stops short of 215 ms
+
+Real processes with 300 cells are about 7 ms slower at the median than these small simulated sites, and 16 ms at p99. Doors gained nothing: the p99 of
+`admit` went from 242 to 258 ms, and is now the worst of any rule. The likely cause is that a busy door's reader takes the last firing's call for its receipt.
 
 Of about 45 ms of airtime a firing, 18 are blind copies of outcomes, 12 votes, 7 reports and 4 prepares. Whatever adds a frame to hurry one
 room slows the rooms behind it by as much, as every row under "What lost" shows. The remaining waste is copies that nobody needed, and neither end can know which.
