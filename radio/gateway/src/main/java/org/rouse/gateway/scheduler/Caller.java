@@ -60,10 +60,8 @@ final class Caller {
         boolean full = admit(asked, wanted, nowUs);
         boolean goesAnyway = !wanted.isEmpty();
         for (Contact contact : told) {
-            if ((goesAnyway
-                            && contact.telling.unreceipted(nowUs)
-                                    > contact.knobs().of(Knob.RECEIPT_IF))
-                    || contact.telling.receiptDueUs(nowUs) <= nowUs
+            if ((goesAnyway && contact.receipt.lacking(nowUs) > contact.knobs().of(Knob.RECEIPT_IF))
+                    || contact.receipt.dueUs(nowUs) <= nowUs
                     || (!full && contact.telling.wantsCall(nowUs))) {
                 wanted.add(contact);
             }
@@ -146,8 +144,8 @@ final class Caller {
     }
 
     private static double gainOfUnwanted(Contact member, long nowUs) {
-        if (member.telling.unreceipted(nowUs) > 0) {
-            return member.telling.unreceipted(nowUs) / 2;
+        if (member.receipt.lacking(nowUs) > 0) {
+            return member.receipt.lacking(nowUs) / 2;
         }
         if (member.ignoresCalls(nowUs)) {
             return 0;

@@ -26,6 +26,7 @@ final class Contact {
     final Briefer briefer;
     final Asking asking;
     final Telling telling;
+    final ReportReceipt receipt;
 
     /** Nothing is due before this, unless something changes. */
     long idleUntilUs;
@@ -41,6 +42,7 @@ final class Contact {
         briefer = new Briefer(peer, channel, groups);
         asking = new Asking(this);
         telling = new Telling(this);
+        receipt = new ReportReceipt(this);
     }
 
     static boolean isWide(Effort effort) {

@@ -162,7 +162,7 @@ public final class Scheduler implements RadioPolicy {
         }
         long askUs = contact.asking.isDue(nowUs) ? nowUs + LOOK_EVERY_US : Contact.NEVER;
         long tellUs = contact.telling.isIdle(nowUs) ? Contact.NEVER : nowUs + 10 * LOOK_EVERY_US;
-        tellUs = Math.min(tellUs, Math.max(nowUs + LOOK_EVERY_US, contact.telling.receiptDueUs(nowUs)));
+        tellUs = Math.min(tellUs, Math.max(nowUs + LOOK_EVERY_US, contact.receipt.dueUs(nowUs)));
         return Math.min(Math.min(askUs, tellUs), contact.asking.nextUs(nowUs));
     }
 

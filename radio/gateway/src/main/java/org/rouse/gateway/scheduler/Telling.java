@@ -72,12 +72,6 @@ final class Telling {
     private long firstToldUs = LONG_AGO;
     private long pollsUs = NEVER;
 
-    /** The chance that its newest offer has been followed by no call that it heard. */
-    private double unreceipted;
-
-    private long reportedUs;
-    private long receiptedUs;
-
     Telling(Contact contact) {
         this.contact = contact;
         this.peer = contact.peer;
@@ -129,7 +123,7 @@ final class Telling {
     }
 
     boolean isIdle(long nowUs) {
-        return missed == 0 && sleeps == 0 && !rests && unreceipted(nowUs) == 0;
+        return missed == 0 && sleeps == 0 && !rests && contact.receipt.lacking(nowUs) == 0;
     }
 
     /** When an acknowledgement is overdue. */
@@ -144,15 +138,6 @@ final class Telling {
 
     boolean isAckAwaited() {
         return outcomes.values().stream().anyMatch(told -> told.prompt);
-    }
-
-    double unreceipted(long nowUs) {
-        return nowUs < contact.listensFromUs() ? unreceipted : 0;
-    }
-
-    /** When it is worth a call of its own. Until the shard has answered, its room's call may be about to be wanted. */
-    long receiptDueUs(long nowUs) {
-        return unreceipted(nowUs) < 1 ? NEVER : peer.hasUnloggedSamples() ? reportedUs + MARGIN_US : reportedUs;
     }
 
     /** When the first copy of its newest outcome went. */
@@ -224,8 +209,7 @@ final class Telling {
 
     /** A call that named it has ended. */
     void called(long endUs) {
-        unreceipted *= 1 - contact.delivery();
-        receiptedUs = endUs;
+        contact.receipt.called(endUs);
         if (sleeps > 0) {
             long awakeUs = endUs + RadioTiming.WAKING_US;
             boolean locked = hasOutcome || contact.awaitsOutcome();
@@ -281,7 +265,7 @@ final class Telling {
     void sent(long nowUs, boolean ownFrame) {
         double delivery = delivery();
         missed *= 1 - delivery;
-        unreceipted *= peer.hasUnloggedSamples() ? 1 : 1 - delivery;
+        contact.receipt.told(delivery);
         sleeps *= peer.hearsCalls() ? 1 : 1 - delivery * Asking.HITS_WINDOW;
         toldUs = ownFrame || toldUs == LONG_AGO || isWanted()
                 ? nowUs + contact.channel.timing().hopUs(0)
@@ -311,9 +295,7 @@ final class Telling {
             }
         }
         rests &= peer.hearsCalls() && contact.listensUntilUs() > nowUs;
-        boolean missedCalls = nowUs > receiptedUs + 2 * contact.leadUs() + MARGIN_US && unreceipted < 1;
-        unreceipted = !reportsOffer ? 0 : fresh || missedCalls ? 1 : unreceipted;
-        reportedUs = fresh ? nowUs : reportedUs;
+        contact.receipt.heard(reportsOffer, fresh, nowUs);
         repeatsReport = reports && !fresh && contact.listensFromUs() <= nowUs;
         logs &= reports;
         if (asks || sleeps > 0 || (missed == 0 && toldUs != LONG_AGO)) {
