@@ -195,4 +195,5 @@ planted bugs or the model's script. It also listed the tests and planted bugs wh
 | `HoldTest`'s wrong priority, `Plant.always`, and a device that returns to its old address | Each still rejects its fault. `Plant.always` needs no act, but judges the first state, and every expected firing must still be served. |
 | Planted bugs | Two went with the shards' relay. `PartitionTest` remains, and `replication/no-detour` stands for the new relay. The others were moved with their code. |
 | The soak has more kinds of fault | An old seed now means another run, so a seed that once failed is no longer a test of its fault. Seed 10043824 has `BrokenChainTest`. |
+| `test_modbus` looks for 77 as a whole word | It had matched a port number. |
 | Names, paths, formats and counts in the tests of the API, console, site and command line | They follow the features, with the same assertions. |

@@ -88,15 +88,34 @@ follow them, and `keeps-serving` demands commits *during* a cut or a slow node. 
 
 An `offer` line now counts as a lock. Before, its `unlock` ended the oldest other lock early, so `locks-end` was too kind.
 
-The first runs found these. None was a starved machine: samples were printed within 15 ms at p99 in each.
+The first runs found these. None was a starved machine: samples were printed within 17 ms at p99 in each.
 
 | promise | what happened |
 |---|---|
 | `recovers` | After an upgrade from 0.1.0, each new leader of one building stopped on a repeated tuple, until no majority was left. Mended in 8ab49289. |
 | `valid-at-decision`, `fresh-votes` | A client that bound a reading, and used it in no later line, was told a value that the sensor had replaced up to 4.7 s before. 0.1.0 does it too. The older workload always fed the value to an `if`. Mended in d4cdf12d. |
 | `highest-hold-wins` | A hold from 0.1.0 was ended by another owner's hold of 200 ms. Mended in e2e6ecb4. |
-| `missed-is-true` | A rule committed an event of another building 6 ms before its leader died, and the next leader recorded that event as `missed`. |
-| `recovers` | After long outages, healthy rules were paced with `budget` for minutes, one of them without a single failed attempt. |
+| `missed-is-true` | A rule committed an event of another building 6 ms before its leader died, and the next leader recorded that event as `missed`. Mended in 2c52ab12. |
+| `recovers` | After long outages, healthy rules were paced with `budget` for minutes, one of them without a single failed attempt. Mended in 9918545e. |
+| `true-spare` | While a leader was moved, the status said that no coordinator could fail, and that all five were safe to restart. Mended in b28edf42. |
+| `fresh-votes` | A partition held an offer for 3.7 s between gateway and leader. That time was not in its age, so the rule committed on it. Mended in 8844fdb4. |
+| `enough-commits` | Clients that read one sensor and commanded dead actuators were then refused that sensor for 15 minutes. Mended in 1d16d400. |
+
+One alarm was false. Two cells stayed unserved after their devices came back, until their gateways were restarted. The sources had been
+rebuilt in mid-run, across a change to the radio's interface, so new devices met old gateways. On one build, 15 such outages did not repeat it.
+
+## The last runs for 0.2.0
+
+One run a row, on 32 virtual cores that other work kept at a load average of 120 to 205. That is why none has 300 cells. All but the last two
+have five coordinators and the peak's rate in each cell.
+
+| product | options | result |
+|---|---|---|
+| c6bd5ace | 4 cells; `--lasting no-gateways no-coordinators no-majority` | 41 of 41. |
+| c6bd5ace | 4 cells; `--upgrade-from`, then `cut slow bridge far starved` for 40 s each | 40 of 41. Under `slow`, leadership stayed on a slow node, and 254 of 561 presses were in time. That fault passed in every other run. |
+| c6bd5ace | `--peak --blackouts --cells 48 --firings 320` | It began at the full rate. After its gateways were killed, it committed next to nothing for four minutes, until the load stopped. Each gateway process had 24 gateways on one thread, with half a core and no optimising compiler. |
+| 1d16d400 | As in `.ci/run` | 41 of 41. |
+| 1d16d400 | 4 cells; `--lasting no-devices` | 40 of 41. `rules-resume` fails for a rule whose fan is in another building. |
 
 ## Changes that accept more
 
