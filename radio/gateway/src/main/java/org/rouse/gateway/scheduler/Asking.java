@@ -173,7 +173,7 @@ final class Asking {
         }
         double useful = chase.asleep() + (repeats(nowUs) ? chase.listensAt(nowUs + MARGIN_US) : 0);
         // Those of a crowd are many, and those of no haste cost a call to themselves.
-        boolean thrifty = rank == Rank.SPARE || isOneOfMany() || heat.isHot(nowUs);
+        boolean thrifty = rank == Rank.SPARE || isOneOfMany() || heat.isHot(nowUs) || onlyConfirmsReleases();
         return useful > (thrifty ? 0.45 : contact.knobs().of(Knob.CALL_IF)) && !(thrifty && chase.awaitsAnswer());
     }
 
@@ -279,6 +279,14 @@ final class Asking {
         return ofCrowd
                 && contact.channel.devicesAsked() >= Contact.WIDE / 2
                 && peer.silence().tries() < (contact.briefer.isInCrowd() ? CROWD_TRIES : QUICK_TRIES);
+    }
+
+    private boolean onlyConfirmsReleases() {
+        return rank != Rank.SAFETY
+                && contact.briefer.isInCrowd()
+                && !peer.parts().isEmpty()
+                && peer.parts().stream().allMatch(part -> part.stage() == Part.Stage.RELEASING)
+                && !wantsVote();
     }
 
     /** A crowd's answers queue for longer than can be foreseen, and a needless try keeps a device awake. */
