@@ -151,8 +151,9 @@ class RecordsTest(unittest.TestCase):
         self.idle_readers(256, "/v1/outcomes", viewer)
         self.idle_readers(200, "/v1/bags/b1/large?limit=10000", viewer)
 
-        until("the room for keys to fill", lambda: "too busy" in self.ask(
-            f"/v1/transactions?key={time.time()}", large_lines())[1].get("message", ""))
+        # Counted and not timed, since a slow machine takes minutes over it. So many answers are half of the heap.
+        answers = (self.ask(f"/v1/transactions?key=large{number}", large_lines())[1] for number in range(5000))
+        self.assertTrue(any("too busy" in answer.get("message", "") for answer in answers))
 
         self.assertEqual(self.ask("/v1/transactions?key=late", "put b1/notes (1)")[0], 503)
         self.assertEqual(self.ask("/v1/transactions?key=fire&priority=safety", "put b1/notes (1)")[1]["outcome"], "committed")
