@@ -19,6 +19,25 @@ class SlowLogTest {
     private final TestCampus campus = new TestCampus();
 
     @Test
+    void aRenameWaitsForAPreparedBranchWhoseHomeIsSlowToDecide() {
+        campus.gateway("b").mute.add("b/fan");
+        List<ShardReply> reply = campus.submit("put a/store (1); put b/fan (\"v\", 1)");
+        campus.pass(100);
+        campus.log("a").stalled = true;
+        campus.gateway("b").mute.clear();
+        campus.pass(100);
+
+        campus.rename("b/fan", "b/blower");
+        campus.pass(100);
+        campus.log("a").stalled = false;
+        campus.pass(1_000);
+
+        assertThat(decision(reply).getOutcome()).isEqualTo(COMMITTED);
+        assertThat(campus.gateway("b").told).contains("commit b/fan");
+        assertThat(campus.tuples("b/blower")).containsExactly("(\"v\", 1)");
+    }
+
+    @Test
     void anotherShardsDeviceActsOnceTheHomeHasTheDecision() {
         campus.gateway("a").mute.add("a/fan");
         campus.submit(BOTH_FANS);

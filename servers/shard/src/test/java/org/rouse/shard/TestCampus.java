@@ -84,6 +84,16 @@ final class TestCampus implements ShardHost {
         logs.forEach((building, log) -> log.shard().install(plan(building, rules)));
     }
 
+    /** Installs a site without rules, in which the device has another name in its building. */
+    void rename(String device, String name) {
+        version++;
+        BuildingPlan.Builder plan = plan(Names.building(device)).toBuilder();
+        plan.getDevicesBuilderList().stream()
+                .filter(spec -> spec.getName().equals(device))
+                .forEach(spec -> spec.setName(name));
+        log(plan.getBuilding()).shard().install(plan.build());
+    }
+
     TestLog log(String building) {
         return requireNonNull(logs.get(building));
     }
