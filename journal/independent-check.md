@@ -106,7 +106,7 @@ rebuilt in mid-run, across a change to the radio's interface, so new devices met
 
 ## The last runs for 0.2.0
 
-One run a row, on 32 virtual cores that other work kept at a load average of 120 to 205. That is why none has 300 cells. All but the last two
+One run a row, on 32 virtual cores that other work kept at a load average of 80 to 205. That is why none has 300 cells. All but the last two
 have five coordinators and the peak's rate in each cell.
 
 | product | options | result |
@@ -114,6 +114,7 @@ have five coordinators and the peak's rate in each cell.
 | c6bd5ace | 4 cells; `--lasting no-gateways no-coordinators no-majority` | 41 of 41. |
 | c6bd5ace | 4 cells; `--upgrade-from`, then `cut slow bridge far starved` for 40 s each | 40 of 41. Under `slow`, leadership stayed on a slow node, and 254 of 561 presses were in time. That fault passed in every other run. |
 | c6bd5ace | `--peak --blackouts --cells 48 --firings 320` | 31 of 41. It began at the full rate. After its gateways were killed, it committed next to nothing for four minutes, missed both time bounds, and never settled. The samples were 79 ms late at p99. Of `committed-survives` and `exactly-its-part`, the one case that was read is a later stage that committed after the bags had been listed. Each gateway process had 24 gateways on one thread, with half a core and no optimising compiler. |
+| aadc04a2 | `--buildings 4 --cells 16 --rooms 19 --firings 107 --seconds 30 --warm-up 8 --seed 31` | 41 of 41, at 125 firings a second. |
 | 1d16d400 | As in `.ci/run` | 41 of 41. |
 | 1d16d400 | 4 cells; `--lasting no-devices` | 40 of 41. `rules-resume` fails for a rule whose fan is in another building. |
 
