@@ -38,6 +38,9 @@ final class Patience {
 
     private static final int QUICK_REPORTS = 12;
 
+    /** So many reports after the quick ones go in as many copies as the first. */
+    private static final int INSISTENT_REPORTS = 5;
+
     /** A gateway that cannot read a short frame, being new, is sent the long one from this try on. */
     private static final int SHORT_TRIES = 3;
 
@@ -278,7 +281,20 @@ final class Patience {
                     : hurriedUs;
             state = State.QUIET;
         }
-        sayAll(state == State.QUIET && !isCallable() && board.uptimeUs() - sinceUs > MINUTE ? 2 : 1);
+        sayAll(copiesOfRepeat());
+    }
+
+    /** Collisions can swallow every quick report, and single frames over a far path may then fail for many seconds. */
+    private int copiesOfRepeat() {
+        if (state == State.QUIET && !isCallable() && board.uptimeUs() - sinceUs > MINUTE) {
+            return 2;
+        }
+        boolean insists = tries > QUICK_REPORTS
+                && tries <= QUICK_REPORTS + INSISTENT_REPORTS
+                && queuedUs <= CONGESTED_US
+                && hasSamples()
+                && !memory.backlog().hasOnlyAHeartbeat();
+        return insists ? brief().reportCopies() : 1;
     }
 
     private void spoke(boolean asleep, long queued) {
