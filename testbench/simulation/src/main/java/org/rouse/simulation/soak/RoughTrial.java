@@ -4,7 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.rouse.record.Energy;
+import org.rouse.rules.Line;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.generation.Conditions;
@@ -13,19 +17,27 @@ import org.rouse.scenario.generation.RoughRecipe;
 import org.rouse.scenario.generation.RoughWorkload;
 import org.rouse.site.Point;
 import org.rouse.site.SiteDevice;
+import org.rouse.tuples.BatteryRation;
 import org.rouse.verification.history.Expected;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Times;
 
 /**
  * What a rough seed picks: a crowded cell, a wide or shared rule, a burst of changes or a long outage, at a size and on a
- * radio of its own. No size asks more than the channel can carry, so there is no excuse for a firing that is late or lost.
+ * radio of its own. No size asks more than the channel can carry, so a firing is never lost, and is late only if
+ * a battery's ration holds it back.
  */
 record RoughTrial(RoughRecipe recipe, Conditions conditions) {
     /** From a change, or from the end of a fault if that is later, until its rule has acted. */
     private static final Duration RECOVERY = Duration.ofSeconds(10);
     /** The same, where one moment brings work for the whole cell. */
     private static final Duration RECOVERY_FROM_BURST = Duration.ofSeconds(30);
+
+    /** The longest pause of a rule that the ration has slowed, at the default allowance. */
+    private static final Duration SLOWED_PAUSE = Duration.ofMinutes(5);
+
+    /** The record has a device's counters this often. */
+    private static final Duration METERED_EVERY = Duration.ofMinutes(10);
 
     private static final int MOST_SHOWN = 3;
 
@@ -66,10 +78,32 @@ record RoughTrial(RoughRecipe recipe, Conditions conditions) {
         };
     }
 
-    /** A later reading stands in for an earlier one. Each event needs its own firing. */
     private boolean isServedInTime(History history, Expected firing) {
         long healedUs = healedUs(history.scenario().settings().faults());
         long dueUs = Math.max(firing.stimulus().atUs(), healedUs) + Times.micros(recovery());
+        long slowedUs = dueUs + Times.micros(SLOWED_PAUSE);
+        return isServedBy(history, firing, dueUs)
+                || (isRationed(history, firing)
+                        && (slowedUs > history.endUs() || isServedBy(history, firing, slowedUs)));
+    }
+
+    /** Whether, by the hardware's own meter, one of the rule's devices had spent enough to be slowed. */
+    private static boolean isRationed(History history, Expected firing) {
+        long untilUs = firing.stimulus().atUs() + Times.micros(METERED_EVERY);
+        Set<String> bags = firing.rule().lines().stream().map(Line::bag).collect(Collectors.toSet());
+        return !isEvent(history, firing)
+                && history.record().energy().stream()
+                        .filter(energy -> bags.contains(energy.device()) && energy.atUs() <= untilUs)
+                        .anyMatch(energy -> leastLevel(energy) >= BatteryRation.SLOWED);
+    }
+
+    private static double leastLevel(Energy energy) {
+        double spentDays = (energy.extraUc() - energy.unavoidableUc()) / energy.allowanceUcADay();
+        return spentDays - BatteryRation.FALL * (double) energy.atUs() / (double) Times.micros(Duration.ofDays(1));
+    }
+
+    /** A later reading stands in for an earlier one. Each event needs its own firing. */
+    private static boolean isServedBy(History history, Expected firing, long dueUs) {
         return isServedBy(firing, dueUs)
                 || (!isEvent(history, firing)
                         && history.expected().stream()
