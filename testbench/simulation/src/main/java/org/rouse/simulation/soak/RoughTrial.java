@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.rouse.record.Energy;
 import org.rouse.rules.Line;
+import org.rouse.rules.Priority;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.generation.Conditions;
@@ -92,6 +93,7 @@ record RoughTrial(RoughRecipe recipe, Conditions conditions) {
         long untilUs = firing.stimulus().atUs() + Times.micros(METERED_EVERY);
         Set<String> bags = firing.rule().lines().stream().map(Line::bag).collect(Collectors.toSet());
         return !isEvent(history, firing)
+                && firing.rule().priority() != Priority.SAFETY
                 && history.record().energy().stream()
                         .filter(energy -> bags.contains(energy.device()) && energy.atUs() <= untilUs)
                         .anyMatch(energy -> leastLevel(energy) >= BatteryRation.SLOWED);
