@@ -61,7 +61,7 @@ final class Connection extends ByteToMessageDecoder {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
         RemoteNode from = peer;
-        if (from == null) {
+        if (from == null || Doorlist.isShownOut(context.channel())) {
             in.skipBytes(in.readableBytes());
         } else {
             StreamFrames.read(in, largestBytes, (mailbox, message) -> from.received(serial, mailbox, message));

@@ -1,11 +1,14 @@
 package org.rouse.network;
 
 import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
 import java.util.HashMap;
 import java.util.Map;
 
 /** Which certificates a node still takes. One that is revoked, or of which a renewal has been seen, loses its connections. */
 final class Doorlist {
+    private static final AttributeKey<Boolean> SHOWN_OUT = AttributeKey.valueOf(Doorlist.class, "shown out");
+
     private final Map<String, Integer> renewals = new HashMap<>();
     private final Map<Channel, Shown> open = new HashMap<>();
     private Map<String, Integer> least = Map.of();
@@ -33,6 +36,11 @@ final class Doorlist {
         }
     }
 
+    /** Such a channel's thread may read more before it gets round to closing it. */
+    static boolean isShownOut(Channel channel) {
+        return channel.hasAttr(SHOWN_OUT);
+    }
+
     synchronized void admitFrom(Map<String, Integer> leastGenerations) {
         if (!least.equals(leastGenerations)) {
             least = Map.copyOf(leastGenerations);
@@ -55,7 +63,7 @@ final class Doorlist {
     private void showOut() {
         Map.copyOf(open).forEach((channel, shown) -> {
             if (!isGood(shown)) {
-                // On the channel's own thread this is done before anything more is read.
+                channel.attr(SHOWN_OUT).set(true);
                 channel.pipeline()
                         .fireExceptionCaught(
                                 new IllegalArgumentException("the certificate of " + shown.node + " has ended"));
