@@ -27,3 +27,12 @@ The first plan was to number them among the decisions. That would have broken th
 an old acknowledgement would count it, and one that starts from a later snapshot would not. It would also have let eight hours
 of peak push out last week's acknowledgement. They are instead a bounded list in each group's replicated state, written in the same
 log entry as the change itself. The cost is a limit of 10,000 a group, which the command owns up to.
+
+## Backups leave the history out
+
+| option | why or why not |
+|---|---|
+| Put it in the backup | A campus's history reaches 3.5 GiB, and its backup takes a second. Each night's file would repeat the last one's gigabytes, and a restore into a running cluster would have two histories with the same numbers. Not built. |
+| **Leave it out, and say so** | Chosen. The history is on three or five disks and can be exported. `rouse backup` says that it is not in the file. |
+
+Trying a restore showed what was really wrong: the new cluster answered for the time before it with no rows and exit 0. It now says that its record is not whole.

@@ -24,6 +24,12 @@ part is which stalls to believe. A node's own long stall should not buy it patie
 have twice should, since no other leader would do better. With that rule no leader changed at 20% loss.
 
 A lost leader is noticed by its whole node's silence, after 300 ms. I wanted 200, but one packet that TCP sends again takes that long.
+At first one tick judged the silence, another acted on it, and a further 60 ms let the other members agree. A paused leader's heirs began
+490 to 530 ms after the fault. Now the moment is worked out ahead and small stalls do not move it, so all miss the node together: 290 to 430 ms.
+
+Two faults of the measuring itself came out later. A node that had been paused answered old beats, and members that had just started took
+35 s for the round trip and waited as long to elect. And at 20% loss with the old time-out, a leader resigned in at least 3 of 40 simulated minutes, because its
+followers' answers stalled together. Nobody gains by that, so on such a network it now waits 5 s longer.
 
 ## Loss
 
@@ -53,8 +59,66 @@ Four wrong guesses, each of which the simulation passed and separate machines di
    60 ms apart, and a node that is busier than most goes last. That spread the buildings, but the slowest machine still got the counter, and that
    run was no better. Passing an inherited building on as soon as its heir falls behind is the next thing to try.
 
+5. **That 10 ms of waiting for 0.7 s is starvation.** On a shared machine it is weather. One building went round four nodes in 3 s, three of
+   them rested for a minute, and one node led everything. That is the likeliest cause of four elections in a calm peak, whose logs were gone: a node's four buildings
+   left it and did not return. A slight shortage must now last 5 s.
+
 The first take-over in a process is the dearest. I suspected the compiler's traps, and turned them off (`-XX:PerMethodTrapLimit=0`). That run
 was worse, so they stay.
+
+It was not the traps. A restarted node loaded 750 classes in the first 1.5 s of leading, with its thread in the interpreter. That made a planned
+return dearer than the kill before it. So a process now begins by running two made-up shards.
+
+| the first building goes back to a restarted node | p99 of all firings in the worst 2 s | unserved |
+|---|---|---|
+| cold | 2,288 ms | 55 |
+| after 770 made-up firings | 1,168 ms | 0 |
+| after 1,500 (chosen) | 440 ms | 0 |
+
+Each is one run, and the first was on other machines. An archive of loaded classes would need a training run at each site, and compiles nothing. It was not built.
+
+## A counter across a slow network
+
+At a 100 ms round trip only 78% of firings acted within a second. An entrance's rule runs where the campus's counter is, and also counts in its
+own building. It held that building's counter for three round trips: the promise's commit, the decision's, and a trip each way. Branches of
+one home can share that time, but a local door's firing nearly always came between two of them. So a building could serve three entrances a second, and had five.
+
+| option | |
+|---|---|
+| Hand the decision to the counter's shard | Three round trips in all, but a new commit protocol. Not built. |
+| Put all leaders on one node | Trips between shards cost nothing, but one node does all the work. Not built. |
+| Additions that commute | The record names the very tuple that each commit takes. Not built. |
+| **Convoys**, and two requests in one trip | Chosen. Nothing new is logged, and the home still decides. |
+
+| 300 cells on separate machines | within 1 s | p99 |
+|---|---|---|
+| Convoys, and two trips in place of four | 87 to 92%, and level | 1.9 to 4.5 s |
+| A door's next firing need not wait for the last one's decision, nor for a further convoy | 94.1% | 1,232 ms |
+| A convoy stays open for half a commit, not two | 98.4% | 1,071 ms |
+
+In the simulation (63 cells) a convoy that stayed open for 0, 50, 100 and 200 ms gave 99.65, 99.70, 99.71 and 99.23%. What is left on real
+machines is the six round trips that an entrance still needs, and a quarter of those firings miss the second. My first version woke everybody who
+waited for a holder that had been told to give way. That included the older transaction that had told it, which then gave up its place, and opposed
+transactions never ended. An existing test caught it.
+
+## A 700 ms round trip
+
+Locks of 31 to 49 s looked like a fault of the radio, and were one of the shard. A lamp had locked its next number at a call. The shard releases such a
+number only if no part has it, and a rule whose rounds each lasted a round trip had it reserved at every moment. A reserved number that the
+device has taken is now spent and released when its round ends.
+
+The next run broke another promise. Two samples arrived in one batch, and the first ended a match that the second began again. The firing under way only
+bound again and went on, so one match had no record. It is now aborted.
+
+**Still open.** In the simulation, a room whose reading changes every second never commits at this distance, and its devices can waste more than a
+quarter of a day's allowance (5 of 11,200 devices in 60 s). The ration reckons about 3,500 µC for a failed attempt, which costs 8,000 when its release
+waits 700 ms for the log. Nothing paces the sensor's offers either.
+
+## Slow disks
+
+A cap on a disk's operations is harsher than a slow sync, since history and snapshots then take about half of them from the log. At 20 operations a second
+requests had a p99 of 5.4 s and commits fell to a third. At 40 the p99 was 1.4 to 2.1 s. Holding those writes back would need a bound on
+what waits, and they share a lane with the directory. Overlapping syncs would let a crash leave a hole in the log. Neither was built.
 
 ## Leaders by load
 
@@ -68,3 +132,6 @@ Snapshots came after 8 MB of log, which at the peak is over a minute to replay w
 and replay has a thread for each core. Service was back after about 11 s before, and 9 s after. The rest is processor time: on four cores
 each node spends about 1.5 s of it starting, 2 s on 300 gateways' handshakes, 3 s replaying and 5 s compiling. Recovery needs four of five
 nodes, so it waits for the slow machines. An archive of loaded classes, and handshakes that wait for a leader, were not tried.
+
+A later profile, on other machines, had the same shape. In the 10 s before service, a node's compilers took 10 s of processor time, the snapshots and
+the replay 7 s, handshakes 3 s, its sockets 4 s, and the tunnels most of the rest. No one change gets that to 5 s.

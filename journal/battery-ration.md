@@ -26,3 +26,9 @@ stall a rule for the rest of the hour. The price of the level is that slowing be
 - The first estimate of waste charged every failed part for its whole wait. A door's queued firings wait together, so it came to
   twice what the device had spent, and a seeded run paced a healthy rule for 90 s. Waits that overlap now count once.
 - At 300 µC a failed part and 0.12 days of waste, a device three hops out spent 0.267 days in an hour of hopeless attempts. It is now 450 µC and 0.1.
+
+**A dead radio.** The independent check found a rule paced for minutes after a 75 s outage of devices that it commanded. We blamed the boundary between
+buildings, and planned to have the home ask the other shard first. It does that already. The record showed every attempt ending with "the device has not
+voted" and none with "does not answer": the outage had taken the gateway's radio too, so no try went on the air, and none counted towards silence. Each
+retry locked the rule's live devices for 5 s. Now the shard itself doubts a device that has left two rounds unanswered, and seeks it alone.
+`checks/independent/run --seed 2 --seconds 5 --cells 4 --lasting no-devices` passed 35 of 41 checks before, and 41 after.

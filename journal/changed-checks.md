@@ -197,3 +197,45 @@ planted bugs or the model's script. It also listed the tests and planted bugs wh
 | The soak has more kinds of fault | An old seed now means another run, so a seed that once failed is no longer a test of its fault. Seed 10043824 has `BrokenChainTest`. |
 | `test_modbus` looks for 77 as a whole word | It had matched a port number. |
 | Names, paths, formats and counts in the tests of the API, console, site and command line | They follow the features, with the same assertions. |
+
+## The second review for 0.2.0
+
+A model that wrote none of the product read every change since e6c8f5bd that removes or alters a line of a test, the verifier, the soak, the
+demo checks or the planted bugs. No test was deleted or switched off. It ran the nine planted bugs whose patterns had moved, and all were caught.
+
+### Not as strict, and tightened
+
+| change | what it let through | now |
+|---|---|---|
+| `no-match-forgotten` and `none` drop a device's events at any snapshot (a8305739, eb48cfe1) | A shard that made a sound device join again could lose its events unseen. In the three seeds behind the change, each snapshot followed a wipe or a `mismatch`. | It takes one of those two (7ed7f4ea), and both tests reject a snapshot without. The three seeds pass. Of 1,200 others one failed, as it did before. |
+| `no-match-forgotten` goes by the meter of a device that never committed (8f321a1a) | One short abort, and any spending at all, bought a rule hours of patience. The test of that very fault failed. | Its author capped it at being awake through the aborted locks, and the test passes unchanged. The excuse itself has no history of its own. |
+| The independent check passes over a client's unused reading on 0.1.0 | Any value at all, and the report did not say so. | Only a reading that the sensor had published, and the report counts them (0ce9b446). Two bad histories came with it. |
+
+### Less strict, and left
+
+| change | verdict |
+|---|---|
+| `priority-array` puts off the shard's end of a long hold by its time without a majority (f5925f64) | The promise changed, and [the docs say so](../docs/plant-safety.md). Without a wall clock a shard cannot count its own outage, and a wall clock ended holds early. Ending early still fails, and so does outlasting the device's own count, so it matters only if the device was off too. It has no history of its own; `HoldTest` has the case. |
+| `alarms-kept` and `no-silent-miss` count acknowledged alarms | The old checks were wrong once a person acknowledged one. The sum must still be exact. They take the shard's word that a person did. |
+| A building whose cells all share one gateway's secrets halts those cells, not itself (`WitnessesTest`) | The design changed, since a thief could mislead its backup. The old case now has two unpaired gateways, and the same assertions. |
+| `TurnstileTest` waits 14 s for a slowed report, where it waited 10 s | The test is newer than e6c8f5bd, and followed the design. It now also demands the offer within 1.6 s. No promise bounds the wait of an overloaded leader's reports. |
+| The ideal cell of `shard-bench` offers no vote while its last report is unanswered | That is what firmware does. It changes the benchmark's load once the leader is behind, so overload figures from before it do not compare. |
+| `FeedCursorTest` no longer expects the gap to ride on the next reading | A boot is now a change of its own, which `SensorTrustTest` demands. A boot that 0.1.0 logged still moves no cursor. |
+
+### As strict, or stricter
+
+| change | verdict |
+|---|---|
+| `RoughTrial` and the ration | Stricter, on both points of the last review. A last change must be served even if it falls due late, and only a meter read before the change counts. Each has a bad history. |
+| `keeps-serving` on `far` links (f72cf5a8) | Stricter: rules with `then` count again. |
+| `no-silent-miss` on store bags, several buildings and events beside other lines | Stricter. Every rule that it judged before, it judges in the same way. |
+| A short soak run lasts 0.5 s past its duration, and fails after 300,000 decisions | The first lets another shard hear of the last commit, and excuses nothing. The second is a new way to fail. |
+| `soak --skip-rough` | Off by default. A figure from it says nothing of rough seeds. |
+| `BatteryRationTest`'s outrun rule sends its value to a slot | Its old rule now commits, which `SentValueTest` demands. The new one still fails with `nok`, under the same limit. |
+| `SiteEditTest`: a device that is put back keeps its last command | The old test demanded a move that nobody had asked for. The new one also forbids any move. |
+| `OddInputTest` | Stricter: 2,500 samples where it allowed 35,000. The ration of other items has its own test. |
+| `test_upgrade`, `test_console` | The same assertions and more. A visitor who is never served now fails the test, where only its thread died. |
+| `TestGateway`, `TestCampus`, `no-bag-blocked`, the count of timer lag, `slice-record` | New abilities or the same result, reached faster. |
+| The runner's heaps and collectors | No check. They do change what `rouse run` measures, so compare releases each with its own. |
+| `no-match-forgotten` doubts a gap in the samples at a join, as at a wipe (2f0e40e8) | Sound: the device loses its unlogged samples either way. It takes a wipe or a `mismatch` too. |
+| Planted bugs that moved when `Participant` was split, `OperatedCampus`, `RemoteRadiosTest` | The same patterns and assertions. The last change read was b5550fac. |

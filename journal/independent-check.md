@@ -104,7 +104,67 @@ The first runs found these. None was a starved machine: samples were printed wit
 One alarm was false. Two cells stayed unserved after their devices came back, until their gateways were restarted. The sources had been
 rebuilt in mid-run, across a change to the radio's interface, so new devices met old gateways. On one build, 15 such outages did not repeat it.
 
+## Values that change during the vote
+
+A commit may bring its actuators a newer reading than they voted on. So each plant has two more rules, which send a reading to three actuators: in
+one building, and in three. Their readings change six times in a row, 5 to 80 ms or 0.2 to 0.8 s apart. `sent-values-arrive` compares each actuator's
+own log with the *readings* that the commits record, not with their commands.
+
+In a run of CI's size, 118 of 349 such firings committed a reading that was sensed after they began, so the path is well used. With firmware that
+was made to ignore the newer value, the judge found 74 violations in 118 firings. `exactly-its-part` and `act-only-after-commit` failed too.
+
 ## The last runs for 0.2.0
+
+One run a row, on 32 virtual cores. Except in the last two rows, a soak and simulations ran beside them. No run was repeated on one commit.
+
+| product | options | load average | result |
+|---|---|---|---|
+| 6b94889c | `--peak --seed 41` | up to 83 | **36 of 42**; see below. |
+| 6b94889c | `--peak --seed 44 --cells 100 --firings 667 --gateways-a-process 25` | 80 to 102 | 42 of 42, at 742 firings a second. |
+| 6b94889c | `--long --seed 42` | 33 to 102 | 42 of 42, unbroken. On `far` links the presses' p99 was 11 s. |
+| 6b94889c | As in `.ci/run` | 57 to 80 | 42 of 42. |
+| 6b94889c | The same with `--seed 43 --upgrade-from` | 57 to 91 | 42 of 42. Before the upgrade, 0.1.0 told clients three replaced readings. |
+| b5550fac | As in `.ci/run` | 72 to 122 | 42 of 42. |
+| b5550fac | The same with `--seed 43 --upgrade-from` | 72 to 122 | 42 of 42. 0.1.0 told one replaced reading. |
+| b5550fac | The 100 cells of above, with the same seed | 65 to 122 | **37 of 42**; see below. |
+| f277e277 | The same again, to tell a regression from a starved host | 40 to 75 | **41 of 42.** 18 parts missed `action-bound`; the three that were shown took 13.2 to 13.4 s. Samples were 87 ms late at p99, so the host was not quiet either. |
+| 9c4294ac | The same 100 cells | quiet | 42 of 42, at 727 firings a second. Samples were 17 ms late at p99. |
+| 9c4294ac | `--peak --seed 41` | quiet | **41 of 42**, at 2,046 firings a second, and both time bounds held. `missed-is-true` failed for `edited:b04/plant` and `edited:b11/plant`, each with one `missed` that no sample explains. Not traced. |
+
+The last two rows suggest that the earlier failures came from the busy machine, though the code had also changed by then.
+
+### The run of 300 cells
+
+It reached the full rate, and fell behind once faults struck. Five of the six gateway threads then used 85 to 94% of a core, without the optimising
+compiler, as the launcher starts them. Samples were 42 ms late at p99. It committed 1,242 firings a second, of 2,000.
+
+| promise | what happened |
+|---|---|
+| `action-bound`, `locks-end` | 9,076 parts and 40,008 locks were late. Of the few that were read, the worst took 86 s and 97 s. |
+| `keeps-serving`, `enough-commits` | 37 to 47% of the presses were in time. Seven kinds of request fell short. |
+| `recovers` | No backup succeeded in 90 s. One rule was still paced 100 s after the load, with ten minutes to go. The check then crashed for want of a backup to restore, so its record was judged with `--judge`. `whole-backup` and `exact-restore` had nothing to judge. |
+| `events-expire` | **A wrong result.** 18 events with a life of 1 s were committed 4 to 14 s after they occurred. |
+
+The last needs no load. With one device under `rouse run`, a gateway that was paused for 12 s read the waiting frame afterwards and took its age
+as current, so the rule committed. 0.1.0 does the same. `rouse sim` gave `missed`, and `rouse verify` has no such check.
+Since 2b94480d a gateway drops a frame that has waited too long, and that scenario gives `missed`. The 18 cases were not traced one by one, and
+300 cells were not run again.
+
+A lasting fault that paused all gateways for 12 s was tried as a guard for it. It passed on the faulty code, so it was not kept.
+
+### The second run of 100 cells
+
+The two small runs shared the machine with it. Samples were 105 ms late at p99, against 23 ms in the first run, and the devices took 66 s to join, against 36 s.
+So the machine was starved. But the product had changed too, among other things by dropping frames that wait, and no run has told the two causes apart.
+
+| promise | what happened |
+|---|---|
+| `action-bound`, `locks-end` | 296 parts were late; the three that were read took 12 to 14 s, where 12 are allowed. Two locks lasted 31.5 and 33.2 s. |
+| `long-hold-lasts` | A hold of 61 s ended 12 s late. Its device had been killed meanwhile. |
+| `enough-commits` | 78% of the requests that read the shared sensor committed, where 80% are demanded. |
+| `recovers` | No backup succeeded in 90 s, so `whole-backup` and `exact-restore` had nothing to judge. |
+
+## Earlier runs for 0.2.0
 
 One run a row, on 32 virtual cores that other work kept at a load average of 80 to 205. That is why none has 300 cells. All but the last two
 have five coordinators and the peak's rate in each cell.
@@ -125,6 +185,6 @@ have five coordinators and the peak's rate in each cell.
 | After a kill, devices are away until their process prints a typed sample within 0.3 s. | In run 104 a restarted process of 6,650 devices ran up to 12 s behind, for 14 s after it said that it had started. Five actions came as soon as it had caught up, and were called late. | Any late action once the hardware keeps time. The hardware prints the sample, so the protocol cannot stretch the excuse. |
 | A `missed` event in the stream is no failure, and the gap is filled from history. | The promise is only for a reader at most 4,096 outcomes behind, and in run 102 readers fell further. | More commits lacking than the events counted, and a gap with fewer than 4,096 outcomes after it. |
 | A `missed` event after the final restore is no gap. | Since bc49eda every reader gets one at a new epoch. Seed 1 failed on those three events alone, with no commit lacking. | A stream that does not send it. It excuses no commit. |
-| Before an upgrade, a client's unused reading is not judged. | It was not wrong. 0.1.0 has that fault, so every run from it would fail. | All other readings on 0.1.0, and these from the upgrade on. |
-| On `far` links, `keeps-serving` leaves out rules with `then`. | Its first run served 211 of 256 presses in time, and all the late ones were of rules with three stages. A firing waits for the stages of the one before, as the docs say. At a round trip of 100 ms that took about 2 s, and their events came every 2.5 s. | The other rules on far links, and those rules under every other fault. Their firings must all commit in the end. |
+| Before an upgrade, a client's unused reading is not judged. | It was not wrong. 0.1.0 has that fault, so every run from it would fail. | A reading that was never published, all other readings on 0.1.0, and these from the upgrade on. The report counts those that it passes over. |
+| On `far` links, `keeps-serving` left out rules with `then`. It no longer does. | Its first run served 211 of 256 presses in time, and all the late ones were of rules with three stages. A firing waits for the stages of the one before, as the docs say. At a round trip of 100 ms that took about 2 s, and their events came every 2.5 s. | Everything. At the usual 12 cells the check passes. With the same rate on 4 cells it fails, with those rules or without: 240 of 396 presses were in time. |
 | `--peak` has no blackouts under load unless asked. | It was not wrong. With them a run can take over five minutes. | `--peak --blackouts`, and every smaller run. Each run still ends with a power cut of all coordinators. |

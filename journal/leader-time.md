@@ -49,5 +49,5 @@ An earlier commit [served all of 600 cells](busy-leader.md#every-run), with 5 s 
 
 The real profile is flat. Binding, the trace and the facts are spread over hundreds of small allocations, and a home talks to its
 own participant in the messages that it would send to another shard. A factor of two needs a path without those messages for
-rules in one building, or several schedulers. Neither was built. Nor was the cause of the elections at 900 cells found. The launcher
+rules in one building, or several schedulers. Neither was built. The elections at 900 cells were [explained later](falling-behind.md). The launcher
 limits inlining for the sake of small machines, and the runs above hint that a large one does better without the limit.

@@ -83,14 +83,81 @@ Earlier wrong turns, before the first commit:
 - **A crowd was called faster than it could be asked.** Holding calls to 15 ms ahead of the channel cut a device's mean awake time from 259 to
   198 ms, and costs 20% in time, for 120 actuators without a group.
 
+## A second look at the tail
+
+At 1cfb5c16 real processes with 300 cells gave 241 ms, 16 more than the small sites that I tuned on, and `admit` was worse than the release. I had
+blamed busy doors that take the last firing's call for their receipt. That guess was wrong.
+
+**Entrances never used their offers.** Splitting the tail by rule on 84 cells showed far doors with a p90 of 252 ms, against 181 on 6 cells. Two doors of 189 made
+a fifth of the tail, and both counted in another building, which a site of one building cannot show. Their reader's shard released the offer 4 ms
+before the rule's home asked for it. The door then paid a release, a call and a second vote, and waited up to 200 ms for its napping reader. Keeping the offer (767c1553)
+took that site of 63 cells from 234 to 217 ms. Firings that waited for [a turn](channel-turns.md) lost their offers in the same way. Keeping those took far links from 91.2% within
+1 s to 98.1%, and load 1.6 from 295 to 285 ms.
+
+I then tried ideas in a small model of one cell, which plays 120,000 firings in 3 s. Its p99 is good to about 2 ms.
+
+| in the model, from 219 ms | p99, ms | |
+|---|---|---|
+| Young near firings wait while a late one gathers votes | 213 | Built (e009753f). |
+| A late firing's devices are asked sooner | 216 | Built. |
+| A device puts its next copy off by the time that the last one queued | 216 | Built. |
+| Spare copies yield by the airtime that awaited votes need | 216 | Built. |
+| All of those, after a search | 213 | They overlap. |
+| A late firing's commit is repeated faster | 226 to 231 | Lateness comes with a full channel, so haste makes it worse. |
+| A late firing's prepares go into a longer queue | 230 | Likewise. |
+| A device drops its second copy after a wait of 1, 3 or 7 ms | 228, 221, 219 | |
+| Firings are admitted by their slack | 216 to 221 | |
+| A device votes again only when it is called by name | 3 less | The board does not say which address woke it, and I left the hardware as it is. |
+
+In Rouse itself, on 94,000 firings, taking out the first, third or fourth of those costs 2 ms each. These gained nothing that 75,000 firings could show:
+
+| in Rouse | p99, ms | against |
+|---|---|---|
+| 550 more trials of the tuner | 218.5 | 218.4 |
+| No heartbeat probes at all | 219.4 | 218.4 |
+| Reports that repeat sooner | 218.7 | 218.4 |
+| A reporter with an earlier lock distrusts the first call | 220.5 | 218.4 |
+| No votes again at calls | 222.8 | 218.4 |
+| The model's own best constants | 233.9 | 223.9 |
+| Commits to neighbouring addresses in 1 or 2 bytes (7be23794, undone in the next commit) | 218.8 | 218.4 |
+
+The last surprised me, since one more byte an item costs the model 6 ms. The model also gains 6 ms from knowing each path after 300 frames and not 6, so a
+site that has run for an hour should be a little quicker than any 40 s benchmark.
+
+### Where frames collide
+
+I gave the model the contended channel. It then had 484 ms where Rouse had 487. A search over 120 constants brought it to 410 ms on 300 cells, and 245 ms when idle.
+So no constants for this kind of protocol reach 330. Turns do not help as much as I had hoped: four far voters who all speak at once get as many
+votes through in a millisecond as four who take turns, because a turn is wasted on a device that missed its call. One flow at a time would make the
+channel carry about 1.7 times the queue's airtime with hops a fifth slower, which by the figures for load 1.6 is about 350 ms.
+
+With hidden senders the cell did collapse, by a loop: collisions looked like bad paths, so both ends sent more copies. Losses beyond 20% a hop now count as
+collisions, and spread the frames. That took 96.9% within 1 s to 99.1%.
+
+That did not save a cell of 120 devices six hops out, which the soak found. I suspected the devices' own repeats, and slowed those. That alone cured nothing. I later took it out, hoping to speed a crowd's stragglers; they were no quicker, `JammedCellTest` failed, and it went back in. Counting the frames by
+state showed that five in six answered the gateway's calls: it named 190 devices a second while 5 frames got through. Its own frames left at once, so it
+took the channel for empty, and it ignored gaps of over 16 frames as boots. Slowing every answer by the spread ended that collapse, but took the
+hidden peak from 99.1% to 95.8%. Slowing them only once fewer than one frame in four arrives leaves that peak as it was. Soak seed 1050502 went from 98 commits and 415 aborts to 151 and 1.
+It is still slow, and on like seeds a lock still outlasts 30 s now and then, since a lock whose vote never arrived ends only when its device is heard.
+
+| `csma`, on 38,000 firings | p99, ms |
+|---|---|
+| Before these changes | 478 |
+| Repairs by calls alone, with no prepares | 488 |
+| No turn before a repeated vote | 481 |
+| Single copies of votes too | 475 |
+| As built (28,000 firings) | 464 to 475 |
+
+### Bursts
+
+Blind copies end after about 150 ms, which is one burst, and a device had often used its three asks before its outcome was decided. Seven asks took the p99 from 917 to
+828 ms. More copies, further apart, gave 806 and were not kept. Most of what is left is a firing that meets two or three bursts in a row.
+
 ## Why it stops short of 215 ms
 
-Real processes with 300 cells are about 7 ms slower at the median than these small simulated sites, and 16 ms at p99. Doors gained nothing: the p99 of
-`admit` went from 242 to 258 ms, and is now the worst of any rule. The likely cause is that a busy door's reader takes the last firing's call for its receipt.
+Real processes with 300 cells give 222 ms, within a few ms of what the simulation gives at that size.
 
 Of about 45 ms of airtime a firing, 18 are blind copies of outcomes, 12 votes, 7 reports and 4 prepares. Whatever adds a frame to hurry one
 room slows the rooms behind it by as much, as every row under "What lost" shows. The remaining waste is copies that nobody needed, and neither end can know which.
 Going lower needs something that the hardware model does not have, such as link-layer acknowledgements or a call that carries a bit.
 
-On `csma` the same holds more strongly. Collisions take a far path's delivery to about a third, the gateway answers with about 12 copies of a commit,
-and those collide with the next room's votes. The next thing to try is a schedule: slots for answers, and silence from the gateway during them.

@@ -19,3 +19,22 @@ members were rolled back. The alarm is raised as before.
 
 **Floods** were the other way to stop a building: each sample is logged, each new session costs a roster, and all gateways share one queue.
 Each now has a ration above what a radio can carry.
+
+## Trying it on real processes
+
+Those rations had been set by what a radio can carry, and not by what the leader can bear. `checks/demo/lying_gateway.py` showed the difference. The
+table has the longest wait of a rule in another cell, from one run each on a busy machine.
+
+| the gateway | before | after | what changed |
+|---|---|---|---|
+| makes up samples that set off rules, and votes for them | 6.6 s from a cold start, and the leader gave up its building | 0.1 s, once warm | Samples have their own ration, 400 a second. |
+| piles up events | 3.0 s | 0.15 s | The same. A string may now have 48 bytes, as on a device, and not 4,096. |
+| sends megabytes of empty items or unknown fields | 14.8 s | 0.2 s | The ration had been spent only after parsing, and once for each coordinator that relays. |
+| asks for the directory without end | 1.0 s | 0.1 s | Each request counts as 10 kB. |
+
+A coordinator that is only seconds old is slower. There the first burst of samples held the rule up for 0.8 to 7.7 s in four runs, and later bursts for 0.1 s.
+
+No honest cell reached the ration for samples in `outage`, `power-back`, `all-at-once`, `fire-mode`, `daylight`, or `campus-peak` at 16 and 50 times its load (simulated, one seed).
+
+Two gateways were also too few to halt a building. A thief has its cell's secret, so within radio range it can feed forged devices to the
+honest backup. The test is now whether one gateway has the secrets of all the witnesses. That was found by reading, and is tested only in `WitnessesTest`.

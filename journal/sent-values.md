@@ -21,6 +21,34 @@ values at most 1.02 s behind.
 A sensor that had answered a wake call held back a new sample for that lock, and the pinning prepare then kept the old reading while its
 vote named the new one. `valid-at-decision` caught it once in 1,100 reads. The device now publishes what the ready lock held back, and pins that.
 
-## What it does not do
-A pinned vote cannot be renewed once a newer reading is held back, because nothing safely dates that reading: its frame may have been
-seconds on the way. So the actuators must vote within 1.8 s of the sensor, or the round starts again.
+## Actuators that take over 2 s
+
+A pinned vote cannot be renewed once a newer reading is held back. So at first the actuators had to vote within 1.8 s of the sensor, or
+the round started again. A hundred far blinds never committed, and that was 15 of the 36 failures in 500 rough seeds.
+
+| option | why not, or why |
+|---|---|
+| Date the held-back reading, and renew the pin up to that moment | It gains at most one gap between samples, here 1 s. More blinds fail as before. |
+| Keep the votes of devices that answered a call as ready, and ask the others again | A late prepare narrows a ready lock to the old value, and the shard cannot know that it has. |
+| A prepare with no value, and the sensor last | Safe, but it needs a new op on the radio, and a guess beforehand at which rounds will be slow. |
+| **The sensor pins afresh, and the commit brings the newer value** | Commits already carry a value for ready locks. A round that is quick costs nothing more. |
+
+The gateway leaves the value out only if the prepare that it sent has that very value. So a gateway that took over after the votes always sends it.
+That rests on a prepare never changing under its number. At first it did, since the part shared a list with its claim: soak seed 100779 opened a
+new session between the newer value and the commit, and an actuator moved to the older one.
+
+Only the last was built. With it `daylight` on 76 far blinds (rough seed 40) commits 3 of 3 attempts, each within 1.9 s.
+
+## The first round guesses
+
+Once a commit could bring a newer value, the sensor no longer had to vote first. A trace of `shared-fan` also showed that a pin costs its sensor
+over three frames: it answers the call as ready, which cannot count for a pin, and then has to be asked. A first round now locks the very value, and
+pins only after that has changed. p99 of `shared-fan` in `rouse sim`, seeds 1301 to 1305:
+
+| | median, s | worst, s |
+|---|---|---|
+| the sensor pins, and then the actuators vote | 5.8 | 6.8 |
+| all vote at once | 5.9 | 9.3 |
+| the sensor locks the very value, and then the actuators vote | 5.1 | 6.2 |
+| **both** | 5.1 | 5.5 |
+| both, with offers kept and twice the rounds under way | 5.6 | 6.5 |

@@ -95,3 +95,26 @@ buildings had acted within 0.92 s of the kill; the ninth had one late act at 3.8
 14 the three survivors used 85% of their cores. On slower machines they would have been full, and a full node then fell
 into elections, each new leader starting its whole backlog at once. That was seen elsewhere and has been mended: run 19 was
 overloaded for a minute without one election.
+
+## The third series
+
+These runs traced [failures at the peak](bad-days.md), with 300 cells on ten machines and five coordinators with five replicas. Each had several failures in turn.
+
+| # | Commit | Failures | Served | Checks |
+|---|---|---|---|---|
+| 23 | `e6c8f5bd` | a kill, a pause, a power cut of all | 160,346 of 180,703 | pass |
+| 24 | just before `61855db8` | two starved, all starved | 182,444 of 221,177 | **28 violations**, with locks of up to 39 s |
+| 25 | `61855db8` | round trips of 100 and 700 ms | 195,390 of 221,177 | **one match without a record**, since mended |
+| 26 | about `a07abd4e` | a kill, a pause, 100 ms, disks at 20 operations a second | 226,825 of 245,433 | pass |
+| 27 | `fe8e0e5b` | two starved, all starved, a power cut | 159,683 of 211,338 | **4 late actions** while all were starved |
+| 28 | `0aac8aa0` | two starved, slow disks, all starved, a power cut | 214,881 of 281,905 | **36 violations** |
+| 29 | `0aac8aa0` | a kill, a pause, an isolation, a cut, two halves | 245,295 of 251,360 | pass |
+| 30 | `0aac8aa0` | 100 ms, 20% loss, slow disks, 700 ms | 243,190 of 261,687 | pass |
+
+A starved process was pinned to one core and stopped for 65 ms in each 100. Run 28 was the first in which a leader that is behind slows the reports. It committed
+a little more than run 27 (112 a second against 70), but a sensor's offer waited with its report, and so locks passed 30 s. Offers now go on alone (`01c3864d`).
+The isolation in run 29 was noted about 0.35 s after it began. The report's 807 ms is therefore given as about 1.2 s.
+
+No machines could be had after run 30. So the final code has no run here, and the tenfold campus was not played in this series.
+
+Run 27 was also checked in slices, which found the same firings and the same four violations as the whole.

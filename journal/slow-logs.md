@@ -34,3 +34,17 @@ A counter that could be raised without being locked would remove most of that.
 
 Keeping votes for the next leader was not built. An actuator's vote may serve only one round, so the new leader has to call the room
 anyway, and the sensors answer the same call.
+
+## No patience for a round without devices
+
+Patience that grows with the log's delay had a price. Clients that count in two or three buildings, in any order, often wait for each other in a circle, and
+each circle then lasted three times the worst recent commit. At 40 requests a second on real processes of a busy machine, about 6 a second committed, where 0.1.0 managed
+20 to 30 beside it.
+
+| patience with a younger round that has no devices | real processes, against 0.1.0 beside it | simulated, 3 ms between nodes | simulated, 400 ms disks, one request a second |
+|---|---|---|---|
+| Three times the worst recent commit | about 0.3 | 713 of 1,803 commit | 17 of 45 |
+| Three times the usual commit | about 0.65 | not run | not run |
+| **5 ms** | about 1 | 1,142 | 44 |
+
+Each figure is from one run, made before convoys. With those, the first and last rows give 1,330 and 1,430 at 3 ms, and 27 and 43 on slow disks. Such a load is still more than three counters can carry on a slow network. Taking the buildings in one fixed order would avoid the circles, and was not built.

@@ -18,13 +18,16 @@ class ClusterCase(unittest.TestCase):
         self.radio = f"127.0.0.1:{free_port(socket.SOCK_DGRAM)}"
         self.launcher = ROUSE
         self.programs = 0
+        self.apis, self.addresses = {}, {}
         self.release = self.run_rouse("--version").stdout.split()[1]
 
     def issue(self, coordinators):
-        """Call it once the folder has its site."""
-        self.apis = {number: f"127.0.0.1:{free_port()}" for number in range(1, coordinators + 1)}
+        """Call it once the folder has its site, and again for more coordinators."""
+        for number in range(len(self.apis) + 1, coordinators + 1):
+            self.apis[number] = f"127.0.0.1:{free_port()}"
+            self.addresses[f"coordinator-{number}"] = ("127.0.0.1", free_port())
         (self.folder / "cluster.csv").write_text("coordinator,address\n" + "".join(
-            f"coordinator-{number},127.0.0.1:{free_port()}\n" for number in self.apis))
+            f"{name},{host}:{port}\n" for name, (host, port) in self.addresses.items()))
         self.run_rouse("init", "--site", "site", "--coordinators", str(coordinators),
                        "--server", ",".join(f"http://{api}" for api in self.apis.values()))
 
@@ -55,6 +58,10 @@ class ClusterCase(unittest.TestCase):
     def start_gateways(self):
         return self.start("gateway", self.launcher, "gateway", "--cluster", "cluster.csv", "--radio", self.radio,
                           "--credentials", *(self.folder / "credentials/gateways").iterdir())
+
+    def start_gateway(self, name):
+        return self.start("gateway", self.launcher, "gateway", "--cluster", "cluster.csv", "--radio", self.radio,
+                          "--credentials", "credentials/gateways/" + name.replace("/", "%2F"))
 
     def start_devices(self, *options, flash="flash"):
         return self.start("devices", self.launcher, "devices", "site", "--data", flash, "--radio", self.radio, "--show",

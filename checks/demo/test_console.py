@@ -50,6 +50,7 @@ class ConsoleTest(DemoCase):
     def test_health_charts_the_wait(self):
         self.browser.await_text(".tiles", r"(?s)3 of 3.*\d m?s\s+median wait")
         self.assertTrue(self.browser.texts("#chart .median circle"))
+        self.browser.await_text(".tiles", r"1\s+failures to spare")
         self.browser.await_text("h2", "A recent transaction")
         self.browser.await_text(".stack", r"Busiest cells(.|\n)*its gateway\s+\d+\s+\d+%")
         self.picture("health")
@@ -222,6 +223,8 @@ class ConsoleTest(DemoCase):
             self.browser.type("#token", self.token + "\n")
             self.browser.await_text("#node", "coordinator-2")
             self.browser.await_text(".tiles", "2 of 3")
+            self.browser.await_text(".tile.bad", r"0\s+failures to spare")
+            self.browser.await_text(".stack", r"coordinator-3\s+up\s+\d+ of \d+\s+no")
         finally:
             os.kill(frozen, signal.SIGCONT)
         until("it to be back", lambda: all(node["up"] for node in self.rouse("status")["coordinators"]))

@@ -1,15 +1,17 @@
-"""The steps of docs/upgrading.md on real processes. Each test prints how long service was out."""
+"""The steps of docs/upgrading.md, and a change of replicas, on real processes. Each test prints how long service was out."""
 
 import os
 import signal
-import threading
 import time
 import unittest
 
 from by_hand import ClusterCase, kill, type_in
 from campus import ROUSE, until
+from next_release import next_release
+from visitors import Visitors
 
 FIRST_RELEASE = os.environ.get("ROUSE_0_1_0")
+NEXT_RELEASE = os.environ.get("ROUSE_NEXT")
 LAMPS = ["b1/lamp", "b1/pending", "b1/locked", "b1/slow", "b2/lamp"]
 SITE = {
     "gateways.csv": "gateway,backup\nb1/gw,b1/spare\nb1/spare,\n",
@@ -35,51 +37,93 @@ class UpgradeTest(ClusterCase):
     def start_coordinators(self):
         return {number: self.start_coordinator(number) for number in self.apis}
 
-    def start_gateway(self, name):
-        return self.start("gateway", self.launcher, "gateway", "--cluster", "cluster.csv", "--radio", self.radio,
-                          "--credentials", f"credentials/gateways/b1%2F{name}")
+    def start_site(self):
+        self.rouse("apply", "site")
+        self.gateways = {name: self.start_gateway(name) for name in ("b1/gw", "b1/spare")}
+        devices = self.start_devices()
+        self.await_joined(6)
+        return Visitors(devices, "b1/door", "b2/lamp")
 
-    def is_safe_to_restart(self, number):
-        return self.rouse("status")["coordinators"][number - 1]["safe_to_restart"]
+    def restart(self, number):
+        until("a safe moment", lambda: self.rouse("status")["coordinators"][number - 1]["safe_to_restart"])
+        self.coordinators[number].stop()
+        self.coordinators[number] = self.start_coordinator(number)
+        self.await_spare(2)
+
+    def await_spare(self, failures):
+        until(f"{failures} failures to spare", lambda: self.rouse("status")["failures_to_spare"] == failures)
+
+    def assert_each_admitted_once(self, visitors, what):
+        self.assertEqual(self.rouse("rd", "b1/admitted")["size"], len(visitors.waits))
+        print(f"\n{what}: {visitors}")
+
+    def test_three_replicas_become_five_while_rules_fire_and_then_two_may_die(self):
+        self.write_site(SITE)
+        self.issue(3)
+        first = self.start_coordinators()
+        with self.start_site() as visitors:
+            self.await_spare(1)
+            for number in 4, 5:
+                self.issue(number)
+                self.start_coordinator(number)
+                self.rouse("member", "add", f"coordinator-{number}")
+            self.rouse("member", "replicas", "5")
+            self.await_spare(2)
+            kill(first[1])
+            kill(first[2])
+            self.await_spare(0)
+            visitors.await_more(20)
+
+        self.assert_each_admitted_once(visitors, "three to five replicas, and two killed")
+
+    def test_the_next_release_is_held_back_until_every_node_has_it(self):
+        self.write_site(SITE)
+        self.issue(5)
+        self.coordinators = self.start_coordinators()
+        visitors = self.start_site()
+        newer = NEXT_RELEASE or next_release(self.coordinators[1], self.folder / "next", "rouse.DeviceSpec.hardware_id")
+        version = self.rouse("status")["cluster_version"]
+        rows = SITE["devices.csv"].splitlines()
+        self.write_site({"devices.csv": "\n".join(
+            [rows[0] + ",hardware_id", *(row + ("," + "f4" * 8) * ("b1/slow" in row) for row in rows[1:])])})
+
+        with visitors:
+            for self.launcher, number in (newer, 1), (newer, 2), (newer, 3), (newer, 4), (ROUSE, 2), (newer, 2):
+                self.restart(number)
+                visitors.await_more(5)
+            status = self.rouse("status")
+            self.assertEqual([node["release"] == self.release for node in status["coordinators"]], [False] * 4 + [True])
+            self.assertEqual(status["cluster_version"], version)
+            self.assertIn("finish the upgrade first", self.run_rouse("apply", "site").stderr)
+
+            self.restart(5)
+            until("the version to rise", lambda: self.rouse("status")["cluster_version"] == version + 1)
+            self.rouse("apply", "site")
+            self.launcher = ROUSE
+            self.coordinators[3].stop()
+            old = self.start_coordinator(3)
+            old.printed(f"cluster version {version + 1}.*upgrade this node")
+            self.assertEqual(old.process.wait(), 70)
+            visitors.await_more(5)
+
+        self.assert_each_admitted_once(visitors, "to the next release")
 
     def test_every_node_is_restarted_in_turn_while_rules_fire(self):
         self.write_site(SITE)
         self.issue(5)
-        coordinators = self.start_coordinators()
-        self.rouse("apply", "site")
-        gateways = {name: self.start_gateway(name) for name in ("gw", "spare")}
-        devices = self.start_devices()
-        self.await_joined(6)
-        waits, done = [], threading.Event()
+        self.coordinators = self.start_coordinators()
+        with self.start_site() as visitors:
+            for number in self.apis:
+                self.restart(number)
+            for name in "b1/spare", "b1/gw":
+                self.gateways[name].stop()
+                self.start_gateway(name).printed("running")
+                visitors.await_more(20)
 
-        def badge_in():
-            while not done.wait(0.1):
-                began = time.monotonic()
-                type_in(devices, f"b1/door badge {len(waits) + 1}")
-                devices.printed(rf'b2/lamp act \("level", {len(waits) + 1}\)')
-                waits.append(time.monotonic() - began)
-
-        visitors = threading.Thread(target=badge_in)
-        visitors.start()
-        self.addCleanup(done.set)
-        for number in self.apis:
-            until("a safe moment", lambda: self.is_safe_to_restart(number))
-            coordinators[number].stop()
-            coordinators[number] = self.start_coordinator(number)
-            until("it to rejoin", lambda: self.rouse("status")["failures_to_spare"] == 2)
-        for name in "spare", "gw":
-            gateways[name].stop()
-            gateways[name] = self.start_gateway(name)
-            gateways[name].printed("running")
-            until("a few more firings", lambda enough=len(waits) + 20: len(waits) >= enough)
-        done.set()
-        visitors.join()
-
-        self.assertEqual(self.rouse("rd", "b1/admitted")["size"], len(waits))
+        self.assert_each_admitted_once(visitors, "restarts in turn")
         status = self.rouse("status")
         self.assertEqual({node["release"] for node in status["coordinators"]}, {self.release})
         self.assertEqual(status["buildings"][0]["gateway_releases"], {"b1/gw": self.release, "b1/spare": self.release})
-        print(f"\nrestarts in turn: {len(waits)} firings, median {sorted(waits)[len(waits) // 2]:.2f} s, longest {max(waits):.2f} s")
 
     @unittest.skipUnless(FIRST_RELEASE, "set ROUSE_0_1_0 to the launcher of a build of 0.1.0")
     def test_a_cluster_of_the_first_release_goes_on_with_its_locks_and_pending_parts(self):
@@ -88,7 +132,7 @@ class UpgradeTest(ClusterCase):
         self.issue(3)
         nodes = list(self.start_coordinators().values())
         self.rouse("apply", "site")
-        nodes += [self.start_gateway("gw"), self.start_gateway("spare")]
+        nodes += [self.start_gateway("b1/gw"), self.start_gateway("b1/spare")]
         alone = ["b1/pending", "b1/slow"]
         cell = self.start_devices("--elsewhere", ",".join(alone))
         pending, slow = (self.start_devices("--device", name) for name in alone)
@@ -118,7 +162,7 @@ class UpgradeTest(ClusterCase):
         cell.printed("b1/door publish")
         self.launcher = ROUSE
         self.start_coordinators()
-        self.start_gateway("gw")
+        self.start_gateway("b1/gw")
         for firmware in cell, pending:
             kill(firmware)
         cell = self.start_devices("--elsewhere", ",".join(alone))

@@ -34,6 +34,8 @@ PLANT = {
     "stile-in": DEVICES["button"], "stile-out": DEVICES["button"], "arm-in": DEVICES["fan"], "arm-out": DEVICES["fan"],
     "smoke": DEVICES["co2"], "light": DEVICES["co2"], "blind": DEVICES["fan"],
     "boost": (2, True, [("speed", "held long", "", 0)]),
+    "sun": DEVICES["co2"], "shade-1": DEVICES["fan"], "shade-2": DEVICES["fan"], "shade-3": DEVICES["vent"],
+    "sky": DEVICES["co2"], "lamp-1": DEVICES["fan"], "lamp-2": DEVICES["fan"], "lamp-3": DEVICES["vent"],
 }
 
 
@@ -99,6 +101,7 @@ class Campus:
         for n, plant in enumerate(self.plants):
             rules.update(_plant_rules(plant.name, edition))
             rules.update(_stile_rules(plant.name, f"{self.buildings[n - 1]}/census", f"{self.buildings[0]}/leavers"))
+            rules.update(_sending_rules(plant.name, self.plants[n - 1].name, self.plants[n - 2].name))
         return rules
 
     def _devices(self):
@@ -155,7 +158,7 @@ class Campus:
         return {
             "initial": initial, "devices": devices, "rules": self._rules("?edition"), "token_unit": TOKEN_UNIT,
             "every_s": {"pace": PACE_S}, "for_s": {"linger": LINGER_S}, "taken_within_s": {"knock": 2 * KNOCK_S},
-            "priorities": {"smoke": "safety"},
+            "priorities": {"smoke": "safety"}, "senders": ["follow", "shade", "dim"],
         }
 
 
@@ -178,6 +181,20 @@ def _plant_rules(plant, edition):
         f"linger:{plant}": [f'rd {plant}/damp ("ppm", ?id > 1000)', receipt],
         f"smoke:{plant}": [f'rd {plant}/smoke ("ppm", ?id > 1000)', receipt],
         f"follow:{plant}": [f'rd {plant}/light ("ppm", ?id > 1000)', f'put {plant}/blind ("position", ?id)'],
+    }
+
+
+def _sending_rules(plant, second, third):
+    """They only send a reading to actuators, so it may change while those vote: in one building, and in several."""
+    return {
+        f"shade:{plant}": [
+            f'rd {plant}/sun ("ppm", ?id > 1000)',
+            *(f'put {plant}/shade-{n} ("position", ?id)' for n in (1, 2, 3)),
+        ],
+        f"dim:{plant}": [
+            f'rd {plant}/sky ("ppm", ?id > 1000)',
+            *(f'put {zone}/lamp-{n} ("position", ?id)' for n, zone in enumerate((plant, second, third), 1)),
+        ],
     }
 
 

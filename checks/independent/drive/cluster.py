@@ -22,19 +22,20 @@ START_PATIENCE_S = 90
 
 
 class Cluster:
-    def __init__(self, campus, size, folder, record, program):
+    def __init__(self, campus, size, folder, record, program, gateways_a_process):
         self._campus, self._folder, self._record, self._program = campus, folder, record, program
         self._credentials = folder / "credentials"
         self._token = None
         (folder / "logs").mkdir()
         self._processes = max(2, len(campus.gateways) // CELLS_A_PROCESS)
+        self._gateway_processes = max(2, len(campus.gateways) // gateways_a_process)
         ports = free_ports()
         self._api_ports, self._radio_ports = ([next(ports) for _ in range(count)] for count in (size, self._processes))
         self.network = Network(
-            [f"coordinator-{n + 1}" for n in range(size)], [f"gateways-{n + 1}" for n in range(self._processes)], ports
+            [f"coordinator-{n + 1}" for n in range(size)], [f"gateways-{n + 1}" for n in range(self._gateway_processes)], ports
         )
         self.coordinators = [self._coordinator(n, size) for n in range(size)]
-        self.gateways = [self._gateway(n) for n in range(self._processes)]
+        self.gateways = [self._gateway(n) for n in range(self._gateway_processes)]
         self.racks = [self._rack(n) for n in range(self._processes)]
         self.nodes = self.coordinators + self.gateways + self.racks
 
@@ -57,7 +58,7 @@ class Cluster:
 
     def _gateway(self, n):
         names = self._campus.gateways
-        own = range(n, len(names), self._processes)
+        own = range(n, len(names), self._gateway_processes)
         return self._node(
             f"gateways-{n + 1}", "gateway", self._table(f"gateways-{n + 1}"),
             *(f"--credentials={self._credentials / 'gateways' / quote(names[c], safe='')}" for c in own),

@@ -4,7 +4,7 @@ import itertools
 import json
 import time
 
-VERSION = 3
+VERSION = 4
 
 
 class Record:

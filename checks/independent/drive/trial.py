@@ -1,5 +1,6 @@
 """One run: load with brief faults, then lasting ones, nodes dead for good, a last power cut, and stock-taking."""
 
+import itertools
 import random
 import threading
 import time
@@ -16,7 +17,7 @@ from .ordeals import Ordeals
 from .stock import Stock
 from .upkeep import Upkeep
 from .watchers import DeviceLogs, follow_outcomes
-from .workload import crowd, flicker, hold_long, stir
+from .workload import crowd, drift, flicker, hold_long, stir
 
 BETWEEN_ORDEALS_S = 3
 DEAD_FOR_GOOD_S = 3
@@ -35,7 +36,9 @@ class Trial:
     def __init__(self, options, folder, record, say):
         self._options, self._record, self._say = options, record, say
         self._campus = Campus(options.buildings, options.cells, options.rooms)
-        self._cluster = Cluster(self._campus, options.coordinators, folder, record, options.upgrade_from or ROUSE)
+        self._cluster = Cluster(
+            self._campus, options.coordinators, folder, record, options.upgrade_from or ROUSE, options.gateways_a_process
+        )
         self._device_logs = DeviceLogs(self._cluster.racks, record)
         self._faults = Faults(self._campus, self._cluster, self._device_logs, record, say)
         self._ordeals = Ordeals(self._faults, self._cluster, record, options.lasting_seconds)
@@ -109,6 +112,9 @@ class Trial:
             ))
         for job in (crowd, flicker):
             load.append(self._spawn(job, campus.plants, self._cluster, self._random(job.__name__), self._record, self._stop_load))
+        for plant, kind in itertools.product(campus.plants, ("sun", "sky")):
+            chance = self._random(f"{plant.name}/{kind}")
+            load.append(self._spawn(drift, plant, kind, self._cluster, chance, self._record, self._stop_load))
         return load
 
     def _tell_progress(self):

@@ -61,6 +61,8 @@ class Upkeep:
         self._say(f"backup: done in {time.time() - sent:.1f} s")
 
     def restore(self):
+        if not self.backups:
+            raise Stuck("no backup succeeded, so none can be restored")
         self._insist("PUT", "/v1/backup", lambda: self.backups[-1]["file"])
 
     def _replace(self, random):

@@ -9,6 +9,9 @@ OWNERS = ("", " as client:a", " as client:b")
 LONG_HOLD_MS = 61_000
 FLICKER_GAPS_S = (0.001, 0.08)
 FLICKER_EVERY_S = 5  # For each sensor.
+DRIFT_STEPS = 6
+DRIFT_GAPS_S = ((0.005, 0.08), (0.005, 0.08), (0.2, 0.8))  # The slow drift outlasts the age that a vote may reach.
+DRIFT_REST_S = (4, 8)
 CROWD_SIZES = (2, 8)
 CROWD_GAPS_S = (0.01, 0.06)
 CROWD_EVERY_S = 6  # For each stile. Its 64 places must outlast an outage.
@@ -195,6 +198,15 @@ def flicker(plants, cluster, random, record, stop):
                 time.sleep(random.uniform(*FLICKER_GAPS_S))
             if stop.wait(FLICKER_EVERY_S / len(sensors)):
                 return
+
+
+def drift(plant, kind, cluster, random, record, stop):
+    """Keeps changing a reading while the actuators that it goes to are voting."""
+    while not stop.wait(random.uniform(*DRIFT_REST_S)):
+        gaps_s = random.choice(DRIFT_GAPS_S)
+        for _ in range(DRIFT_STEPS):
+            sense(plant, kind, "ppm", record.stamp(), cluster, record)
+            time.sleep(random.uniform(*gaps_s))
 
 
 def sense(zone, kind, point, value, cluster, record):

@@ -31,7 +31,7 @@ def exactly_its_part(history):
     unprinted = {}
     for commit, event, item in parts(history):
         count = len(times.get((event, item), ()))
-        if count > 1 or count == 0 and not _fell_in_a_kill(history, commit, item[0], unprinted):
+        if count > 1 or count == 0 and not fell_in_a_kill(history, commit, item[0], unprinted):
             yield f"{event} {item} happened {count} times for {commit}"
     for device, tuples in history.final.items():
         last = {item[1]: item for _, item in history.acts(device)} if device in history.site["devices"] else {}
@@ -42,7 +42,7 @@ def exactly_its_part(history):
                 yield f"{device} last moved to {last[name]}, but its bag holds {item}"
 
 
-def _fell_in_a_kill(history, commit, device, unprinted):
+def fell_in_a_kill(history, commit, device, unprinted):
     """A kill can fall between one device's flash write and its printing of it: so one device a kill, at most."""
     about = history.site["devices"][device]
     due = history.due(commit.decided, about["wake_s"] + 10, device)
@@ -70,8 +70,14 @@ def pending_until_applied(history):
 
 def valid_at_decision(history):
     """Each reading that a commit relied on was the one that its sensor had published, and held, at the decision."""
+    for commit, item, evidence in _replaced_readings(history):
+        if not _is_fault_of_old_release(history, commit, item):
+            yield evidence
+
+
+def _replaced_readings(history):
     published = {}
-    for commit in _vouched(history):
+    for commit in history.commits:
         for item in commit.items("rd"):
             if history.role(item) != "sensor":
                 continue
@@ -82,7 +88,8 @@ def valid_at_decision(history):
             count = bisect.bisect_left(lines, commit.decided - CLOCK_SLACK_S, key=lambda pair: pair[0]["t"])
             candidates = [other for _, other in lines[max(0, count - 1) :]]
             if item not in candidates and not _may_be_unprinted(history, item, lines):
-                yield f"{commit} was decided at {commit.decided:.3f}; the sensor had {lines[max(0, count - 1) : count]}"
+                had = lines[max(0, count - 1) : count]
+                yield commit, item, f"{commit} was decided at {commit.decided:.3f}; the sensor had {had}"
 
 
 def fresh_votes(history):
@@ -93,17 +100,24 @@ def fresh_votes(history):
             for (_, item), (line, following) in itertools.pairwise(history.device_items(device, "sample")):
                 if following != item and item in history.stimuli:
                     replaced[item] = line["t"]
-    for commit in _vouched(history):
+    for commit in history.commits:
         for item in commit.items("rd"):
-            if (stale_s := commit.decided - replaced.get(item, math.inf)) > STALE_BOUND_S + CLOCK_SLACK_S:
+            stale_s = commit.decided - replaced.get(item, math.inf)
+            if stale_s > STALE_BOUND_S + CLOCK_SLACK_S and not _is_fault_of_old_release(history, commit, item):
                 yield f"{commit} was decided {stale_s:.3f} s or more after the sensor had sampled another value than {item}"
 
 
-def _vouched(history):
-    """0.1.0 locked only the pattern of a reading that a client bound and did not use. That fault is known, and mended."""
+def stale_readings_of_old_release(history):
+    """How many replaced readings 0.1.0 told to clients before an upgrade. The report shows them, and they fail no run."""
+    return sum(_is_fault_of_old_release(history, commit, item) for commit, item, _ in _replaced_readings(history))
+
+
+def _is_fault_of_old_release(history, commit, item):
+    """0.1.0 locked only the pattern of a reading that a client bound and did not use, so it could tell an earlier one."""
     return (
-        commit for commit in history.commits
-        if commit.decided > history.upgraded or history.requests.get(commit.key, {}).get("shape") != "consult"
+        commit.decided < history.upgraded
+        and history.requests.get(commit.key, {}).get("shape") == "consult"
+        and any(other == item and line["t"] < commit.known for line, other in history.device_items(item[0], "publish"))
     )
 
 

@@ -3,14 +3,17 @@
 import multiprocessing
 import os
 
-from . import backups, batteries, bounds, devices, holds, keys, missed, order, progress, reports, rules, service, stages, tuples, upkeep
+from . import (
+    backups, batteries, bounds, devices, holds, keys, missed, order, progress, reports, rules, sent, service, stages, tuples,
+    upkeep,
+)
 
 PROMISES = (
     keys.explicit_result, keys.same_answer, keys.key_reuse, keys.stream_complete,
     tuples.whole_transaction, tuples.committed_survives, tuples.nothing_from_aborts, tuples.no_tuple_taken_twice,
     tuples.conservation, order.serial_order,
     devices.valid_at_decision, devices.fresh_votes,
-    devices.act_only_after_commit, devices.exactly_its_part, devices.pending_until_applied,
+    devices.act_only_after_commit, devices.exactly_its_part, devices.pending_until_applied, sent.sent_values_arrive,
     bounds.action_bound, bounds.parts_told_in_time, bounds.locks_end,
     rules.once_a_match, rules.match_timing, rules.events_expire, rules.no_match_forgotten,
     missed.no_silent_miss, missed.missed_is_true, stages.then_order, holds.highest_hold_wins, holds.long_hold_lasts,

@@ -13,14 +13,11 @@ RESUMES_WITHIN_S = 10
 def stretches(history):
     """(stretch, the waits of the rooms' presses in it, shortest first). A wait runs to the commit's decision."""
     presses = [(entry["sent"], item) for item, entry in history.stimuli.items() if item[0].endswith("/button")]
-    staged = {lines[0].split()[1] for lines in history.site["rules"].values() if "then" in lines}
     for stretch in history.all("stretch"):
         yield stretch, sorted(
             min((commit.decided for commit in history.firings.get(item, ())), default=math.inf) - sent
             for sent, item in presses
             if stretch["start"] <= sent <= stretch["t"] - RULE_DEADLINE_S / 2
-            # Each firing waits for all stages of the one before, which on far links take longer than its events' gaps.
-            and not (stretch["what"] == "far" and item[0] in staged)
         )
 
 

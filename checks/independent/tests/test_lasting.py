@@ -83,6 +83,20 @@ class Votes(Case):
         upgrade["t"] = 12
         self.breaks("valid-at-decision")
 
+    def test_the_old_release_is_not_excused_a_reading_that_was_never_published(self):
+        self.story.note("stimulus", 10, sent=10, device=CO2, tuple=["ppm", 5])
+        self.story.sense(11, CO2, "ppm", 6)
+        self.story.commit("k", 12, 13, ("rd", CO2, "ppm", 5), shape="consult")
+        self.story.note("upgrade", 14)
+        self.breaks("valid-at-decision")
+
+    def test_the_old_release_is_not_excused_a_reading_that_a_later_line_used(self):
+        self.story.sense(10, CO2, "ppm", 5)
+        self.story.sense(11, CO2, "ppm", 6)
+        self.story.commit("k", 12, 13, ("rd", CO2, "ppm", 5))
+        self.story.note("upgrade", 14)
+        self.breaks("valid-at-decision")
+
     def test_an_offer_is_a_lock_that_must_end(self):
         self.story.device(10, CO2, "offer")
         self.breaks("locks-end")
@@ -158,13 +172,11 @@ class Service(Case):
         self.press(30, 50.1)
         self.breaks("keeps-serving")
 
-    def test_only_far_links_excuse_a_rule_with_stages(self):
-        stretch = self.story.note("stretch", 50, what="far", start=10)
+    def test_far_links_do_not_excuse_a_rule_with_stages(self):
+        self.story.note("stretch", 50, what="far", start=10)
         self.story.site["rules"]["staged"] = ['get b/button ("press", ?id)', "then"]
         self.story.note("stimulus", 20, sent=20, device="b/button", tuple=["press", 20])
         self.press(21, 21.1)
-        self.breaks()
-        stretch["what"] = "slow"
         self.breaks("keeps-serving")
 
     def test_a_stretch_without_a_press_proves_nothing(self):

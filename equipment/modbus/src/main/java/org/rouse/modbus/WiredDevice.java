@@ -20,6 +20,8 @@ import org.rouse.device.memory.Memory;
 import org.rouse.device.sensing.OwedReadings;
 import org.rouse.device.sensing.Sampler;
 import org.rouse.gateway.cell.Translation;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Commit;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Member;
 import org.rouse.messages.proto.Prepare;
@@ -79,7 +81,7 @@ final class WiredDevice {
         OwedReadings owed = new OwedReadings();
         voter = new Voter(memory, journal, board::isFit, owed::has);
         sampler = new Sampler(board, memory, journal, voter, owed);
-        holdTimers = new HoldTimers(board, memory, journal);
+        holdTimers = new HoldTimers(board, memory, journal, sampler);
         talk = new ShardTalk(board, memory, journal, sampler, driver, shard);
         nonce = random.nextLong();
     }
@@ -141,8 +143,9 @@ final class WiredDevice {
                 }
             }
             case COMMIT -> {
-                talk.commitCame(item.getCommit().getNumber());
-                if (!voter.commit(item.getCommit().getNumber(), null)) {
+                Commit commit = item.getCommit();
+                talk.commitCame(commit.getNumber());
+                if (!voter.commit(commit.getNumber(), commit.hasValue() ? Protos.value(commit.getValue()) : null)) {
                     forget();
                 }
             }

@@ -10,6 +10,10 @@ import org.rouse.messages.proto.Recall;
 /** The latest things that people did in one group. It is replicated state, so every member has all of it. */
 public final class ActionLog {
     public static final int KEPT = 10_000;
+
+    /** The detail of the first action of a cluster that takes the place of a lost one, whose history went with it. */
+    public static final String AFTER_A_LOST_CLUSTER = "making the shards for a restore";
+
     private static final int LONGEST_TEXT = 500;
 
     private final ArrayDeque<Action> kept = new ArrayDeque<>();
@@ -27,6 +31,9 @@ public final class ActionLog {
 
     public void add(Action action) {
         kept.add(action);
+        if (action.getDetail().equals(AFTER_A_LOST_CLUSTER)) {
+            forgottenUs = Math.max(forgottenUs, action.getAtUs() - 1);
+        }
         if (kept.size() > KEPT) {
             forgottenUs = Math.max(forgottenUs, kept.remove().getAtUs());
         }

@@ -21,6 +21,11 @@ public final class VotingTime {
     /** A path that has lost everything so far is a matter of silence, not of time. */
     private static final int MOST_LOSS_PERCENT = 60;
 
+    private static final int MOST_SLOWER_PERCENT = 400;
+
+    /** The first of many votes ages while the unluckiest device takes this many times its usual tries. */
+    private static final double SLOWEST_OF_MANY = 2.5;
+
     private final String cell;
     private final Tally all = new Tally();
     private final Tally sensors = new Tally();
@@ -54,9 +59,11 @@ public final class VotingTime {
         for (int hop = 0; hop < hops(path); hop++) {
             leastUs += HOP_US * arrival(path, hop) / arrival;
         }
-        all.add(leastUs, likelyUs(path));
+        long likelyUs =
+                likelyUs(path) * (100 + Math.max(0, Math.min(path.getSlowerPercent(), MOST_SLOWER_PERCENT))) / 100;
+        all.add(leastUs, likelyUs);
         if (sensor) {
-            sensors.add(leastUs, likelyUs(path));
+            sensors.add(leastUs, likelyUs);
         }
         slowestUs = Math.max(slowestUs, TRY_US / (arrival * arrival));
     }
@@ -72,11 +79,11 @@ public final class VotingTime {
 
     /** Why they are unlikely to be gathered in that time, and what to do; or null. */
     public @Nullable String whyUnlikely(long withinUs) {
-        return why("about", all.likelyUs + slowestUs, (double) sensors.likelyUs, withinUs);
+        return why("about", all.likelyUs + slowestUs, sensors.likelyUs + SLOWEST_OF_MANY * slowestUs, withinUs);
     }
 
     private @Nullable String why(String surety, double allUs, double sensorsUs, long withinUs) {
-        if (sensorsUs > OLDEST_VOTE_US) {
+        if (sensors.devices > 1 && sensorsUs > OLDEST_VOTE_US) {
             return "the votes of " + sensors.devices + " sensors in the cell " + cell + " take " + surety + " "
                     + seconds(sensorsUs) + ", and none may be over " + seconds(OLDEST_VOTE_US)
                     + " old at the commit; read fewer in one transaction, or give some of them another gateway";

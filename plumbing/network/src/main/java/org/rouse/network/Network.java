@@ -32,6 +32,9 @@ public final class Network implements AutoCloseable {
      */
     private final ExecutorService handshakes;
 
+    /** A coordinator that has just started would otherwise reach the others only after all the gateways had reached it. */
+    private final ExecutorService coordinatorsHandshakes;
+
     public Network(int threadCount) {
         this(threadCount, ThreadLoop.SHORT_NAP);
     }
@@ -40,6 +43,8 @@ public final class Network implements AutoCloseable {
     public Network(int threadCount, Duration nap) {
         threads = new PacedThreads(threadCount, nap);
         handshakes = Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("handshakes", true));
+        coordinatorsHandshakes =
+                Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("handshakes", true));
     }
 
     /** Listens, and keeps a connection to each of the other coordinators. Port 0 takes any free one. */
@@ -60,8 +65,8 @@ public final class Network implements AutoCloseable {
         return transport;
     }
 
-    Executor handshakes() {
-        return handshakes;
+    Executor handshakes(boolean withCoordinator) {
+        return withCoordinator ? coordinatorsHandshakes : handshakes;
     }
 
     Bootstrap dialler() {
@@ -84,6 +89,7 @@ public final class Network implements AutoCloseable {
     @Override
     public void close() {
         threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+        coordinatorsHandshakes.shutdownNow();
         handshakes.shutdown();
     }
 

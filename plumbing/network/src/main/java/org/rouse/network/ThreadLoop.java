@@ -2,6 +2,7 @@ package org.rouse.network;
 
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.channels.SelectableChannel;
 import java.time.Duration;
 import java.time.Instant;
@@ -33,6 +34,10 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
     private static final long LONGEST_DELAY_US = TimeUnit.DAYS.toMicros(36_500);
     private static final long ORIGIN_NS = System.nanoTime();
+
+    // It is told from other tasks by its identity.
+    @SuppressWarnings("UnnecessaryLambda")
+    private static final Runnable END_OF_TURN = () -> {};
 
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final TimerHeap timers = new TimerHeap();
@@ -85,7 +90,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
     @Override
     public long processorUs() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1_000;
+        return ProcessorTimes.BEAN.getCurrentThreadCpuTime() / 1_000;
     }
 
     @Override
@@ -157,8 +162,8 @@ public final class ThreadLoop implements Loop, AutoCloseable {
             while (!closed) {
                 readSockets();
                 runQueued();
-                runDue();
-                thread.wakeSocketThreads();
+                // What those tasks and timers have gathered to send leaves before anything new is taken in.
+                runQueued();
                 if (tasks.isEmpty() && !pacer.naps()) {
                     park();
                 }
@@ -179,14 +184,22 @@ public final class ThreadLoop implements Loop, AutoCloseable {
         }
     }
 
+    /**
+     * Runs all that is queued by now, however much, and the timers in between. If the sockets were read again after a fixed
+     * number, a loop that is behind would take in datagrams faster than it ran the tasks that answer them.
+     */
     private void runQueued() {
-        for (int ran = 0; ran < TASKS_BETWEEN_TIMER_CHECKS && !closed; ran++) {
-            Runnable task = tasks.poll();
-            if (task == null) {
-                return;
+        if (!tasks.isEmpty()) {
+            tasks.add(END_OF_TURN);
+            int ran = 0;
+            for (Runnable task = tasks.remove(); task != END_OF_TURN && !closed; task = tasks.remove()) {
+                task.run();
+                if (++ran % TASKS_BETWEEN_TIMER_CHECKS == 0) {
+                    runDue();
+                }
             }
-            task.run();
         }
+        runDue();
     }
 
     private void runDue() {
@@ -194,6 +207,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
         while (!closed && timers.nextDueUs() <= nowUs) {
             timers.takeNext().run();
         }
+        thread.wakeSocketThreads();
     }
 
     private void park() throws IOException {
@@ -212,6 +226,11 @@ public final class ThreadLoop implements Loop, AutoCloseable {
             }
         }
         parked = false;
+    }
+
+    /** Found at first use, and only once: each search takes as long as several messages. */
+    private static final class ProcessorTimes {
+        static final ThreadMXBean BEAN = ManagementFactory.getThreadMXBean();
     }
 
     /** Ends the process because one of its threads has failed. */

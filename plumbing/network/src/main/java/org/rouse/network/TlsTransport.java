@@ -11,15 +11,19 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.channels.ClosedChannelException;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
@@ -51,6 +55,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
     private final LongAdder broken = new LongAdder();
     private volatile Predicate<String> cutOff = peer -> false;
     private volatile @Nullable Channel listener;
+    private volatile Set<InetAddress> coordinatorsMachines = Set.of();
 
     TlsTransport(Network network, NodeCredentials credentials) throws IOException {
         this.network = network;
@@ -108,6 +113,10 @@ public final class TlsTransport implements Transport, AutoCloseable {
     public synchronized void setCoordinators(Map<String, InetSocketAddress> addresses) {
         addresses.keySet().stream().filter(name -> !name.equals(self())).forEach(this::peer);
         peers.forEach((name, peer) -> peer.moveTo(addresses.get(name), network));
+        coordinatorsMachines = addresses.values().stream()
+                .map(InetSocketAddress::getAddress)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
     }
 
     /** For tests of faults: loses every message to and from the nodes so named, until it is given another test. */
@@ -152,7 +161,8 @@ public final class TlsTransport implements Transport, AutoCloseable {
                         Connection.Owner owner = (identity, open) -> admit(serial, identity, open);
                         channel.pipeline()
                                 .addLast(
-                                        listening.handler(channel, network.handshakes()),
+                                        listening.handler(
+                                                channel, network.handshakes(isFromACoordinatorsMachine(channel))),
                                         new Connection(TlsTransport.this, serial, owner));
                     }
                 })
@@ -175,7 +185,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
     }
 
     SslHandler dialling(Channel channel) {
-        return dialling.handler(channel, network.handshakes());
+        return dialling.handler(channel, network.handshakes(true));
     }
 
     long nextSerial() {
@@ -206,6 +216,11 @@ public final class TlsTransport implements Transport, AutoCloseable {
             broken.increment();
             warn("closed the connection with " + remote + ": " + cause.getMessage());
         }
+    }
+
+    private boolean isFromACoordinatorsMachine(Channel channel) {
+        return channel.remoteAddress() instanceof InetSocketAddress remote
+                && coordinatorsMachines.contains(remote.getAddress());
     }
 
     private void post(String from, String name, byte[] message) {

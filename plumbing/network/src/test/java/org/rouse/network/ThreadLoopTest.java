@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.rouse.platform.VirtualClock;
 
@@ -55,6 +56,24 @@ class ThreadLoopTest {
             });
             loop.after(1_000, () -> fired.complete(true));
             assertThat(fired.get(30, SECONDS)).isTrue();
+        }
+    }
+
+    @Test
+    void aLoopThatIsBehindRunsAllItsTasksBeforeItReadsItsSocketsAgain() throws Exception {
+        InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        try (ThreadLoop loop = ThreadLoop.start("test");
+                UdpPort port = UdpPort.bind(anyPort)) {
+            AtomicInteger ran = new AtomicInteger();
+            CompletableFuture<Integer> ranBeforeReading = new CompletableFuture<>();
+            port.listen(loop, (from, datagram) -> ranBeforeReading.complete(ran.get()));
+            loop.execute(() -> {
+                loop.execute(() -> port.send(port.address(), new byte[1]));
+                for (int task = 0; task < 10_000; task++) {
+                    loop.execute(ran::incrementAndGet);
+                }
+            });
+            assertThat(ranBeforeReading.get(30, SECONDS)).isEqualTo(10_000);
         }
     }
 

@@ -46,6 +46,28 @@ class ListeningTest {
     }
 
     @Test
+    void aDeviceGoesOnAskingAboutOneLockWhenAnotherEndsBeforeItsVoteHasLeft() {
+        rig.tell(prepare(1, 1, put(DAMPER, 100)));
+        rig.board.runMs(2_000);
+        rig.tell(new Downlink.Turn(ME, 15), prepare(2, 1, put(DAMPER, 50)));
+        rig.tell(Rig.release(2));
+        rig.forgetHistory();
+        rig.board.runMs(10_000);
+        assertThat(rig.all(Uplink.Vote.class)).isNotEmpty().allMatch(vote -> vote.number() == 1);
+    }
+
+    @Test
+    void aDeviceThatIsToldToRestWhileASampleIsUnloggedStillAsksAboutItsLock() {
+        rig.sense(Rig.PPM, 1_234);
+        rig.board.runMs(20_000);
+        rig.tell(hinted(new Hints(false, 1, 24)));
+        rig.logAll();
+        rig.forgetHistory();
+        rig.board.runMs(20_000);
+        assertThat(rig.all(Uplink.Vote.class)).isNotEmpty();
+    }
+
+    @Test
     void hintsSetTheCopiesAndTheListening() {
         rig.tell(hinted(new Hints(false, 3, 96)));
         assertThat(rig.frames).isEqualTo(3);

@@ -52,6 +52,18 @@ class ReadyTest {
     }
 
     @Test
+    void aCommitReplacesTheValueOfAPreparedCommandIfItIsInRange() {
+        callAfter(put(DAMPER, 20));
+        rig.tell(prepare(2, 2, put(DAMPER, 30)));
+        rig.tell(commitOf(101));
+        rig.tell(commitOf(70));
+        rig.board.cutPower();
+
+        assertThat(rig.board.log.starting("act")).containsExactly("act 2 70");
+        assertThat(rig.bag()).contains("position=70");
+    }
+
+    @Test
     void aCommitWithNoValueOrOneOutOfRangeMovesNothing() {
         callAfter(put(DAMPER, 20));
         rig.tell(commit(2));

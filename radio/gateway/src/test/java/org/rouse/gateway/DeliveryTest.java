@@ -9,7 +9,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.rouse.gateway.ToyShard.Transaction;
@@ -113,6 +115,22 @@ class DeliveryTest {
         cell.runUntil(transaction::isApplied, 3 * SECOND);
     }
 
+    @Test
+    void aPongThatWasOvertakenDoesNotMoveTheWindowsOfItsDevice() {
+        var devices = List.of(device("a0", Role.ACTUATOR, new Link(1, 0), false));
+        TestCell cell = new TestCell(Protocol.WAKE_AWARE, 1, Settings.Radio.DEFAULT, devices);
+        List<Integer> reachableMs = cell.shard.device("a0").reachableMs;
+        cell.unheard.add(HardwareId.of("a0", 1));
+        probeUntil(cell, () -> !cell.withheld.isEmpty());
+        cell.unheard.clear();
+        probeUntil(cell, () -> !reachableMs.isEmpty());
+        cell.clock.advance(3 * SECOND);
+        cell.withheld.forEach(Runnable::run);
+        cell.clock.advance(60 * SECOND);
+
+        cell.runUntil(cell.command(0, 1, 1)::isApplied, 11 * SECOND);
+    }
+
     @ParameterizedTest
     @EnumSource
     void aPartLongerThanAFrameGoesInPiecesAndOneThatNoDeviceCouldHoldIsRefused(Protocol protocol) {
@@ -134,5 +152,13 @@ class DeliveryTest {
         ToyShard.Device device = cell.shard.device("a0");
         cell.runUntil(() -> device.incarnation == 2 && device.logged > 0, 60 * SECOND);
         cell.runUntil(cell.command(0, 1, 1)::isApplied, 5 * SECOND);
+    }
+
+    private static void probeUntil(TestCell cell, BooleanSupplier done) {
+        for (int probes = 0; probes < 200 && !done.getAsBoolean(); probes++) {
+            cell.shard.probe("a0");
+            cell.clock.advance(SECOND / 4);
+        }
+        assertThat(done.getAsBoolean()).isTrue();
     }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.gateway.TestCell.SECOND;
 import static org.rouse.gateway.TestCell.device;
 import static org.rouse.gateway.TestCell.op;
+import static org.rouse.gateway.scheduler.Tuning.Column.BURSTY;
+import static org.rouse.gateway.scheduler.Tuning.Column.CALM;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,7 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.gateway.ToyShard.Transaction;
+import org.rouse.gateway.scheduler.Knob;
+import org.rouse.gateway.scheduler.Tuning;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
 import org.rouse.record.DeviceLine;
@@ -103,6 +109,41 @@ class SchedulerTest {
             cell.command(0, 1, value);
         }
         assertThat(cell.shard.covered).isPositive();
+    }
+
+    @Test
+    void aDeviceThatCannotGuessItsPartIsAskedEvenOnAPathThatLosesNothing() {
+        TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 1, new Link(1, 0));
+        for (int value = 0; value < 300; value++) {
+            cell.command(0, 1, value);
+            cell.clock.advance(20 * SECOND);
+        }
+        var twice = List.of(TestCell.op(Verb.PUT, 1), TestCell.op(Verb.PUT, 2));
+        cell.runUntil(cell.shard.begin(Map.of("a0", twice), Urgency.NORMAL)::isApplied, 5 * SECOND);
+
+        var next = cell.command(0, 1, 3);
+        cell.runUntil(() -> next.committed, SECOND / 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5})
+    void slowCallsOverAPoorPathDoNotGoOnWithoutAFrame(int hops) {
+        var slowCalls = new Settings.Radio(Duration.ZERO, Duration.ofMillis(50), 0, 0);
+        var far = device("a0", Role.ACTUATOR, new Link(hops, 0.2), true);
+        Tuning asInBursts = Tuning.DEFAULT.with(Knob.ASK_IF, CALM, Tuning.DEFAULT.value(Knob.ASK_IF, BURSTY));
+        TestCell cell = new TestCell(Protocol.WAKE_AWARE, asInBursts, 1, slowCalls, List.of(far));
+        for (int probes = 0; probes < 10; probes++) {
+            cell.shard.probe("a0");
+            cell.clock.advance(10 * SECOND);
+        }
+        cell.fault("a0", Action.KILL, true);
+        cell.shard.probe("a0");
+        cell.clock.advance(SECOND);
+        int frames = cell.framesSent;
+        int calls = cell.callsMade;
+        cell.clock.advance(5 * SECOND);
+
+        assertThat(cell.callsMade - calls).isPositive().isLessThan(8 * (cell.framesSent - frames));
     }
 
     @Test

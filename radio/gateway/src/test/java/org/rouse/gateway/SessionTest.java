@@ -52,6 +52,19 @@ class SessionTest {
     }
 
     @Test
+    void theBackupWakesNobodyForCommitsThatLackOnlyTheirAcknowledgements() {
+        TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 15, PERFECT);
+        cell.startGateway("backup");
+        Transaction transaction = cell.command(0, 15, 7);
+        cell.runUntil(() -> transaction.committed && cell.hardware.devices().locked() == 0, 5 * SECOND);
+        cell.wires.cut.add(ShardFront.CELL);
+        int calls = cell.callsMade;
+        cell.shard.front.passCellTo("backup");
+        cell.runUntil(transaction::isApplied, 5 * SECOND);
+        assertThat(cell.callsMade).isEqualTo(calls);
+    }
+
+    @Test
     void everyBatchEchoesTheClockOfItsOwnLeaderALittleBehind() {
         TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 1, PERFECT);
         lockAll(cell);

@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.rouse.gateway.scheduler.Tuning;
 import org.rouse.hardware.Bench;
 import org.rouse.hardware.DeviceSetup;
 import org.rouse.hardware.FirmwareImage;
@@ -62,6 +63,7 @@ final class TestCell {
     final List<Runnable> withheld = new ArrayList<>();
 
     int framesSent;
+    int callsMade;
 
     /** The line to the radio is down: nothing is sent, and nothing is reported. */
     boolean unplugged;
@@ -70,11 +72,17 @@ final class TestCell {
     private final MemoryRecorder recorder = new MemoryRecorder();
     private final SplittableRandom random;
     private final Protocol protocol;
+    private final Tuning tuning;
 
     record Installed(SiteDevice device, Link link, List<Integer> groups) {}
 
     TestCell(Protocol protocol, long seed, Settings.Radio radio, List<Installed> devices) {
+        this(protocol, Tuning.DEFAULT, seed, radio, devices);
+    }
+
+    TestCell(Protocol protocol, Tuning tuning, long seed, Settings.Radio radio, List<Installed> devices) {
         this.protocol = protocol;
+        this.tuning = tuning;
         this.random = new SplittableRandom(seed);
         List<DeviceSpec> specs = new ArrayList<>();
         devices.forEach(installed -> specs.add(spec(installed, specs.size() + 1)));
@@ -141,7 +149,7 @@ final class TestCell {
     }
 
     Gateway startGateway(String name, Loop loop) {
-        Gateway started = new Gateway(loop, wires.node(name), random.split(), ShardFront.MEMBERS, protocol);
+        Gateway started = new Gateway(loop, wires.node(name), random.split(), ShardFront.MEMBERS, protocol, tuning);
         started.attach(ShardFront.CELL, watched(hardware.attach()), SECRET);
         started.start();
         return started;
@@ -223,6 +231,7 @@ final class TestCell {
 
             @Override
             public void wake(long ticket, List<WakeAddress> addresses) {
+                callsMade++;
                 if (!unplugged) {
                     radio.wake(ticket, addresses);
                 }

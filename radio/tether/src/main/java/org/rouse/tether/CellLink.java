@@ -1,6 +1,7 @@
 package org.rouse.tether;
 
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.rouse.platform.Loop;
 import org.rouse.wire.HardwareId;
 
@@ -20,8 +21,8 @@ public final class CellLink {
         this.peer = peer;
     }
 
-    public void stayAttached(Datagram.Body greeting) {
-        send(greeting);
+    public void stayAttached(Supplier<Datagram.Body> greeting) {
+        send(greeting.get());
         loop.after(ATTACH_PERIOD_US, () -> stayAttached(greeting));
     }
 

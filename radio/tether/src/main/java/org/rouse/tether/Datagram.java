@@ -13,8 +13,8 @@ import org.rouse.wire.WakeAddress;
 public record Datagram(long cell, long radio, Body body) {
     public sealed interface Body {}
 
-    /** To the cell: this gateway's radio is here. */
-    public record Attach() implements Body {}
+    /** To the cell: this gateway's radio is here, and its clock shows this. */
+    public record Attach(long clockUs) implements Body {}
 
     /** To the cell: this radio is here, and is a unit of the device whose name gives this id. */
     public record Fit(long deviceName) implements Body {}
@@ -37,8 +37,8 @@ public record Datagram(long cell, long radio, Body body) {
     /** From a gateway to the cell, and from the cell to a device. */
     public record Call(long ticket, List<WakeAddress> addresses) implements Body {}
 
-    /** From the cell. */
-    public record Arrived(Frame frame, int hops) implements Body {}
+    /** From the cell. {@code atUs} is the newest {@link Attach}'s clock plus the time since it came, and 0 for a device. */
+    public record Arrived(Frame frame, int hops, long atUs) implements Body {}
 
     /** From the cell. {@code tookUs} is by the radio's clock, and 0 for a device. */
     public record Sent(long ticket, boolean isCall, boolean left, long tookUs) implements Body {}

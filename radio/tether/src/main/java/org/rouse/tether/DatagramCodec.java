@@ -38,8 +38,8 @@ public final class DatagramCodec {
         }
         ByteBuffer out = ByteBuffer.allocate(MOST_BYTES_BUT_ADDRESSEES + addressees * Long.BYTES);
         out.put(VERSION).putLong(datagram.cell()).putLong(datagram.radio());
-        if (body instanceof Datagram.Attach) {
-            out.put(ATTACH);
+        if (body instanceof Datagram.Attach attach) {
+            out.put(ATTACH).putLong(attach.clockUs());
         } else if (body instanceof Datagram.Fit fit) {
             out.put(FIT).putLong(fit.deviceName());
         } else if (body instanceof Datagram.Attached attached) {
@@ -54,7 +54,9 @@ public final class DatagramCodec {
                     checkedCallSize(call.addresses().size()));
             call.addresses().forEach(address -> putAddress(out, address));
         } else if (body instanceof Datagram.Arrived arrived) {
-            putFrame(out.put(ARRIVED), arrived.frame()).put((byte) arrived.hops());
+            putFrame(out.put(ARRIVED), arrived.frame())
+                    .put((byte) arrived.hops())
+                    .putLong(arrived.atUs());
         } else if (body instanceof Datagram.Sent sent) {
             out.put(SENT)
                     .putLong(sent.ticket())
@@ -81,13 +83,13 @@ public final class DatagramCodec {
 
     private static Datagram.Body body(ByteBuffer in) {
         return switch (in.get()) {
-            case ATTACH -> new Datagram.Attach();
+            case ATTACH -> new Datagram.Attach(in.getLong());
             case FIT -> new Datagram.Fit(in.getLong());
             case ATTACHED -> new Datagram.Attached(in.get());
             case SEND_DOWN -> new Datagram.SendDown(in.getLong(), frame(in), addressees(in));
             case SEND_UP -> new Datagram.SendUp(in.getLong(), frame(in));
             case CALL -> new Datagram.Call(in.getLong(), addresses(in));
-            case ARRIVED -> new Datagram.Arrived(frame(in), Byte.toUnsignedInt(in.get()));
+            case ARRIVED -> new Datagram.Arrived(frame(in), Byte.toUnsignedInt(in.get()), in.getLong());
             case SENT -> new Datagram.Sent(in.getLong(), in.get() != 0, in.get() != 0, in.getLong());
             default -> throw new IllegalArgumentException("unknown kind of datagram");
         };

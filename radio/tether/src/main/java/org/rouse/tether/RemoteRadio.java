@@ -10,11 +10,19 @@ import org.rouse.wire.WakeAddress;
 
 /** A gateway's radio on one cell, at the far end of a socket. Everything is called on the gateway's loop. */
 public final class RemoteRadio implements GatewayRadio {
+    /**
+     * A frame says how old its samples were when it left. One that has since waited this long for a paused or overloaded
+     * gateway would make an expired event look new. It is dropped, and its device repeats it.
+     */
+    private static final long LONGEST_WAIT_US = 1_000_000;
+
+    private final Loop loop;
     private final CellLink link;
     private @Nullable Listener listener;
     private int payloadLimitBytes = Frame.LEAST_PAYLOAD_LIMIT_BYTES;
 
     public RemoteRadio(Loop loop, String cell, String gateway, DatagramSink hub) {
+        this.loop = loop;
         this.link = new CellLink(loop, cell, HardwareId.of(gateway), hub);
     }
 
@@ -28,7 +36,7 @@ public final class RemoteRadio implements GatewayRadio {
     @Override
     public void listen(Listener newListener) {
         if (listener == null) {
-            link.stayAttached(new Datagram.Attach());
+            link.stayAttached(() -> new Datagram.Attach(loop.nowUs()));
         }
         listener = newListener;
     }
@@ -45,12 +53,17 @@ public final class RemoteRadio implements GatewayRadio {
 
     /** Returns false, having done nothing, if the datagram is malformed or for another radio. */
     public boolean receive(byte[] datagram) {
-        Datagram.Body body = link.open(datagram).orElse(null);
+        return link.open(datagram).filter(this::receive).isPresent();
+    }
+
+    boolean receive(Datagram.Body body) {
         if (listener == null) {
             return false;
         }
         if (body instanceof Datagram.Arrived arrived) {
-            listener.received(arrived.frame(), arrived.hops());
+            if (loop.nowUs() - arrived.atUs() <= LONGEST_WAIT_US) {
+                listener.received(arrived.frame(), arrived.hops());
+            }
         } else if (body instanceof Datagram.Attached attached) {
             payloadLimitBytes = attached.payloadLimitBytes();
         } else if (body instanceof Datagram.Sent sent && sent.isCall()) {

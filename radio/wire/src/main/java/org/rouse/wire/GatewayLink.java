@@ -27,8 +27,10 @@ public final class GatewayLink {
      * @param incarnation zero for a blank device, whose only item is a {@link Uplink.Join}
      * @param count goes up by one with each frame of a boot, so small gaps are losses; a boot makes it jump
      * @param wasShort it came in a short form, so the device has this gateway's brief
+     * @param overtaken a later frame of the device has come before it, so it may be seconds old
      */
-    public record Received(long hardwareId, int incarnation, long count, List<Uplink> items, boolean wasShort) {}
+    public record Received(
+            long hardwareId, int incarnation, long count, List<Uplink> items, boolean wasShort, boolean overtaken) {}
 
     private static final class Sender {
         final FrameCipher cipher;
@@ -97,7 +99,8 @@ public final class GatewayLink {
         }
         long count = frame.counter() & DeviceLink.MAX_COUNT;
         List<Uplink> items = meant.isEmpty() ? UplinkCodec.parse(plain) : meant;
-        return Optional.of(new Received(frame.source(), incarnation(frame), count, items, isShort));
+        boolean overtaken = sender.window.isBehind(frame.counter());
+        return Optional.of(new Received(frame.source(), incarnation(frame), count, items, isShort, overtaken));
     }
 
     private Optional<Received> openJoin(Sender sender, Frame frame) {
@@ -109,7 +112,7 @@ public final class GatewayLink {
         ByteReader in = new ByteReader(plain.get());
         Uplink join = new Uplink.Join(
                 joinNonce(frame), (int) in.fixed(4), in.natural(), in.hasMore() ? ValueCodec.read(in) : null);
-        return Optional.of(new Received(frame.source(), 0, frame.counter(), List.of(join), false));
+        return Optional.of(new Received(frame.source(), 0, frame.counter(), List.of(join), false, false));
     }
 
     private Optional<Received> reject(Sender sender, Frame frame, Cause otherwise) {

@@ -5,6 +5,10 @@ final class ReplayWindow {
     private long highest = -1;
     private long seen;
 
+    boolean isBehind(long counter) {
+        return counter < highest;
+    }
+
     boolean accept(long counter) {
         if (counter > highest) {
             long ahead = counter - highest;

@@ -554,6 +554,7 @@ components:
         pending: {type: integer, format: int64}
         hops: {type: integer, format: int64, description: As its gateway has seen them. Zero until it has.}
         loss_percent: {type: integer, format: int64, description: On each hop.}
+        slower_percent: {type: integer, format: int64, description: How much longer collisions or slow wake calls make the votes of many devices take.}
         radio_version: {type: integer, format: int64, description: The version of the radio protocol in which it was last heard. Zero until it has been.}
         hardware_id: {type: string, nullable: true, description: "Of its present unit, as in f4:ce:36:00:1a:2b:3c:4d. Null for wired equipment."}
         outputs: {type: array, description: "Each actuator at its hold in force, or else at its tuple.", items: {type: array, items: {}}}

@@ -35,6 +35,7 @@ import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.Seat;
 import org.rouse.coordinator.proto.StoredToken;
 import org.rouse.messages.Release;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.TxnId;
@@ -343,6 +344,11 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     @Override
     public void beforeTelling() {
         listener.beforeTelling();
+    }
+
+    @Override
+    public void acknowledged(String building, Alarm alarm) {
+        listener.acknowledged(building, alarm);
     }
 
     @Override

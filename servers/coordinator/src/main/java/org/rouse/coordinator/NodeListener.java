@@ -1,6 +1,7 @@
 package org.rouse.coordinator;
 
 import java.util.List;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.TxnId;
@@ -13,6 +14,9 @@ public interface NodeListener {
 
     /** See {@link ShardHost#decided}. */
     default void decided(Decision decision) {}
+
+    /** See {@link ShardHost#acknowledged}. */
+    default void acknowledged(String building, Alarm alarm) {}
 
     /** See {@link ShardHost#beforeTelling}. */
     default void beforeTelling() {}

@@ -375,6 +375,34 @@ class ClusterTest {
     }
 
     @Test
+    void aLeaderThatIsALittleShortOfAProcessorHandsOverOnlyIfThatLasts() {
+        TestCluster cluster = withSpareLoops();
+        int first = leader(cluster, "b1");
+        cluster.spareLoop(first).starved = true;
+        cluster.spareLoop(first).lagUs = 15_000;
+        cluster.clock.advance(4 * SECOND_US);
+        assertThat(leader(cluster, "b1")).isEqualTo(first);
+        cluster.runUntil(() -> leader(cluster, "b1") != first, 3);
+    }
+
+    @Test
+    void starvationThatGoesRoundTheNodesDoesNotLeaveMostOfThemResting() {
+        TestCluster cluster = withSpareLoops();
+        int preferred = leader(cluster, "b1");
+        for (int turn = 0; turn < 2; turn++) {
+            int starved = leader(cluster, "b1");
+            SpareLoop own = cluster.spareLoop(starved);
+            own.starved = true;
+            own.lagUs = 30_000;
+            cluster.runUntil(() -> leader(cluster, "b1") != starved, 2);
+            own.starved = false;
+            own.lagUs = 0;
+            cluster.clock.advance(SECOND_US);
+        }
+        cluster.runUntil(() -> leader(cluster, "b1") == preferred, 20);
+    }
+
+    @Test
     void aLeaderWhoseOwnLoopIsFarBehindOrHeldUpForSecondsKeepsOffice() {
         TestCluster cluster = withSpareLoops();
         int first = leader(cluster, "b1");

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,12 +26,14 @@ import org.rouse.platform.Transport;
 import org.rouse.platform.mesh.Mesh;
 import org.rouse.replication.disk.Disk;
 import org.rouse.replication.disk.file.FileDisk;
+import org.rouse.shard.warmup.WarmUp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A coordinator on real threads, sockets and files, with its HTTP API. */
 public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI api) {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorShell.class);
+    private static final AtomicBoolean WARM = new AtomicBoolean();
     private static final int MOST_LOOPS = 8;
     private static final int FEW_CORES = 4;
     // Waking threads and syncing are a third of what a small node does, and a millisecond is little beside the radio.
@@ -63,6 +66,9 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
     }
 
     public static CoordinatorShell start(Settings settings, Threads threads, NodeListener listener) throws IOException {
+        if (!WARM.getAndSet(true)) {
+            Threads.daemon("warm-up", WarmUp::run).start();
+        }
         NodeCredentials credentials = NodeCredentials.load(settings.credentials());
         NodeSettings own = new NodeSettings(founders(settings), settings.replicas(), credentials.firstTokenHash());
         boolean thrifty = Threads.cores() <= FEW_CORES;

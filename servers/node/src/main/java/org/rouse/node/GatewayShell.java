@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,7 +32,7 @@ import org.rouse.platform.Loop;
 import org.rouse.platform.mesh.Mesh;
 import org.rouse.site.Site;
 import org.rouse.site.SiteGateway;
-import org.rouse.tether.RemoteRadio;
+import org.rouse.tether.RemoteRadios;
 import org.rouse.wire.CellSecret;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +41,7 @@ public final class GatewayShell {
     /** Where a gateway looks for its radio unless it is told, and where simulated cells listen. */
     public static final String DEFAULT_RADIO = "127.0.0.1:7600";
 
-    private static final int GATEWAYS_A_LOOP = 50;
+    public static final int GATEWAYS_A_LOOP = 50;
 
     private final List<TlsTransport> transports = new ArrayList<>();
 
@@ -72,12 +73,15 @@ public final class GatewayShell {
         GatewayShell shell = new GatewayShell();
         int loopCount = Math.min(Threads.cores(), 1 + (settings.credentials().size() - 1) / GATEWAYS_A_LOOP);
         Network network = threads.network((loopCount + 1) / 2);
-        List<Loop> loops = IntStream.range(0, loopCount)
-                .mapToObj(number -> threads.loop("gateways-" + number))
+        List<GatewayLoop> loops = IntStream.range(0, loopCount)
+                .mapToObj(number -> new GatewayLoop(threads, threads.loop("gateways-" + number)))
                 .toList();
         Executor disk = threads.pool("equipment-disk", 1);
         for (Path folder : settings.credentials()) {
-            Loop loop = loops.get(shell.transports.size() % loopCount);
+            // Neighbours share a loop, since their radios are likely to share an address.
+            GatewayLoop shared = loops.get(
+                    shell.transports.size() * loopCount / settings.credentials().size());
+            Loop loop = shared.loop;
             NodeCredentials credentials = NodeCredentials.load(folder);
             TlsTransport transport = network.gateway(credentials, settings.coordinators());
             shell.transports.add(transport);
@@ -88,8 +92,9 @@ public final class GatewayShell {
                     List.copyOf(settings.coordinators().keySet()),
                     settings.protocol());
             for (Map.Entry<String, CellSecret> cell : credentials.cellSecrets().entrySet()) {
-                RemoteRadio radio = radio(threads, loop, cell.getKey(), transport.self(), settings);
-                loop.execute(() -> gateway.attach(cell.getKey(), radio, cell.getValue()));
+                RemoteRadios radios = shared.radiosAt(settings.radios().apply(cell.getKey()));
+                loop.execute(() ->
+                        gateway.attach(cell.getKey(), radios.add(cell.getKey(), transport.self()), cell.getValue()));
             }
             if (settings.data() != null) {
                 Path own = Credentials.gatewayFolder(settings.data(), transport.self());
@@ -137,16 +142,31 @@ public final class GatewayShell {
         Runtime.getRuntime().halt(ThreadLoop.FAILED);
     }
 
-    private static RemoteRadio radio(Threads threads, Loop loop, String cell, String gateway, Settings settings)
-            throws IOException {
-        InetSocketAddress hub = settings.radios().apply(cell);
-        UdpPort port = portFacing(hub);
-        RemoteRadio radio = new RemoteRadio(loop, cell, gateway, datagram -> port.send(hub, datagram));
-        threads.listen(port, loop, (from, datagram) -> {
-            if (from.equals(hub)) {
-                radio.receive(datagram);
+    /** A loop, with a port for each address at which its gateways have radios. */
+    private static final class GatewayLoop {
+        final Loop loop;
+        private final Threads threads;
+        private final Map<InetSocketAddress, RemoteRadios> byAddress = new HashMap<>();
+
+        GatewayLoop(Threads threads, Loop loop) {
+            this.threads = threads;
+            this.loop = loop;
+        }
+
+        RemoteRadios radiosAt(InetSocketAddress address) throws IOException {
+            RemoteRadios known = byAddress.get(address);
+            if (known != null) {
+                return known;
             }
-        });
-        return radio;
+            UdpPort port = portFacing(address);
+            RemoteRadios radios = new RemoteRadios(loop, datagram -> port.send(address, datagram));
+            threads.listen(port, loop, (from, bytes) -> {
+                if (from.equals(address)) {
+                    radios.receive(bytes);
+                }
+            });
+            byAddress.put(address, radios);
+            return radios;
+        }
     }
 }

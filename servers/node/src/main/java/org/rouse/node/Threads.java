@@ -17,6 +17,9 @@ import org.rouse.platform.Loop;
 
 /** The threads of one process's nodes, which end together. */
 public final class Threads implements AutoCloseable {
+    /** A process whose cores have since been taken away is starved, however fully it uses the rest. */
+    private static final int CORES_AT_START = cores();
+
     private final UnaryOperator<Loop> clock;
     private final List<Runnable> closers = new ArrayList<>();
     private final IdentityHashMap<Loop, ThreadLoop> threadsByLoop = new IdentityHashMap<>();
@@ -38,7 +41,7 @@ public final class Threads implements AutoCloseable {
                         .orElse(Duration.ZERO)
                         .toNanos()
                 / 1_000
-                / cores();
+                / CORES_AT_START;
     }
 
     /** Boot nonces and session numbers come from it, so no two starts may share a seed. */

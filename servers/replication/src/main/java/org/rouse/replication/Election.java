@@ -30,6 +30,9 @@ final class Election {
     /** How far apart two members may notice that a node is lost. With shorter turns the first would inherit all that it led. */
     private static final long NOTICING_US = 60_000;
 
+    /** How far apart two members may have last heard a node that has work to send. */
+    private static final long AGREEING_US = 10_000;
+
     /** How long a recovery waits for the last member, whose log may be the only one to have survived. */
     private static final long GRACE_US = 300_000;
     /** How long it waits for a last member that has a newer log, but may reach too few to win. Empty logs wait for ever. */
@@ -228,7 +231,7 @@ final class Election {
         boolean gone = leader != null && seat.transport().isGone(leader);
         if (gone || (leader != null && seat.transport().isSilent(leader))) {
             // A trial is refused by those who have yet to notice a silence.
-            dueUs = seat.nowUs() + (gone ? 0 : NOTICING_US) + turnUs(NOTICING_US);
+            dueUs = seat.nowUs() + (gone ? 0 : AGREEING_US) + turnUs(NOTICING_US);
             raft.forsakeLeader();
         }
     }

@@ -55,9 +55,10 @@ final class RaftTimeouts {
         return 2 * links().roundTripUs() + store.syncUs();
     }
 
-    /** Until a leader that no quorum answers steps down. */
+    /** Until a leader that no quorum answers steps down. An answer meets the stalls of both directions, and no successor waits for this. */
     long aloneUs() {
-        return ALONE_US + ballotUs() + links().jitterUs();
+        Delays links = links();
+        return ALONE_US + ballotUs() + links.jitterUs() + (links.isSteady() ? 0 : Delays.MOST_JITTER_US);
     }
 
     /** For a successor to have the whole log on its disk, and win. */

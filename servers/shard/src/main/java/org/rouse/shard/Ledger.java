@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.rouse.messages.Release;
+import org.rouse.messages.proto.Acknowledge;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.platform.Loop;
 import org.rouse.shard.clients.RecentDecisions;
@@ -97,7 +99,10 @@ final class Ledger implements ShardState.Listener {
         recent.trim(building, host.heap().outcomes());
         for (Fact fact : entry.getFactsList()) {
             visibility.note(fact, state);
-            state.apply(fact, this);
+            if (fact.hasAcknowledged()) {
+                report(fact.getAcknowledged());
+            }
+            state.apply(fact, entry.getFormat(), this);
             if (fact.getNumbered().hasTxn()) {
                 host.numbered(fact.getNumbered().getTxn(), fact.getNumbered().getPartsList());
             }
@@ -107,6 +112,13 @@ final class Ledger implements ShardState.Listener {
         host.heap().tuples().use(building, state.shelves().heapBytes());
         host.heap().answers().use(building, keys.bytes());
         indexer.poll();
+    }
+
+    private void report(Acknowledge acknowledgement) {
+        Alarm alarm = state.alarms().find(acknowledgement.getAlarm());
+        if (alarm != null) {
+            host.acknowledged(building, alarm);
+        }
     }
 
     @Override

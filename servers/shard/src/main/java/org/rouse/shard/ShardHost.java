@@ -2,6 +2,7 @@ package org.rouse.shard;
 
 import java.util.List;
 import org.rouse.messages.Release;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.TxnId;
@@ -31,6 +32,9 @@ public interface ShardHost {
 
     /** This replica has applied a decision of a transaction whose home it is. */
     void decided(Decision decision);
+
+    /** This replica is about to close an alarm that a person has acknowledged. */
+    default void acknowledged(String building, Alarm alarm) {}
 
     /** The facts of one log entry have been reported, and the shard is about to tell others of them. */
     void beforeTelling();

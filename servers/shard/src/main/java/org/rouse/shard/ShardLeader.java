@@ -1,6 +1,5 @@
 package org.rouse.shard;
 
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.rouse.messages.proto.BuildingPlan;
@@ -10,8 +9,6 @@ import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
-import org.rouse.rules.Line;
-import org.rouse.rules.RuleText;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.clients.Explainer;
 import org.rouse.shard.clients.LeaderHealth;
@@ -29,9 +26,7 @@ import org.rouse.shard.inspect.Inspector;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.mending.Mender;
-import org.rouse.shard.participant.Bindings;
 import org.rouse.shard.participant.Participant;
-import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.PeerBatch;
@@ -212,9 +207,10 @@ final class ShardLeader {
         switch (message.getKindCase()) {
             case DESCRIBE -> home.meanings().describe(building, message.getDescribe());
             case DESCRIBED -> home.meanings().described(building, message.getDescribed());
-            case ADVANCE -> participant.advance(message.getAdvance(), lines(message.getAdvance()));
+            case ADVANCE -> participant.advance(message.getAdvance());
             case PROGRESS -> home.progress(building, message.getProgress());
             case CONCLUSION -> {
+                firings.concluding(message.getConclusion());
                 participant.conclude(message.getConclusion());
                 followUps.heard(message.getConclusion());
             }
@@ -224,14 +220,6 @@ final class ShardLeader {
             case FEED -> feeds.feed(building, message.getFeed());
             case KIND_NOT_SET -> {}
         }
-    }
-
-    private static List<Line> lines(Advance request) {
-        return request.getLines().isEmpty()
-                ? List.of()
-                : RuleText.parseLines(
-                        request.getLines(),
-                        Bindings.read(request.getBindingsList()).keySet());
     }
 
     private void bagChanged(String bag) {
@@ -256,6 +244,7 @@ final class ShardLeader {
     }
 
     private void tick() {
+        tenure.lateness().tickBegins();
         cells.tick();
         clock.tick();
         healthBag.tick();
@@ -269,6 +258,8 @@ final class ShardLeader {
         tenure.log().keepTime();
         tenure.indexer().poll();
         tenure.lateness().ticked(TICK_US);
-        tenure.agenda().after(TICK_US, this::tick);
+        // A timer goes ahead of the messages that wait, and the tick must not take those for silence.
+        tenure.loop().after(TICK_US, () -> tenure.loop()
+                .execute(() -> tenure.agenda().run(this::tick)));
     }
 }

@@ -11,14 +11,17 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.RadioPath;
 import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Submit;
 import org.rouse.messages.proto.Urgency;
+import org.rouse.tuples.Value;
 
 /** A cell of 200 dampers and 200 thermometers, each three hops away at a fifth lost on each. */
 class CrowdedCellTest {
@@ -64,6 +67,36 @@ class CrowdedCellTest {
         campus.pass(60);
         assertThat(decision(normal).getOutcome()).isEqualTo(COMMITTED);
         assertThat(comfort.get(CROWD - 1)).isEmpty();
+    }
+
+    @Test
+    void aFiringThatWaitsForItsTurnKeepsTheVoteThatCameWithItsReport() {
+        campus.install("rule r\nwhen\nrd a/co2 (\"v\", > 10)\ndo\nput a/fan (\"v\", 1)\nend");
+        campus.pass(100);
+        IntStream.range(0, 12)
+                .forEach(index -> submit("put a/damper-" + index + " (\"v\", 1)", Urgency.COMFORT, 5_000));
+        campus.pass(5);
+        gateway.offer("a/co2", 11, 0);
+        campus.pass(200);
+
+        assertThat(campus.outcomes("r")).containsExactly(COMMITTED);
+        assertThat(prepared()).doesNotContain("a/co2");
+    }
+
+    @Test
+    void noRoundBeginsOnASensorThatIsStillReportingAnOutage() {
+        for (int number = 1; number <= 3; number++) {
+            Sample.Builder old = Sample.newBuilder().setNumber(number).setAgeMs(60_000 - number);
+            gateway.send("a/co2", GatewayItem.newBuilder().setSample(old.setValue(Protos.data(Value.of(11)))));
+        }
+        campus.pass(10);
+        submit("rd a/co2 (\"v\", > 10); put a/fan (\"v\", 1)", Urgency.NORMAL, 5_000);
+        submit("rd a/co2 (\"v\", > 10); put a/lamp (\"v\", 1)", Urgency.SAFETY, 5_000);
+        campus.pass(2_000);
+        assertThat(prepared()).contains("a/lamp").doesNotContain("a/fan");
+
+        campus.pass(2_500);
+        assertThat(prepared()).contains("a/fan");
     }
 
     @Test
@@ -140,6 +173,33 @@ class CrowdedCellTest {
     }
 
     @Test
+    void aCommitIsToldBeforeTheReleasesOfManySensors() {
+        submit(
+                "rd all a/temp-1*0 (\"v\", < 30); rd all a/temp-1*1 (\"v\", < 30); put a/fan (\"v\", 1)",
+                Urgency.NORMAL,
+                5_000);
+        campus.pass(100);
+        assertThat(gateway.told).contains("commit a/fan").doesNotContain("release a/temp-10");
+
+        campus.pass(200);
+        assertThat(gateway.told).contains("release a/temp-10");
+    }
+
+    @Test
+    void sensorsThatAreUnlikelyToFitTwoSecondsAreNamedAsTheCause() {
+        IntStream.range(0, CROWD).forEach(index -> gateway.mute.add("a/temp-" + index));
+        List<ShardReply> reply = submit(
+                IntStream.range(0, 85)
+                        .mapToObj(index -> "rd a/temp-" + index + " (\"v\", < 30)")
+                        .collect(Collectors.joining("; ")),
+                Urgency.NORMAL,
+                5_000);
+        campus.pass(5_100);
+
+        assertThat(decision(reply).getDetail()).contains("85 sensors in the cell a/gw", "another gateway");
+    }
+
+    @Test
     void aSafetyRuleThatIsUnlikelyToMeetItsDeadlineIsAnAlarmUntilItsDeadlineIsLonger() {
         for (int deadlineS : List.of(3, 5)) {
             campus.install("rule smoke\npriority safety\ndeadline " + deadlineS + "s\nwhen\nrd a/co2 (\"v\", 1)\ndo\n"
@@ -153,6 +213,17 @@ class CrowdedCellTest {
                     .as(deadlineS + " s")
                     .isEqualTo(deadlineS == 3);
         }
+
+        RadioPath colliding = RadioPath.newBuilder()
+                .setHops(3)
+                .setLossPercent(20)
+                .setSlowerPercent(100)
+                .build();
+        IntStream.range(0, CROWD)
+                .forEach(index -> gateway.send(
+                        "a/damper-" + index, GatewayItem.newBuilder().setPath(colliding)));
+        campus.pass(5_100);
+        assertThat(campus.alarms("a")).as("where frames collide").contains("too-slow smoke");
     }
 
     private void muteDampers() {

@@ -239,6 +239,27 @@ class FiringTest {
     }
 
     @Test
+    void aLoopThatClosesThroughANoneIsThrottledToo() {
+        // The count ends it, so that the test ends if nothing slows it.
+        TestCampus campus = new TestCampus(
+                "rule fill; when; none a/store (_); do; get a/count (\"n\", ?n < 500); put a/count (\"n\", ?n + 1); put a/store (1); end",
+                "rule empty; when; get a/store (_); do; rd a/tokens (\"t\"); end");
+        campus.pass(10_000);
+
+        assertThat(campus.outcomes("fill")).hasSizeBetween(17, 40);
+    }
+
+    @Test
+    void aLoopBetweenTwoBuildingsIsThrottledToo() {
+        TestCampus campus = new TestCampus(
+                "rule x; when; get a/tokens (_); do; put b/store (1); end",
+                "rule y; when; get b/store (_); do; put a/tokens (1); end");
+        campus.pass(10_000);
+
+        assertThat(campus.outcomes("x")).hasSizeBetween(17, 40);
+    }
+
+    @Test
     void aRuleThatWorksThroughAQueueIsNotThrottled() {
         TestCampus campus =
                 new TestCampus("rule r\nwhen\nget a/tokens (\"t\")\nget a/store (_)\ndo\nput a/tokens (\"t\")\nend");

@@ -11,13 +11,16 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.ValueData;
+import org.rouse.tuples.Value;
 
 /** No match or event of a rule ends without a record, and a safety rule that does not act calls a person. */
 class MissedTest {
@@ -25,6 +28,21 @@ class MissedTest {
             "rule r; priority safety; when; rd a/co2 (\"v\", > 10); do; put a/fan (\"v\", 0); end";
     private static final String CALL =
             "rule r; priority safety; when; get a/reader (\"v\", ?id); do; put a/store (?id); end";
+
+    @Test
+    void aMatchThatTakesATokenAndBreaksForAnInstantHasAnAttemptOfItsOwn() {
+        TestCampus purging = new TestCampus(
+                "rule purge\nwhen\nrd a/co2 (\"v\", > 10)\nget a/tokens (\"t\")\ndo\nput a/fan (\"v\", 80)\nend");
+        TestGateway cell = purging.gateway("a");
+        cell.mute.add("a/co2");
+        cell.sample("a/co2", 11);
+        purging.pass(100);
+
+        cell.send("a/co2", reading(2, 5), reading(3, 12));
+        purging.pass(100);
+
+        assertThat(purging.outcomes("purge")).containsExactly(Outcome.ABORTED);
+    }
 
     @Test
     void aMatchThatIsOverWhenItsSamplesArriveIsMissedWithAnAlarmThatOutlivesTheLeader() {
@@ -36,6 +54,19 @@ class MissedTest {
 
         assertThat(reasons(campus)).containsExactly(MISSED);
         assertThat(campus.alarms("a")).containsExactly("missed r");
+    }
+
+    @Test
+    void aMatchThatEndsAndBeginsAgainInOneBatchIsTwoMatchesThoughAFiringHoldsItsToken() {
+        TestCampus campus = new TestCampus(
+                "rule r; when; rd a/co2 (\"v\", > 10); get a/tokens (\"t\"); do; put a/fan (\"v\", 0); end");
+        campus.gateway("a").mute.addAll(List.of("a/fan", "a/co2"));
+        campus.gateway("a").sample("a/co2", 11);
+        campus.pass(100);
+        campus.gateway("a").send("a/co2", sample(2, 0, 0), sample(3, 11, 0), sample(4, 0, 0));
+        campus.pass(2_000);
+
+        assertThat(reasons(campus)).containsExactly(NOK, MISSED);
     }
 
     @Test
@@ -243,5 +274,10 @@ class MissedTest {
                         .setNumber(number)
                         .setAgeMs(ageMs)
                         .setValue(ValueData.newBuilder().setInteger(value)));
+    }
+
+    private static GatewayItem.Builder reading(long number, long value) {
+        return GatewayItem.newBuilder()
+                .setSample(Sample.newBuilder().setNumber(number).setValue(Protos.data(Value.of(value))));
     }
 }

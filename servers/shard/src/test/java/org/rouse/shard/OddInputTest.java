@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.shard.TestCampus.decision;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -46,6 +47,9 @@ class OddInputTest {
                         .map(text -> ValueData.newBuilder().setDecimal(text).build()),
                 Stream.of(
                         ValueData.getDefaultInstance(),
+                        ValueData.newBuilder()
+                                .setText("x".repeat(Limits.DEVICE_STRING_BYTES + 1))
+                                .build(),
                         ValueData.newBuilder().setText("x".repeat(5_000)).build()));
     }
 
@@ -99,7 +103,19 @@ class OddInputTest {
                                 .setLimit(1)));
         campus.pass(10);
 
-        assertThat(why.get(0).getInspection().getBatteries(0).getSamples()).isBetween(1_000L, 35_000L);
+        assertThat(why.get(0).getInspection().getBatteries(0).getSamples()).isBetween(1_000L, 2_500L);
+    }
+
+    @Test
+    void aGatewayThatAsksAfterPartsWithoutEndIsNotAnsweredInFull() {
+        GatewayItem.Builder[] asks = new GatewayItem.Builder[1_000];
+        Arrays.fill(asks, GatewayItem.newBuilder().setOrphan(0));
+        for (int batch = 0; batch < 100; batch++) {
+            gateway.send("a/fan", asks);
+            campus.pass(10);
+        }
+
+        assertThat(gateway.items).hasSizeBetween(1_000, 40_000);
     }
 
     @Test

@@ -27,6 +27,21 @@ class ShardOfferTest {
     }
 
     @Test
+    void anOfferWaitsBrieflyForARuleThatRunsInAnotherBuilding() {
+        campus.install("rule far\nwhen\nrd b/count (\"n\", _)\nrd a/co2 (\"v\", > 10)\ndo\nput a/fan (\"v\", 80)\nend");
+        campus.pass(1_000);
+        gateway.offer("a/co2", 11, 10);
+        campus.pass(200);
+        assertThat(campus.outcomes("far")).containsExactly(Outcome.COMMITTED);
+        assertThat(gateway.told).doesNotContain("prepare a/co2");
+
+        gateway.told.clear();
+        gateway.offer("a/co2", 5, 10);
+        campus.pass(100);
+        assertThat(gateway.told).contains("release a/co2");
+    }
+
+    @Test
     void anOrphanIsReleasedOnlyIfItsNumberIsGivenOutAndOverAndIsNeverAVote() {
         gateway.mute.add("a/fan");
         gateway.sample("a/co2", 11);

@@ -11,6 +11,7 @@ import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Offer;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.ShardReply;
+import org.rouse.rules.Owners;
 
 /** What goes on, and what waits, while a log takes long to commit. */
 class SlowLogTest {
@@ -35,6 +36,22 @@ class SlowLogTest {
         assertThat(decision(reply).getOutcome()).isEqualTo(COMMITTED);
         assertThat(campus.gateway("b").told).contains("commit b/fan");
         assertThat(campus.tuples("b/blower")).containsExactly("(\"v\", 1)");
+    }
+
+    @Test
+    void aLongHoldsTimeStartsAtItsCommitHoweverLongAfterItsProposal() {
+        campus.gateway("a").mute.add("a/fan");
+        campus.submit("hold a/fan (\"v\", 1) for 90s");
+        campus.pass(100);
+        campus.log("a").stalled = true;
+        campus.gateway("a").mute.clear();
+        campus.pass(20_000);
+        campus.log("a").stalled = false;
+
+        campus.pass(90_000);
+        assertThat(campus.outcomes(Owners.TIME_IS_UP)).isEmpty();
+        campus.pass(1_500);
+        assertThat(campus.outcomes(Owners.TIME_IS_UP)).containsExactly(COMMITTED);
     }
 
     @Test

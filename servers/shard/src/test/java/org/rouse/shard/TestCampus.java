@@ -52,6 +52,7 @@ final class TestCampus implements ShardHost {
     private final Map<String, TestLog> logs = new HashMap<>();
     private final Map<String, TestGateway> gateways = new HashMap<>();
     Heap heap = Heap.of(Long.MAX_VALUE);
+    long betweenShardsUs = 300;
     private final int crowd;
     private int keys;
     private int version;
@@ -163,7 +164,7 @@ final class TestCampus implements ShardHost {
 
             @Override
             public void send(String to, String mailbox, byte[] message) {
-                clock.after(300, () -> {
+                clock.after(mailbox.startsWith("shard/") ? betweenShardsUs : 300, () -> {
                     Receiver receiver = mailboxes.get(to + " " + mailbox);
                     if (receiver != null && !cutOff.contains(node) && !cutOff.contains(to)) {
                         receiver.receive(node, message);

@@ -26,7 +26,7 @@ import org.rouse.tuples.Value;
 final class TestGateway {
     private static final long RADIO_US = 20_000;
 
-    /** Devices that do not answer a prepare until they are taken out of this set. */
+    /** Devices that answer no prepare or probe until they are taken out of this set. */
     final Set<String> mute = new HashSet<>();
     /** Devices that do not acknowledge a commit. */
     final Set<String> asleep = new HashSet<>();
@@ -43,14 +43,22 @@ final class TestGateway {
     /** Whether its batches say what the leader's clock showed. */
     boolean echoes = true;
 
+    /** How long each of its messages takes to reach the leader. */
+    long delayMs;
+
+    int rosters;
+    int rostersToLose;
+
     private final TestCampus campus;
     private final BuildingPlan plan;
     private final Transport transport;
     private final Map<String, Long> samples = new HashMap<>();
     private final List<ShardItem> unanswered = new ArrayList<>();
     private final Map<String, Long> onlyLocks = new HashMap<>();
+    private long boot = 1;
     private long session;
     private long batch;
+    private long unknownSession;
     private long leaderAheadUs;
     private long heldUntilUs;
     private final List<byte[]> held = new ArrayList<>();
@@ -67,6 +75,12 @@ final class TestGateway {
             }
         });
         heartbeat();
+    }
+
+    void restart() {
+        boot++;
+        session = 0;
+        send(List.of());
     }
 
     void join() {
@@ -125,15 +139,20 @@ final class TestGateway {
     private void send(List<GatewayItem> said) {
         FromGateway.Builder message = FromGateway.newBuilder()
                 .setCell(transport.self())
-                .setBoot(1)
+                .setBoot(boot)
                 .setSession(session)
+                .setUnknownSession(unknownSession)
                 .setBatch(++batch)
                 .addAllItems(said);
         if (echoes) {
             message.setLeaderUs(campus.clock.nowUs() + leaderAheadUs);
         }
         held.add(message.build().toByteArray());
-        if (campus.clock.nowUs() >= heldUntilUs) {
+        if (delayMs > 0) {
+            byte[] late = held.remove(held.size() - 1);
+            campus.clock.after(
+                    delayMs * 1000, () -> transport.send(plan.getBuilding(), "cells/" + plan.getBuilding(), late));
+        } else if (campus.clock.nowUs() >= heldUntilUs) {
             sendHeld();
         }
     }
@@ -144,7 +163,14 @@ final class TestGateway {
     }
 
     private void receive(ToGateway message) {
-        if (message.hasRoster()) {
+        if (message.hasBatch() && message.getBatch().getSession() != session) {
+            unknownSession = message.getBatch().getSession();
+            return;
+        }
+        rosters += message.hasRoster() ? 1 : 0;
+        if (message.hasRoster() && rostersToLose > 0) {
+            rostersToLose--;
+        } else if (message.hasRoster()) {
             session = message.getRoster().getSession();
             batch = 0;
             leaderAheadUs = message.getRoster().getStampUs() - campus.clock.nowUs();
@@ -156,7 +182,7 @@ final class TestGateway {
             }
             items.add(item);
             told.add(item.getKindCase().name().toLowerCase(Locale.ROOT) + " " + device(item));
-            if (item.hasPrepare() || item.hasCommit()) {
+            if (item.hasPrepare() || item.hasCommit() || (item.hasProbe() && mute.contains(device(item)))) {
                 unanswered.add(item);
                 campus.clock.after(RADIO_US, () -> answer(item));
             } else if (item.hasRelease()) {
@@ -176,8 +202,10 @@ final class TestGateway {
                 && cramped.contains(device)
                 && !locks(device, item.getPrepare().getNumber())) {
             campus.clock.after(1_000_000, () -> answer(item));
-        } else if ((item.hasPrepare() ? mute : asleep).contains(device)) {
+        } else if ((item.hasCommit() ? asleep : mute).contains(device)) {
             campus.clock.after(RADIO_US, () -> answer(item));
+        } else if (item.hasProbe()) {
+            send(device, GatewayItem.newBuilder().setReachableMs(0));
         } else if (item.hasCommit()) {
             onlyLocks.remove(device, item.getCommit().getNumber());
             send(device, GatewayItem.newBuilder().setApplied(item.getCommit().getNumber()));

@@ -2,6 +2,7 @@ package org.rouse.commands;
 
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
@@ -32,6 +33,11 @@ public final class SoakCommand implements Callable<Integer> {
     @Option(names = "--rough", description = "Play only crowded cells, wide and shared rules, bursts and long outages.")
     private boolean rough;
 
+    @Option(
+            names = "--skip-rough",
+            description = "Leave out the rough seeds, which are every 41st and take the longest.")
+    private boolean skipRough;
+
     @Mixin
     private Output output;
 
@@ -42,13 +48,18 @@ public final class SoakCommand implements Callable<Integer> {
         if ((seeds != null && seeds < 1) || threads < 1 || threads > MOST_THREADS) {
             throw Exit.badInput("--seeds must be at least 1, and --threads from 1 to " + MOST_THREADS);
         }
+        if (rough && skipRough) {
+            throw Exit.badInput("--rough with --skip-rough would play nothing; leave one out");
+        }
         if (out != null) {
             return playOne(out);
         }
         // Thousands of simulated nodes would bury the failures under their elections.
         System.setProperty("org.slf4j.simpleLogger.log.org.rouse", "off");
-        Sweep.Totals totals =
-                Sweep.run(from, seeds == null ? 1_000 : seeds, threads, seed -> play(seed, null), this::show);
+        LongStream chosen = LongStream.iterate(from, seed -> seed + 1)
+                .filter(seed -> !(skipRough && Soak.isRough(seed)))
+                .limit(seeds == null ? 1_000 : seeds);
+        Sweep.Totals totals = Sweep.run(chosen, threads, seed -> play(seed, null), this::show);
         output.result(
                 totals,
                 () -> String.join(

@@ -1,5 +1,6 @@
 package org.rouse.hardware;
 
+import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +21,11 @@ public final class Agenda {
     private final Loop loop;
     private final long wallOffsetUs;
     private final Schedule steps = new Schedule();
+    /** Counts by bucket. Nearly every step is a little late, so those have an array. */
+    private final long[] slightlyLateSteps = new long[(int) (FINE_LAG_LIMIT_US / FINE_LAG_BUCKET_US) + 1];
+
     private final Map<Long, Long> lateSteps = new TreeMap<>();
-    private long punctualSteps;
+
     private long nowUs;
     private boolean running;
     private boolean stopped;
@@ -85,11 +89,15 @@ public final class Agenda {
 
     void forgetLag() {
         lateSteps.clear();
-        punctualSteps = 0;
+        Arrays.fill(slightlyLateSteps, 0);
     }
 
     void writeLag(Recorder recorder) {
-        recorder.write(new RecordLine.TimerLag(0, punctualSteps));
+        for (int bucket = 0; bucket < slightlyLateSteps.length; bucket++) {
+            if (bucket == 0 || slightlyLateSteps[bucket] > 0) {
+                recorder.write(new RecordLine.TimerLag(bucket * FINE_LAG_BUCKET_US, slightlyLateSteps[bucket]));
+            }
+        }
         lateSteps.forEach((lateUs, count) -> recorder.write(new RecordLine.TimerLag(lateUs, count)));
     }
 
@@ -126,11 +134,11 @@ public final class Agenda {
     }
 
     private void countLag(long lateUs) {
-        if (lateUs == 0) {
-            punctualSteps++;
+        if (lateUs <= FINE_LAG_LIMIT_US) {
+            slightlyLateSteps[(int) ((lateUs + FINE_LAG_BUCKET_US - 1) / FINE_LAG_BUCKET_US)]++;
         } else {
-            long bucketUs = lateUs < FINE_LAG_LIMIT_US ? FINE_LAG_BUCKET_US : COARSE_LAG_BUCKET_US;
-            lateSteps.merge((lateUs + bucketUs - 1) / bucketUs * bucketUs, 1L, Long::sum);
+            lateSteps.merge(
+                    (lateUs + COARSE_LAG_BUCKET_US - 1) / COARSE_LAG_BUCKET_US * COARSE_LAG_BUCKET_US, 1L, Long::sum);
         }
     }
 }

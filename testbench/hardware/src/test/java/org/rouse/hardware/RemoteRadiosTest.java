@@ -15,6 +15,8 @@ import org.rouse.hardware.datagram.CellHub;
 import org.rouse.hardware.datagram.RemoteDevice;
 import org.rouse.scenario.Link;
 import org.rouse.scenario.Settings;
+import org.rouse.tether.Datagram;
+import org.rouse.tether.DatagramCodec;
 import org.rouse.tether.DatagramSink;
 import org.rouse.tether.RemoteRadio;
 import org.rouse.wire.WakeAddress;
@@ -24,9 +26,10 @@ class RemoteRadiosTest {
 
     private final DeviceSetup lone = ProbedCell.setup(0, new Link(2, 0), ProbedCell.RARELY_US, true);
     private final ProbedCell rig = new ProbedCell(1, Settings.Radio.DEFAULT, List.of(lone), "d0");
-    private final CellHub hub = new CellHub();
+    private final CellHub hub = new CellHub(rig.clock);
     private final Ear ear = new Ear(rig.clock);
     private final List<byte[]> carried = new ArrayList<>();
+    private final List<byte[]> toldToRadio = new ArrayList<>();
     private final RemoteRadio radio = new RemoteRadio(rig.clock, "gw", "backup", toHub(this::toRadio));
     private final RemoteDevice device =
             new RemoteDevice(rig.clock, "gw", lone, FrameFormat.QUEUE, rig.bench, toHub(this::toDevice));
@@ -58,6 +61,26 @@ class RemoteRadiosTest {
         assertThat(rig.probe(0).frames).containsExactly(startUs + 100_000 + 2 * 5_556 + 2 * SOCKET_US);
         assertThat(hub.dropped()).isZero();
         assertThat(radio.payloadLimitBytes()).isEqualTo(106);
+    }
+
+    @Test
+    void aFrameThatWaitedOutAGatewaysPauseIsDroppedAndLaterOnesAreNot() {
+        rig.probe(0).onCall = board -> board.send(frame(1));
+        radio.wake(1, List.of(WakeAddress.CELL));
+        rig.clock.advance(100_000);
+        assertThat(ear.frames).hasSize(1);
+        byte[] arrived = toldToRadio.stream()
+                .filter(bytes -> DatagramCodec.decode(bytes).orElseThrow().body() instanceof Datagram.Arrived)
+                .findFirst()
+                .orElseThrow();
+
+        rig.clock.advance(12 * SECOND_US);
+        radio.receive(arrived);
+        assertThat(ear.frames).hasSize(1);
+
+        radio.wake(2, List.of(WakeAddress.CELL));
+        rig.clock.advance(100_000);
+        assertThat(ear.frames).hasSize(2);
     }
 
     @Test
@@ -115,6 +138,7 @@ class RemoteRadiosTest {
     }
 
     private void toRadio(byte[] bytes) {
+        toldToRadio.add(bytes);
         radio.receive(bytes);
     }
 

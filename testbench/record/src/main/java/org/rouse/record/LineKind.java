@@ -7,6 +7,7 @@ enum LineKind {
     NUMBERED(RecordLine.Numbered.class),
     ANSWER(ClientAnswer.class),
     BAG(RecordLine.Bag.class),
+    ACKNOWLEDGED(RecordLine.Acknowledged.class),
     ENERGY(Energy.class),
     FAULT(FaultLine.class),
     SHOWN_APPLIED(RecordLine.ShownApplied.class),

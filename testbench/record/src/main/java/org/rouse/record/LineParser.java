@@ -48,6 +48,14 @@ final class LineParser {
                         line.path("shared").asBoolean());
             case ANSWER -> answer(line);
             case BAG -> bag(line);
+            case ACKNOWLEDGED ->
+                new RecordLine.Acknowledged(
+                        name(line, "building"),
+                        whole(line, "alarm"),
+                        name(line, "kind"),
+                        name(line, "subject"),
+                        line.path("text").asText(),
+                        whole(line, "count"));
             case ENERGY -> energy(line);
             case FAULT -> fault(line);
             case SHOWN_APPLIED -> new RecordLine.ShownApplied(time(line, "t"), name(line, "txn"), name(line, "device"));

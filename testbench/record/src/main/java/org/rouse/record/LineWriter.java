@@ -56,6 +56,7 @@ public final class LineWriter implements Closeable {
             case NUMBERED -> numbered((RecordLine.Numbered) line);
             case ANSWER -> answer((ClientAnswer) line);
             case BAG -> bag((RecordLine.Bag) line);
+            case ACKNOWLEDGED -> acknowledged((RecordLine.Acknowledged) line);
             case ENERGY -> energy((Energy) line);
             case FAULT -> fault((FaultLine) line);
             case SHOWN_APPLIED -> shown((RecordLine.ShownApplied) line);
@@ -187,6 +188,15 @@ public final class LineWriter implements Closeable {
         word("target", fault.target());
         json.writeStringField("name", fault.name());
         json.writeBooleanField("healed", fault.healed());
+    }
+
+    private void acknowledged(RecordLine.Acknowledged line) throws IOException {
+        json.writeStringField("building", line.building());
+        json.writeNumberField("alarm", line.alarm());
+        json.writeStringField("kind", line.kind());
+        json.writeStringField("subject", line.subject());
+        json.writeStringField("text", line.text());
+        json.writeNumberField("count", line.count());
     }
 
     private void shown(RecordLine.ShownApplied line) throws IOException {

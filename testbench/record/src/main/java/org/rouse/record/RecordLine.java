@@ -18,6 +18,7 @@ public sealed interface RecordLine
                 RecordLine.Clock,
                 RecordLine.Numbered,
                 RecordLine.Bag,
+                RecordLine.Acknowledged,
                 RecordLine.ShownApplied,
                 RecordLine.ShownSample,
                 RecordLine.WakeCalls,
@@ -43,6 +44,10 @@ public sealed interface RecordLine
 
     /** What a bag held at the end: a store bag as its shard tells it, a device's as its flash does. */
     record Bag(String bag, List<Tuple> tuples) implements RecordLine {}
+
+    /** A person closed this alarm, which had been raised {@code count} times by then. */
+    record Acknowledged(String building, long alarm, String kind, String subject, String text, long count)
+            implements RecordLine {}
 
     /** Optional: when a client could first see that this device's part was {@code applied}. */
     record ShownApplied(long atUs, String txn, String device) implements RecordLine {}

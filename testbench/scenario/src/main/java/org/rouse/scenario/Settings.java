@@ -69,6 +69,10 @@ public record Settings(
         return new Settings(newSeed, warmup, duration, coordinators, replicas, start, radio, wire, faults);
     }
 
+    public Settings withDuration(Duration newDuration) {
+        return new Settings(seed, warmup, newDuration, coordinators, replicas, start, radio, wire, faults);
+    }
+
     public Settings withCluster(int newCoordinators, int newReplicas) {
         return new Settings(seed, warmup, duration, newCoordinators, newReplicas, start, radio, wire, faults);
     }

@@ -29,6 +29,9 @@ import org.rouse.verification.report.Report;
 
 /** Plays a scenario on the real protocol code in the calling thread, on a virtual clock. One seed gives one record. */
 public final class Simulation {
+    /** Summed over all replicas. One seed whose rules run away must not take the heap from a whole sweep. */
+    private static final long MOST_HASTY_DECISIONS = 300_000;
+
     private static final long STEP_US = 50_000;
     private static final long STARTING_PATIENCE_US = 60_000_000;
     private static final long REHEARSAL_MARGIN_US = 3_000_000;
@@ -38,6 +41,7 @@ public final class Simulation {
     private final MemoryRecorder recorder = new MemoryRecorder();
     private final SimulatedCampus campus;
     private final Play play;
+    private long decisionsLeft;
 
     private Simulation(
             Scenario scenario, Protocol protocol, Economy economy, Consumer<Progress> progress, long firstWallUs) {
@@ -46,6 +50,7 @@ public final class Simulation {
         this.campus = new SimulatedCampus(
                 clock, scenario, protocol, economy.sizes(), recorder, this::lockChanged, this::decided);
         this.play = new Play(clock, scenario, campus, recorder, Play.Label.of("sim", protocol), progress);
+        decisionsLeft = economy.hasty() ? MOST_HASTY_DECISIONS : Long.MAX_VALUE;
         if (economy.hasty()) {
             play.hasten();
         }
@@ -193,6 +198,9 @@ public final class Simulation {
     }
 
     private void decided(Decision decision) {
+        if (--decisionsLeft < 0) {
+            throw new IllegalStateException("rules fire without end, such as " + decision.getRule());
+        }
         if (decision.hasRule()) {
             play.decided(decision.getRule(), decision.getOutcome() == Outcome.COMMITTED, decision.getProposedUs());
         }

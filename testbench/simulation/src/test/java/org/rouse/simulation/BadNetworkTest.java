@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -116,6 +117,20 @@ class BadNetworkTest {
     }
 
     @Test
+    void aLeaderWhoseLinksKeepStallingWaitsOutALongerStall() throws IOException {
+        List<String> leaders = new ArrayList<>();
+        play(FIVE, campus -> {
+            for (long atS : List.of(10, 12, 14, 16)) {
+                campus.loop().after(atS * SECOND_US, () -> muteFollowers(campus, atS < 16 ? 280_000 : 3 * SECOND_US));
+            }
+            for (long atUs = 9 * SECOND_US; atUs < 21 * SECOND_US; atUs += 50_000) {
+                campus.loop().after(atUs, () -> leaders.add(campus.leaderOf("b1")));
+            }
+        });
+        assertThat(leaders).doesNotContainNull().containsOnly(leaders.get(0));
+    }
+
+    @Test
     void aFarLeaderThatFallsSilentIsReplaced() throws IOException {
         List<String> leaders = new ArrayList<>();
         play(FIVE + "wire_delay: 350ms\nfaults: [{at: 10s, do: pause, target: leader b1, for: 10s}]\n", campus -> {
@@ -123,6 +138,14 @@ class BadNetworkTest {
             campus.loop().after(16 * SECOND_US, () -> leaders.add(campus.leaderOf("b1")));
         });
         assertThat(leaders).doesNotContainNull().doesNotHaveDuplicates();
+    }
+
+    private static void muteFollowers(SimulatedCampus campus, long forUs) {
+        String leader = Objects.requireNonNull(campus.leaderOf("b1"));
+        for (String node : campus.membersOf("b1")) {
+            campus.network().cut(node, leader, !node.equals(leader));
+            campus.loop().after(forUs, () -> campus.network().cut(node, leader, false));
+        }
     }
 
     private Result play(String settings, Consumer<SimulatedCampus> atZero) throws IOException {

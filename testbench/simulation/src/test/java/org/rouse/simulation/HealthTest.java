@@ -149,6 +149,10 @@ class HealthTest {
         assertThat(ward.alarmsAt(8)).containsExactly("raised fire");
         assertThat(ward.alarmsAt(18)).isEmpty();
         assertThat(ward.bag("b2/:alarms")).containsExactly("(\"fire\", \"smoke in the hall\", 1)");
+        assertThat(ward.violationsWith(ward.record.transactions(), ward.record.bags()))
+                .isEmpty();
+        assertThat(ward.violationsWith(ward.record.transactions(), replaced(ward, "b2/:alarms", List.of())))
+                .containsExactly("alarms-kept");
     }
 
     private static String smoke() {

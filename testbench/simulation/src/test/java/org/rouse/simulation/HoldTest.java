@@ -14,6 +14,7 @@ import org.rouse.record.ClientAnswer;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.Outcome;
 import org.rouse.record.RecordedOp;
+import org.rouse.rules.Owners;
 import org.rouse.verification.Verifier;
 
 class HoldTest {
@@ -137,6 +138,39 @@ class HoldTest {
                 new Ward(folder, LONG, "1000,b1/ward/reader,badge,60\n", "duration: 240s\nfaults: [" + faults + "]\n");
 
         assertThat(ward.moves(FAN)).hasSize(2).startsWith("60 at 1").last().isIn("0 at 181", "0 at 182");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"kill", "wipe"})
+    void noWallClockShortensAHoldThroughAnOutageOfItsWholeShard(String deviceFault) throws IOException {
+        Ward ward = new Ward(
+                folder, LONG, "1000,b1/ward/reader,badge,60\n", """
+        duration: 240s
+        faults:
+          - {at: 10s, do: kill, target: coordinators, for: 2s}
+          - {at: 30s, do: %s, target: device b1/ward/fan-1, for: 20s}
+        """.formatted(deviceFault), "", campus -> campus.loop()
+                        .after(11_000_000, () -> {
+                            for (int node = 1; node <= 3; node++) {
+                                campus.jumpWallClock("coordinator-" + node, 86_400_000_000L);
+                            }
+                        }));
+
+        assertThat(ward.violations()).isEmpty();
+        assertThat(ward.moves(FAN)).hasSize(2).last().isIn("0 at 183", "0 at 184", "0 at 185");
+    }
+
+    @Test
+    void aShardThatWasDownLearnsFromTheDeviceThatAHoldHasRunOut() throws IOException {
+        Ward ward = new Ward(folder, LONG, "1000,b1/ward/reader,badge,60\n", """
+        duration: 320s
+        faults:
+          - {at: 10s, do: kill, target: coordinators, for: 100s}
+          - {at: 200s, do: wipe, target: device b1/ward/fan-1, for: 1s}
+        """);
+
+        assertThat(ward.moves(FAN)).containsExactly("60 at 1", "0 at 181");
+        assertThat(ward.commits(Owners.TIME_IS_UP)).isEmpty();
     }
 
     @Test

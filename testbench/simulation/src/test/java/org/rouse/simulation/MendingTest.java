@@ -22,6 +22,7 @@ import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.BackupPiece;
 import org.rouse.messages.proto.EntryData;
 import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.StorePage;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.record.FaultLine.Target;
@@ -81,6 +82,19 @@ class MendingTest {
             shop.assertServes();
         }
         shop.assertNothingRepeated();
+    }
+
+    @Test
+    void onlyAClusterThatReplacesALostOneSaysThatItsHistoryIsNotWhole() throws IOException {
+        Recall all = Recall.newBuilder().setLimit(100).build();
+        Workshop shop = new Workshop(folder);
+        byte[] backup = shop.backUp();
+        shop.restore(backup);
+        assertThat(shop.await(shop.node().actions(all)).getForgottenUs()).isZero();
+
+        shop.loseCoordinators(Action.WIPE);
+        shop.restore(backup);
+        assertThat(shop.await(shop.node().actions(all)).getForgottenUs()).isPositive();
     }
 
     @Test

@@ -70,6 +70,27 @@ class MeshTest {
         assertThat(leader.isSilent(RELAY)).isTrue();
     }
 
+    @Test
+    void beatsThatWaitedForAPausedNodeAreNoRoundTrips() {
+        SimulatedProcess paused = new SimulatedProcess(clock);
+        String node = "coordinator-3";
+        Transport sleeper = Mesh.over(network.connect(node, paused), paused, 1);
+        sleeper.listen("greeting", paused, (from, bytes) -> {});
+        network.isolate(node, true);
+        sleeper.send(LEADER, "greeting", new byte[0]);
+        clock.advance(100_000);
+        paused.setPaused(true);
+        network.isolate(node, false);
+        leader.send(node, "greeting", new byte[0]);
+        clock.advance(3_000_000);
+        paused.setPaused(false);
+        for (int step = 0; step < 100; step++) {
+            clock.advance(5_000);
+            assertThat(leader.delays(node).roundTripUs()).isLessThan(10_000);
+        }
+        assertThat(leader.delays(node).roundTripUs()).isPositive();
+    }
+
     private void count(int messages) {
         for (int message = 0; message < messages; message++) {
             gateway.send(

@@ -64,10 +64,14 @@ class OperatedCampus {
     }
 
     void sample(String device, String point, Value value) {
+        stimulate(device, point, value);
+        pass(5);
+    }
+
+    void stimulate(String device, String point, Value value) {
         campus.cell(requireNonNull(site.device(device)).cell())
                 .devices()
                 .stimulate(new Stimulus(1, 0, device, point, value, List.of()));
-        pass(5);
     }
 
     void pass(int seconds) {

@@ -14,6 +14,21 @@ import org.rouse.scenario.generation.Workload;
 import org.rouse.simulation.capacity.ShardBench;
 
 class ShardBenchTest {
+    /** Each task takes 3 ms here, so the leader has time for about half of the 800 firings of a lap. */
+    @Test
+    void aLeaderWithTwiceTheWorkThatItCanDoSpendsNoMoreOnACommit() {
+        Scenario scenario =
+                Generator.generate(new Recipe(Workload.CAMPUS_PEAK, 12, 1, 1, 40, null, Fault.Action.KILL, 0, 1));
+        List<ShardBench.Lap> laps = new ArrayList<>();
+        new ShardBench(scenario, new AtomicLong()::incrementAndGet).play(3_000_000, laps::add);
+
+        double tasksACommit = (double) laps.get(0).leaderNs() / laps.get(0).commits();
+        assertThat(laps.subList(1, laps.size())).allSatisfy(lap -> {
+            assertThat(lap.commits()).isGreaterThan(330);
+            assertThat((double) lap.leaderNs() / lap.commits()).isLessThan(1.25 * tasksACommit);
+        });
+    }
+
     @Test
     void theBenchCommitsEveryExpectedFiringOnce() {
         Scenario scenario =

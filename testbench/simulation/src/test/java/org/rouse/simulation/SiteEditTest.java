@@ -101,6 +101,35 @@ class SiteEditTest {
         assertThat(shop.moves()).containsExactly("b1/door 5", "b1/door 30");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "b1/door,mode,slot,number,0,\n",
+                "b1/door,mode,actuator,boolean,false,\n",
+                "b1/door,mdoe,actuator,number,0,\n"
+            })
+    void puttingBackARowThatWasSpoiltMovesNothing(String spoilt) {
+        shop.commit("put b1/door (\"mode\", 5)");
+        shop.apply(shop.edited(MODE, spoilt));
+        shop.restartLeaderOf("b1");
+        shop.apply(shop.files());
+
+        assertThat(shop.tuples("b1/door")).contains("(\"mode\", 5)");
+        assertThat(shop.moves()).containsExactly("b1/door 5");
+    }
+
+    @Test
+    void aPointThatTheDeviceItselfHasBeenWithoutStartsAfresh() {
+        shop.commit("put b1/door (\"mode\", 5)");
+        shop.apply(shop.edited(MODE, ""));
+        shop.reinstall(shop.edited(MODE, ""), "b1/door");
+        shop.apply(shop.files());
+        shop.reinstall(shop.files(), "b1/door");
+
+        assertThat(shop.tuples("b1/door")).contains("(\"mode\", 0)");
+    }
+
     @Test
     void aDeviceInstalledAheadOfTheSiteWaitsQuietlyWithAnEmptyBagUntilTheSiteFollows() {
         SiteFiles more = shop.edited(RELEASE, "b1/door,lamp,actuator,number,0,\n" + RELEASE);
@@ -143,8 +172,8 @@ class SiteEditTest {
         shop.apply(shop.edited("b1/lamp,b1/gw,5,yes\n", "", "b1/lamp,on,actuator,number,0,\n", ""));
         shop.apply(shop.files());
 
-        assertThat(shop.tuples("b1/lamp")).containsExactly("(\"on\", 0)");
-        assertThat(shop.outputs()).containsExactly("b1/lamp (\"on\", 0)");
+        assertThat(shop.tuples("b1/lamp")).containsExactly("(\"on\", 1)");
+        assertThat(shop.moves()).containsExactly("b1/lamp 1");
         shop.assertServes();
     }
 

@@ -41,11 +41,13 @@ class WiredFanTest {
             device,gateway,wake_period_s,on_demand,modbus_host
             b1/co2,b1/gw,5,yes,
             b1/damper,b1/gw,5,yes,
+            b1/demand,b1/gw,5,yes,
             b1/fan,b1/gw,,,drive.example
             """,
             "points.csv", """
             device,point,role,type,max,initial,register,data_type,scale,word_order
             b1/co2,ppm,sensor,number,,400,,,,
+            b1/demand,percent,sensor,number,,0,,,,
             b1/damper,position,actuator,number,100,0,,,,
             b1/fan,speed,actuator,number,100,0,holding 1,,0.1,
             b1/fan,ready,sensor,boolean,,,input 0,bit 2,,
@@ -59,6 +61,13 @@ class WiredFanTest {
             do
               put b1/fan ("speed", 55.55)
               put b1/damper ("position", 60)
+            end
+            rule follow
+            when
+              rd b1/demand ("percent", ?wanted > 0)
+            do
+              put b1/fan ("speed", ?wanted)
+              put b1/damper ("position", ?wanted)
             end
             """);
 
@@ -89,6 +98,30 @@ class WiredFanTest {
 
         assertThat(drive.writes).containsExactly("b1/gw HOLDING 1 [556]");
         assertThat(site.moves("b1/damper")).containsExactly("(\"position\", 60)");
+        assertThat(alarms()).isEmpty();
+    }
+
+    @Test
+    void theDriveIsWrittenTheNewerValueThatItsCommitBrings() {
+        changeTheDemandWhileTheDamperIsSlowToVote();
+        site.pass(10);
+
+        assertThat(site.moves("b1/damper")).containsExactly("(\"position\", 70)");
+        assertThat(drive.writes).containsExactly("b1/gw HOLDING 1 [700]");
+    }
+
+    @Test
+    void theNewerValueIsStillOwedAfterTheGatewayRestarts() {
+        drive.refusesWrites = true;
+        changeTheDemandWhileTheDamperIsSlowToVote();
+        site.pass(3);
+        assertThat(drive.holding(1)).isZero();
+
+        drive.refusesWrites = false;
+        restartGateway();
+
+        assertThat(drive.writes).containsOnly("b1/gw HOLDING 1 [700]");
+        assertThat(drive.holding(1)).isEqualTo(700);
         assertThat(alarms()).isEmpty();
     }
 
@@ -363,6 +396,15 @@ class WiredFanTest {
         drive.registers.putAll(Map.of("INPUT 1", 0, "INPUT 2", 0x7FC0));
         site.pass(3);
         assertThat(site.tuples(FAN)).noneMatch(tuple -> tuple.contains("celsius"));
+    }
+
+    private void changeTheDemandWhileTheDamperIsSlowToVote() {
+        site.campus.fault(Target.DEVICE, "b1/damper", Action.JAM, true);
+        site.stimulate("b1/demand", "percent", Value.of(30));
+        site.clock.advance(500_000);
+        site.stimulate("b1/demand", "percent", Value.of(70));
+        site.clock.advance(500_000);
+        site.campus.fault(Target.DEVICE, "b1/damper", Action.JAM, false);
     }
 
     private void restartGateway() {

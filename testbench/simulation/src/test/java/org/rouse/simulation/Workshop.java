@@ -386,7 +386,7 @@ final class Workshop {
                 ShardRequest.newBuilder().setSubmit(submit).build());
     }
 
-    private Coordinator node() {
+    Coordinator node() {
         return campus.node(COORDINATORS.get(0)).orElseThrow();
     }
 

@@ -168,6 +168,16 @@ class IsolationCheckTest {
     }
 
     @Test
+    void aJoinAfterAMismatchDropsTheEventsBeforeItAndNoneAfter() {
+        story.publish(100, READER, tuple("badge", 7));
+        story.line(DeviceLine.restore(us(201), READER, 1, List.of()));
+        story.txn(400).none(READER, "(\"badge\", _)").commit();
+        story.breaks(Check.VALID_AT_DECISION, "showed (\"badge\", 7)").fault(50, 60, "mismatch", Target.DEVICE, READER);
+        story.passes(Check.VALID_AT_DECISION).publish(200, READER, tuple("badge", 8));
+        story.breaks(Check.VALID_AT_DECISION, "showed (\"badge\", 8)");
+    }
+
+    @Test
     void finalBagsMustHoldWhatCommitsAndTheRoomLeft() {
         story.txn(100).put(FAR, note).get(SLOT, new Entry(0, tuple("count", 0))).commit();
         story.publish(200, READER, tuple("badge", 7));

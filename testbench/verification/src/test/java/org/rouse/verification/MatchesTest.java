@@ -10,6 +10,7 @@ import static org.rouse.verification.Story.tuple;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.rouse.record.Attempt;
+import org.rouse.record.DeviceLine;
 import org.rouse.record.Energy;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.tuples.Entry;
@@ -114,6 +115,28 @@ class MatchesTest {
         story.ppm(1000, 1500);
         story.fault(0, 150_000, "kill", Target.DEVICE, FAN).passes(Check.NO_MATCH_FORGOTTEN);
         story.endsAt(300_000).breaks(Check.NO_MATCH_FORGOTTEN, "purge");
+    }
+
+    @Test
+    void aGapInAMatchMayBeLostWithTheSamplesThatAJoinAfterAMismatchDrops() {
+        story.purge(1100, story.ppm(1000, 1500)).commit();
+        story.ppm(1200, 500);
+        story.ppm(1400, 1500);
+        story.line(DeviceLine.restore(Story.us(1300), Story.CO2, 2, List.of()))
+                .breaks(Check.NO_MATCH_FORGOTTEN, "purge matched")
+                .fault(1150, 1250, "mismatch", Target.DEVICE, Story.CO2)
+                .passes(Check.NO_MATCH_FORGOTTEN);
+    }
+
+    @Test
+    void anEventIsOwedNothingOnceItsDeviceHasHadCauseToJoinAgain() {
+        Story door = new Story("rule admit; when; get a/door/reader (\"badge\", _); do; put b/notes (1); end\n");
+        door.publish(1000, Story.READER, tuple("badge", 7));
+        door.breaks(Check.NO_MATCH_FORGOTTEN, "admit")
+                .line(DeviceLine.restore(Story.us(2000), Story.READER, 1, List.of()))
+                .breaks(Check.NO_MATCH_FORGOTTEN, "admit")
+                .fault(500, 600, "mismatch", Target.DEVICE, READER)
+                .passes(Check.NO_MATCH_FORGOTTEN);
     }
 
     @Test

@@ -14,6 +14,7 @@ import org.rouse.tuples.Value;
 
 class SilentMissTest {
     private static final String CALL = "rule call; when; get a/door/reader (\"badge\", > 0); do; alarm \"call\"; end";
+    private static final Tuple TOKEN = Tuple.of(Value.of("token"));
 
     @Test
     void eachBriefMatchNeedsAnAttemptOfItsOwn() {
@@ -60,6 +61,62 @@ class SilentMissTest {
         logged(story, 80_000, READER, story.publish(2_000, READER, tuple("badge", 7)));
         story.breaks(NO_SILENT_MISS, "the event for call")
                 .txn(80_000)
+                .rule("call")
+                .abort("missed");
+        story.passes(NO_SILENT_MISS);
+    }
+
+    @Test
+    void anAcknowledgedAlarmDidCallAPersonButOnlyForItsOwnKind() {
+        Story story = new Story(Story.PURGE.replace("when", "priority safety\nwhen"));
+        readings(story, 50_000, 600, 1500, 600);
+        story.txn(50_000).rule("purge").abort("missed");
+        story.line(new RecordLine.Acknowledged("a", 1, "blocked", "purge", "cannot act", 1))
+                .breaks(NO_SILENT_MISS, "no alarm");
+        story.line(new RecordLine.Acknowledged("a", 2, "missed", "purge", "did not act", 1))
+                .passes(NO_SILENT_MISS);
+    }
+
+    @Test
+    void aMatchThatAStoreBagEndsNeedsAnAttempt() {
+        Story story = new Story(Story.PURGE.replace("do", "get a/tokens (\"token\")\ndo"));
+        logged(story, 1_100, CO2, story.ppm(1_000, 600));
+        logged(story, 5_100, CO2, story.ppm(5_000, 1500));
+        story.txn(9_000).key("first").get(Story.TOKENS, story.fresh(TOKEN)).commit();
+        story.breaks(NO_SILENT_MISS, "no attempt").txn(9_001).rule("purge").abort("missed");
+        story.passes(NO_SILENT_MISS);
+    }
+
+    @Test
+    void changesOfTwoBagsThatMayHaveCrossedMakeNoSureMatch() {
+        Story story = new Story(Story.PURGE.replace("do", "get a/tokens (\"token\")\ndo"));
+        logged(story, 1_100, CO2, story.ppm(1_000, 600));
+        logged(story, 5_100, CO2, story.ppm(5_000, 1500));
+        story.txn(5_200).key("first").get(Story.TOKENS, story.fresh(TOKEN)).commit();
+        story.passes(NO_SILENT_MISS);
+    }
+
+    @Test
+    void aMatchAcrossBuildingsNeedsAnAttempt() {
+        Story story = new Story(Story.PURGE.replace("do", "rd b/notes (\"token\")\ndo"));
+        story.txnOf("b", 500).key("note").put(Story.FAR, story.fresh(TOKEN)).commit();
+        readings(story, 50_000, 600);
+        logged(story, 60_000, CO2, story.ppm(59_000, 1500));
+        logged(story, 60_500, CO2, story.ppm(60_000, 600));
+        story.breaks(NO_SILENT_MISS, "no attempt").txn(61_000).rule("purge").abort("missed");
+        story.passes(NO_SILENT_MISS);
+    }
+
+    @Test
+    void anEventNeedsAnAttemptOnlyIfTheOtherLinesWereMetUntilItExpired() {
+        Story story = new Story(CALL.replace("do;", "rd a/lab/co2 (\"ppm\", > 1000); do;"));
+        logged(story, 1_100, CO2, story.ppm(1_000, 600));
+        logged(story, 3_100, READER, story.publish(3_000, READER, tuple("badge", 1)));
+        logged(story, 90_100, CO2, story.ppm(90_000, 1500));
+        story.passes(NO_SILENT_MISS);
+        logged(story, 100_100, READER, story.publish(100_000, READER, tuple("badge", 2)));
+        story.breaks(NO_SILENT_MISS, "the event for call")
+                .txn(160_000)
                 .rule("call")
                 .abort("missed");
         story.passes(NO_SILENT_MISS);

@@ -4,7 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the log knows of a device. A tuple is a point's name and its value, a String, Boolean or BigDecimal.
- * {@code hops} and {@code lossPercent}, on each hop, are what its gateway has seen. Both are zero until it has. */
+ * {@code hops} and {@code lossPercent}, on each hop, are what its gateway has seen. Both are zero until it has.
+ * {@code slowerPercent} is how much longer collisions or slow wake calls make the votes of many devices take. */
 public record Device(
         String name,
         String cell,
@@ -13,6 +14,7 @@ public record Device(
         List<Hold> holds,
         int hops,
         int lossPercent,
+        int slowerPercent,
         @Nullable String hardwareId,
         int radioVersion) {
     public Device {

@@ -64,9 +64,12 @@ final class DeadRules {
         if (windows.longest(demands).isZero()) {
             List<Demand> asked =
                     demands.onTheClock().stream().flatMap(List::stream).toList();
-            return "the clock never shows "
-                    + String.join(" with ", asked.stream().map(Demand::toString).toList())
-                    + "; hours run from 0 to 23, and a night is written (\"hour\", in 22..5)";
+            String wanted =
+                    String.join(" with ", asked.stream().map(Demand::toString).toList());
+            return "the clock never shows " + wanted
+                    + (asked.stream().anyMatch(demand -> demand.point().name().equals("hour"))
+                            ? "; hours run from 0 to 23, and a night is written (\"hour\", in 22..5)"
+                            : "; a range may wrap, as in (\"month\", in 11..3), and weekdays run from 1 to 7");
         }
         Duration longest = windows.longest(new Demands(inventory).add(rule.when()));
         return rule.dwell().compareTo(longest) > 0

@@ -22,6 +22,9 @@ final class Gauges {
     /** A beat, one packet that TCP had to send again after its 200 ms, and a beat to spare. */
     private static final long SILENCE_US = 2 * Mesh.BEAT_US + 200_000;
 
+    /** So much jitter is within that already. All who hear a node on a good network thus miss it at the same moment. */
+    private static final long SPARE_US = 2 * Mesh.BEAT_US;
+
     /** The next stall may well be longer than those seen: TCP doubles its wait at each loss. */
     private static final int STALL_MARGIN = 3;
 
@@ -33,7 +36,7 @@ final class Gauges {
     /** Since when this node has run without a stall, during which messages wait unread. */
     private long listeningSinceUs;
 
-    private record Reading(Delays delays, boolean silent, long heardUs) {}
+    private record Reading(Delays delays, long silentFromUs, long heardUs, long readUs) {}
 
     void timed(String node, long roundTripUs) {
         ArrayDeque<Long> trips = tripsUs.computeIfAbsent(node, first -> new ArrayDeque<>());
@@ -51,11 +54,16 @@ final class Gauges {
             long jitterUs = Math.min(MOST_JITTER_US, STALL_MARGIN * Math.max(commonUs, link.briefStallUs(nowUs)));
             ArrayDeque<Long> trips = tripsUs.get(link.node);
             long heardUs = link.heardUs();
-            boolean silent =
-                    link.wasEverHeard() && nowUs - Math.max(heardUs, listeningSinceUs) >= SILENCE_US + jitterUs;
+            long silentFromUs = link.wasEverHeard()
+                    ? Math.max(heardUs, listeningSinceUs) + SILENCE_US + Math.max(0, jitterUs - SPARE_US)
+                    : Long.MAX_VALUE;
             readings.put(
                     link.node,
-                    new Reading(new Delays(trips == null ? 0 : Collections.min(trips), jitterUs), silent, heardUs));
+                    new Reading(
+                            new Delays(trips == null ? 0 : Collections.min(trips), jitterUs),
+                            silentFromUs,
+                            heardUs,
+                            nowUs));
         }
     }
 
@@ -64,9 +72,11 @@ final class Gauges {
         return reading == null ? Delays.NONE : reading.delays;
     }
 
-    boolean isSilent(MeshRoute link) {
+    boolean isSilent(MeshRoute link, long nowUs) {
         Reading reading = readings.get(link.node);
-        return reading != null && reading.silent && reading.heardUs == link.heardUs();
+        return reading != null
+                && Math.min(nowUs, reading.readUs + Mesh.BEAT_US) >= reading.silentFromUs
+                && reading.heardUs == link.heardUs();
     }
 
     private static long commonStallUs(List<MeshRoute> links, long nowUs) {

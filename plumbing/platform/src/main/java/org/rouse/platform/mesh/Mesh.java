@@ -115,7 +115,7 @@ public final class Mesh implements Transport {
     @Override
     public boolean isSilent(String node) {
         MeshRoute link = links.get(node);
-        return link != null && gauges.isSilent(link);
+        return link != null && gauges.isSilent(link, loop.nowUs());
     }
 
     @Override
@@ -167,7 +167,7 @@ public final class Mesh implements Transport {
             link.probeReturned(relay, isLost(link, nowUs));
         } else if (bytes[0] == BEAT && link.toCoordinator && stamp.messageBytes() == 1 + Long.BYTES) {
             long roundTripUs = nowUs - stamp.echoUs() - ByteBuffer.wrap(bytes).getLong(1);
-            if (roundTripUs >= 0 && roundTripUs < KNOWN_US) {
+            if (roundTripUs >= 0 && roundTripUs < KNOWN_US && link.isUnbrokenSince(stamp.echoUs())) {
                 gauges.timed(link.node, roundTripUs);
             }
         }

@@ -20,6 +20,7 @@ final class MeshRoute {
     private static final long NEVER = Long.MIN_VALUE / 2;
     private static final long NOTHING_OWED = Long.MAX_VALUE / 2;
     private static final int PROBES_TO_RETURN = 5;
+    private static final long BREAK_US = 6 * Mesh.BEAT_US;
 
     final String node;
     final boolean toCoordinator;
@@ -33,6 +34,7 @@ final class MeshRoute {
     private boolean directProbeOut;
     private long heardUs = NEVER;
     private long echoUs = NEVER;
+    private long resumedUs;
     private int theirLife;
     private int theirFormerLife;
     private int theirRoute;
@@ -80,7 +82,8 @@ final class MeshRoute {
             return true;
         }
         if (heardUs == NEVER || stamp.life() != theirLife) {
-            if (heardUs != NEVER && stamp.life() == theirFormerLife) {
+            // Lives have no order, so the one that seems former may be the one that runs. Then the other falls silent.
+            if (stamp.life() == theirFormerLife && nowUs - heardUs <= BREAK_US) {
                 return false;
             }
             theirFormerLife = heardUs == NEVER ? stamp.life() : theirLife;
@@ -91,6 +94,7 @@ final class MeshRoute {
             stalls.note(nowUs - heardUs - Mesh.BEAT_US, nowUs);
         }
         theirRoute = stamp.route();
+        resumedUs = nowUs - heardUs > BREAK_US ? nowUs : resumedUs;
         heardUs = Math.max(heardUs, nowUs);
         echoUs = stamp.sentUs();
         // An echo from the future was meant for an earlier life, which had another clock.
@@ -105,6 +109,11 @@ final class MeshRoute {
 
     synchronized long heardUs() {
         return heardUs;
+    }
+
+    /** A node that has been paused answers what has piled up, and that says nothing of the link. */
+    synchronized boolean isUnbrokenSince(long sinceUs) {
+        return sinceUs >= resumedUs;
     }
 
     synchronized boolean wasEverHeard() {

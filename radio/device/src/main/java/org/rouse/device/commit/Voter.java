@@ -21,6 +21,7 @@ import org.rouse.tuples.Condition;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Cover;
+import org.rouse.wire.LoneCommand;
 import org.rouse.wire.Op;
 import org.rouse.wire.Uplink.Answer;
 
@@ -119,7 +120,7 @@ public final class Voter {
     /**
      * False if the part was never locked here, which no honest shard commits.
      *
-     * @param value what the part puts, in case its lock is only ready
+     * @param value what the part commands, in case its lock is only ready, or was taken for an older value
      */
     public boolean commit(long number, @Nullable Value value) {
         if (memory.isOver(number)) {
@@ -129,6 +130,12 @@ public final class Voter {
         Lock lock = memory.lock(number);
         if (lock == null || (lock.basis() instanceof Lock.Ready ready && !narrowToPut(ready.cover(), value))) {
             return false;
+        }
+        if (value != null && LoneCommand.differs(lockOf(number).ops(), value)) {
+            if (!memory.points().get(lock.ops().get(0).point()).takes(value)) {
+                return false;
+            }
+            changes.write(new Change.Revalued(number, value));
         }
         committed.add(number);
         applyInOrder();

@@ -8,11 +8,13 @@ import org.rouse.device.Uptime;
 import org.rouse.device.memory.Change;
 import org.rouse.device.memory.ChangeLog;
 import org.rouse.device.memory.Memory;
+import org.rouse.device.sensing.Sampler;
 import org.rouse.tuples.HoldTerms;
 
 /**
  * Ends timed holds. A board cannot tell how long it was without power, so a boot ends the brief ones. Of a long one it
  * writes down now and then what is left, and goes on from there. That is never too little, and the shard ends it on time.
+ * The end of a long one is reported.
  */
 public final class HoldTimers {
     private static final int NOTES_A_HOLD = 20;
@@ -21,13 +23,15 @@ public final class HoldTimers {
     private final Chassis board;
     private final Memory memory;
     private final ChangeLog changes;
+    private final Sampler sampler;
     private final Map<Long, Long> dueUsById = new HashMap<>();
     private long nextUs = Uptime.NEVER;
 
-    public HoldTimers(Chassis board, Memory memory, ChangeLog changes) {
+    public HoldTimers(Chassis board, Memory memory, ChangeLog changes, Sampler sampler) {
         this.board = board;
         this.memory = memory;
         this.changes = changes;
+        this.sampler = sampler;
         memory.holds().all().stream()
                 .filter(hold -> HoldTerms.isBrief(hold.op().lastsMs()))
                 .forEach(hold -> dueUsById.put(hold.id(), 0L));
@@ -56,6 +60,9 @@ public final class HoldTimers {
         if (dueUs <= nowUs) {
             changes.write(new Change.Lapsed(
                     hold.op().point(), hold.op().level(), hold.op().owner()));
+            if (!HoldTerms.isBrief(hold.op().lastsMs())) {
+                sampler.ranOut(hold);
+            }
             return;
         }
         if (noteAtUs(hold, dueUs) <= nowUs) {

@@ -48,7 +48,7 @@ public final class VotingFirmware implements Firmware {
         OwedReadings owed = new OwedReadings();
         Voter voter = new Voter(memory, journal, board::isFit, owed::has);
         sampler = new Sampler(board, memory, journal, voter, owed);
-        holdTimers = new HoldTimers(board, memory, journal);
+        holdTimers = new HoldTimers(board, memory, journal, sampler);
         link = new RadioLink(board, memory, journal, account, sampler, voter);
     }
 

@@ -50,6 +50,7 @@ final class ChangeCodec {
     private static final int OWNED_LAPSED = 32;
     private static final int AGED = 33;
     private static final int INSTALLED = 34;
+    private static final int REVALUED = 40;
 
     private static final List<Kind> KINDS = List.of(
             Kind.READING,
@@ -82,6 +83,8 @@ final class ChangeCodec {
             OpCodec.write(out.u8(READIED).varint(readied.number()).varint(readied.sample()), readied.ops());
         } else if (change instanceof Change.Narrowed narrowed) {
             OpCodec.write(out.u8(NARROWED), narrowed.ops());
+        } else if (change instanceof Change.Revalued revalued) {
+            ValueCodec.write(out.u8(REVALUED).varint(revalued.number()), revalued.value());
         } else if (change instanceof Change.Retracted retracted) {
             out.u8(RETRACTED).varint(retracted.number());
         } else if (change instanceof Change.Withdrew withdrew) {
@@ -153,6 +156,7 @@ final class ChangeCodec {
             case OFFERED -> new Change.Offered(in.number());
             case READIED -> new Change.Readied(in.number(), in.number(), OpCodec.read(in));
             case NARROWED -> new Change.Narrowed(OpCodec.read(in));
+            case REVALUED -> new Change.Revalued(in.number(), ValueCodec.read(in));
             case RETRACTED -> new Change.Retracted(in.number());
             case WITHDREW -> new Change.Withdrew(in.number());
             case RENEWED -> new Change.Renewed(in.number());

@@ -31,6 +31,7 @@ final class Outbox {
     private static final int ACK_RIDES = 4;
 
     private static final long ACK_SOON_US = 120 * MS;
+    private static final long LONGEST_EXTRA_GAP_US = 30 * MS;
 
     private final Board board;
     private final Memory memory;
@@ -158,7 +159,7 @@ final class Outbox {
         return through;
     }
 
-    /** Sends one copy, if anything is left to say. {@code afterwards} is given how long it queued. */
+    /** Sends one copy, if anything is left to say. {@code afterwards} runs either way, and is given how long it queued. */
     void flush(List<Uplink.Sample> samples, Uplink.Manner manner, boolean abbreviates, LongConsumer afterwards) {
         if (acksDueUs <= board.uptimeUs()) {
             acknowledges = true;
@@ -167,6 +168,7 @@ final class Outbox {
         List<Uplink> all = gather(samples);
         if (all.isEmpty() && !acknowledges) {
             finish();
+            afterwards.accept(0);
             return;
         }
         addAcks(all);
@@ -188,12 +190,17 @@ final class Outbox {
         }
         transmitter.send(frames, queuedUs -> {
             if (copies > 0) {
-                dueUs = Math.min(dueUs, board.uptimeUs() + briefing.brief().gapMs() * MS);
+                dueUs = Math.min(dueUs, board.uptimeUs() + gapUs(queuedUs));
             } else {
                 finish();
             }
             afterwards.accept(queuedUs);
         });
+    }
+
+    /** A copy that follows a long wait would only lengthen the queue, and the outcome may yet make it needless. */
+    private long gapUs(long queuedUs) {
+        return briefing.brief().gapMs() * MS + Math.min(queuedUs * 3 / 2, LONGEST_EXTRA_GAP_US);
     }
 
     /** An offer rides on every report of its sample, and a withdrawal on every frame. */

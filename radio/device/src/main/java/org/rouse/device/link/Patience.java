@@ -44,14 +44,6 @@ final class Patience {
     /** A gateway that cannot read a short frame, being new, is sent the long one from this try on. */
     private static final int SHORT_TRIES = 3;
 
-    /** An answer meets about this many times the queue that the device's own frame met, for each hop. */
-    private static final double QUEUES_A_HOP = 2.5;
-
-    /** A frame that queued for this long shows a channel that only the gateway should hand out. */
-    private static final long CONGESTED_US = 30 * MS;
-
-    private static final long LONGEST_QUEUES_US = 250 * MS;
-    private static final int QUIET_QUEUES = 8;
     private static final long QUIET_LOCKED_US = 1_500 * MS;
     private static final long QUIET_REPORTING_US = 3 * SECOND;
     private static final long HURRIES_EVERY_US = 20 * SECOND;
@@ -67,6 +59,7 @@ final class Patience {
     private final Outbox outbox;
     private final Account account;
     private final Briefing briefing;
+    private final ChannelWaits waits = new ChannelWaits();
 
     private State state = State.IDLE;
     private int tries;
@@ -79,7 +72,6 @@ final class Patience {
     private long ownListeningUntilUs;
 
     private long restsAfterUs;
-    private long queuedUs;
     private long spokeUs = Long.MIN_VALUE / 2;
 
     /** The next frame is the first of its business, so nothing can come for a while after it. */
@@ -218,6 +210,9 @@ final class Patience {
             speakUp();
         } else if (retryUs <= board.uptimeUs() && !outbox.isBusy()) {
             repeat();
+        } else if (retryUs == NEVER && state == State.WAITING && hasLocks() && !outbox.isBusy()) {
+            // However it came to wait, it must ask again: its outcome may be lost.
+            retryUs = board.uptimeUs() + jittered(QUIET_LOCKED_US);
         }
     }
 
@@ -275,10 +270,9 @@ final class Patience {
         tries++;
         boolean withdraws = memory.locks().stream().anyMatch(Lock::withdrawn);
         int most = state == State.REPORTING || withdraws ? QUICK_REPORTS : brief().asks();
-        if (tries > (memory.backlog().hasOnlyAHeartbeat() ? 2 : most) || queuedUs > CONGESTED_US) {
-            hurriedUs = state == State.REPORTING && tries < SHORT_TRIES && queuedUs < 4 * CONGESTED_US
-                    ? board.uptimeUs()
-                    : hurriedUs;
+        if (tries > (memory.backlog().hasOnlyAHeartbeat() ? 2 : most) || waits.isCongested()) {
+            hurriedUs =
+                    state == State.REPORTING && tries < SHORT_TRIES && !waits.isJammed() ? board.uptimeUs() : hurriedUs;
             state = State.QUIET;
         }
         sayAll(copiesOfRepeat());
@@ -291,7 +285,7 @@ final class Patience {
         }
         boolean insists = tries > QUICK_REPORTS
                 && tries <= QUICK_REPORTS + INSISTENT_REPORTS
-                && queuedUs <= CONGESTED_US
+                && !waits.isCongested()
                 && hasSamples()
                 && !memory.backlog().hasOnlyAHeartbeat();
         return insists ? brief().reportCopies() : 1;
@@ -300,13 +294,11 @@ final class Patience {
     private void spoke(boolean asleep, long queued) {
         long nowUs = board.uptimeUs();
         spokeUs = nowUs;
-        if (state == State.QUIET && queuedUs > CONGESTED_US && queued < CONGESTED_US / 3 && hasSamples()) {
+        if (state == State.QUIET && hasSamples() && waits.endsRush(queued)) {
             // The rush is over, so an answer that does not come soon was lost.
             hurriedUs = nowUs;
-            queuedUs = queued;
         }
-        // One long wait may be bad luck, so only a very long one counts in full.
-        queuedUs = queued > 4 * CONGESTED_US ? queued : (queued + (tries == 0 ? queued / 2 : queuedUs)) / 2;
+        waits.waited(queued, tries == 0);
         firstSpokeUs = Math.min(firstSpokeUs, nowUs);
         long fromUs = Math.max(meetUs, naps ? nowUs + brief().napMs() * MS : nowUs);
         listenFromUs = naps || meetUs > nowUs ? fromUs : Math.min(listenFromUs, nowUs);
@@ -400,7 +392,7 @@ final class Patience {
             return 2 * COSTLY_SPACING_US;
         }
         mostUs *= !isCallable() && waitedUs > MINUTE ? 5 : 1;
-        long usualUs = Math.min(mostUs, 300 * MS + waitedUs * 2 / 3) + QUIET_QUEUES * queuedUs;
+        long usualUs = waits.pauseUs(300 * MS + waitedUs * 2 / 3, mostUs);
         return Math.min(usualUs, 40 * MS + (board.uptimeUs() - hurriedUs) * 2 / 3 + queuesUs());
     }
 
@@ -410,7 +402,7 @@ final class Patience {
     }
 
     private long queuesUs() {
-        return Math.min(LONGEST_QUEUES_US, (long) (QUEUES_A_HOP * brief().hops() * queuedUs));
+        return waits.answerUs(brief().hops());
     }
 
     private long jittered(long us) {

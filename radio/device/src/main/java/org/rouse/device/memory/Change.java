@@ -35,6 +35,9 @@ public sealed interface Change {
     /** Makes the ready lock an ordinary one, for the part that has turned out to have its number. */
     record Narrowed(List<Op> ops) implements Change {}
 
+    /** The commit of a part that is one command has brought a newer value. */
+    record Revalued(long number, Value value) implements Change {}
+
     record Withdrew(long number) implements Change {}
 
     /** The part that a withdrawn ready lock has been narrowed to is true after all. */

@@ -5,6 +5,7 @@ import org.rouse.device.DevicePoint;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Cover;
+import org.rouse.wire.LoneCommand;
 import org.rouse.wire.Op;
 import org.rouse.wire.OpCodec;
 
@@ -112,6 +113,10 @@ public record Lock(long number, List<Op> ops, Basis basis, long sample, boolean 
 
     Lock narrowedTo(List<Op> part) {
         return new Lock(number, part, new Asked(0), sample, withdrawn);
+    }
+
+    Lock withValue(Value value) {
+        return new Lock(number, LoneCommand.with(ops, value), basis, sample, withdrawn);
     }
 
     Lock withdrawn(boolean now) {

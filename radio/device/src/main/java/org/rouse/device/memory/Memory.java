@@ -80,6 +80,8 @@ public final class Memory {
             effects.add(new OutsideEffect.Readied(readied.number()));
         } else if (change instanceof Change.Narrowed narrowed) {
             narrow(narrowed.ops(), effects);
+        } else if (change instanceof Change.Revalued revalued) {
+            locks.computeIfPresent(revalued.number(), (n, lock) -> lock.withValue(revalued.value()));
         } else if (change instanceof Change.Retracted retracted) {
             unlock(retracted.number(), effects);
         } else if (change instanceof Change.Withdrew withdrew) {
@@ -352,7 +354,7 @@ public final class Memory {
         if (sampled.kind() == Uplink.Sample.Kind.NO_READING) {
             unreadable.add(sampled.point());
             publishUnblocked(effects);
-        } else if (value != null) {
+        } else if (value != null && points.get(sampled.point()).role() != DevicePoint.Role.ACTUATOR) {
             unreadable.remove(sampled.point());
             long atMs = points.get(sampled.point()).role() == DevicePoint.Role.EVENT ? sampled.atMs() : 0;
             Stored tuple = new Stored(DeviceTupleIds.sampled(incarnation, backlog.newest()), value, atMs);

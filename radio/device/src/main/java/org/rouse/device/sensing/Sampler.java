@@ -99,6 +99,14 @@ public final class Sampler {
         voter.fitnessChanged();
     }
 
+    /** Tells the shard, whose clock may have missed some of the hold's time. With no room for that, the shard's count ends it later. */
+    public void ranOut(Change.Holding hold) {
+        Value id = Value.of(hold.id());
+        if (!owesBoot && memory.backlog().hasRoomFor(id)) {
+            changes.write(new Change.Sampled(Kind.READING, hold.op().point(), id, nowMs()));
+        }
+    }
+
     public long nowMs() {
         return clockAtBootMs + board.uptimeUs() / MS;
     }

@@ -239,7 +239,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
             UplinkItems.passOn(peer, incarnation, received.items());
         } else {
             policy.heard(peer, received.items());
-            UplinkItems.take(peer, received.items(), received.wasShort(), nowUs);
+            UplinkItems.take(peer, received, nowUs);
         }
         policy.changed(peer);
     }
@@ -247,13 +247,19 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     private void tellWhatIsLearnt(Peer peer) {
         PathEstimate path = peer.path();
         int lossPercent = path.lossPercent();
+        int slowerPercent = air.timing().crowdSlowerPercent();
         if (path.isKnown()
                 && (path.hops() != peer.toldHops
+                        || slowerPercent != peer.toldSlowerPercent
                         || Math.abs(lossPercent - peer.toldLossPercent) > TOLD_WITHIN_PERCENT)) {
             peer.toldHops = path.hops();
             peer.toldLossPercent = lossPercent;
+            peer.toldSlowerPercent = slowerPercent;
             peer.tell(peer.item()
-                    .setPath(RadioPath.newBuilder().setHops(path.hops()).setLossPercent(lossPercent)));
+                    .setPath(RadioPath.newBuilder()
+                            .setHops(path.hops())
+                            .setLossPercent(lossPercent)
+                            .setSlowerPercent(slowerPercent)));
         }
         int version = link.versionOf(peer.hardwareId());
         if (version != peer.toldVersion) {

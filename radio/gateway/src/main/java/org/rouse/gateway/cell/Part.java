@@ -11,6 +11,7 @@ import org.rouse.wire.Downlink;
 import org.rouse.wire.Fragments;
 import org.rouse.wire.Frame;
 import org.rouse.wire.Hints;
+import org.rouse.wire.LoneCommand;
 import org.rouse.wire.Op;
 import org.rouse.wire.OpCodec;
 import org.rouse.wire.Uplink;
@@ -157,6 +158,11 @@ public final class Part {
         return lock.compareTo(Lock.HEARD) >= 0 || stage == Stage.COMMITTING || ops.isEmpty();
     }
 
+    /** Whether it is a commit that another gateway had before this one, and has most likely delivered. */
+    public boolean isInherited() {
+        return stage == Stage.COMMITTING && ops.isEmpty() && lock == Lock.POSSIBLE;
+    }
+
     /** Whether it is a commit for which an actuator may be waiting. */
     public boolean moves() {
         return stage == Stage.COMMITTING
@@ -265,13 +271,18 @@ public final class Part {
 
     Downlink outcome(Downlink.Ack ack) {
         return stage == Stage.COMMITTING
-                ? new Downlink.Commit(device, number, ack, opsKnown ? null : value)
+                ? new Downlink.Commit(device, number, ack, valueToTell())
                 : new Downlink.Release(device, number, ack == Downlink.Ack.NOW);
     }
 
     Downlink shortOutcome(long logged) {
         boolean commits = stage == Stage.COMMITTING;
-        return Downlink.ShortOutcome.of(device, number, commits, commits && !opsKnown ? value : null, logged);
+        return Downlink.ShortOutcome.of(device, number, commits, commits ? valueToTell() : null, logged);
+    }
+
+    /** A gateway that never had the logged prepare cannot know that the value is still the one which the device has locked. */
+    private @Nullable Value valueToTell() {
+        return opsKnown && !isTentative() && !ops.isEmpty() && !LoneCommand.differs(ops, value) ? null : value;
     }
 
     /** Makes it count as that old in the queue for the radio. */

@@ -8,32 +8,18 @@ public final class PathEstimate {
     private static final double PRIOR_FRAMES = 16;
     private static final double MEMORY_FRAMES = 256;
 
-    /** A device is not given up for gone unless it would have answered over hops this bad. */
-    private static final double WORST_HOP_DELIVERY = 0.8;
-
     /** A longer gap is a boot or an outage, and says nothing of ordinary loss. */
     private static final long LONGEST_GAP = 16;
+
+    /** A boot skips up to a thousand counts, and a jammed channel loses up to about this many frames in a row. */
+    private static final long LONGEST_JAMMED_GAP = 64;
 
     private static final int MOST_HOPS = 16;
 
     /** What a cell's paths have in common. */
     static final class Usual {
-        private static final double MEMORY_HOPS = 4_000;
-
-        private double hopsTried = 20;
-        private double hopsLost = hopsTried * (1 - WORST_HOP_DELIVERY);
+        private final HopLoss hopLoss = new HopLoss(3_000);
         private int mostHops = 1;
-
-        double hopDelivery() {
-            return 1 - hopsLost / hopsTried;
-        }
-
-        /** A lost frame tried about half of its path. */
-        void heard(int hops, long lost) {
-            double kept = hopsTried > MEMORY_HOPS ? 0.5 : 1;
-            hopsTried = kept * hopsTried + hops + (double) lost * (hops + 1) / 2;
-            hopsLost = kept * hopsLost + (double) lost;
-        }
     }
 
     private final Usual usual;
@@ -54,18 +40,26 @@ public final class PathEstimate {
         return hops > 0 ? hops : usual.mostHops;
     }
 
-    /** The chance that a frame or a call crosses the whole path. */
+    /**
+     * The chance that a frame or a call crosses the whole path. Where frames collide, a loss beyond the worst hop's is taken
+     * for collisions, which more copies would only make worse.
+     */
     public double delivery() {
+        double leastAHop = (1 - HopLoss.WORST) * timing.contention();
+        return leastAHop < 0.5 ? arriving() : Math.max(arriving(), StrictMath.pow(leastAHop, hops()));
+    }
+
+    private double arriving() {
         double prior = 1;
         for (int hop = 0; hop < hops(); hop++) {
-            prior *= usual.hopDelivery();
+            prior *= 1 - usual.hopLoss.share();
         }
         return (arrived + PRIOR_FRAMES * prior) / (sent + PRIOR_FRAMES);
     }
 
     /** As low as the delivery can reasonably be, for judging that a device is gone. */
     public double worstDelivery() {
-        return Math.min(delivery(), StrictMath.pow(WORST_HOP_DELIVERY, hops > 0 ? hops : Math.max(3, hops())));
+        return Math.min(arriving(), StrictMath.pow(1 - HopLoss.WORST, hops > 0 ? hops : Math.max(3, hops())));
     }
 
     /** How long a short frame is on its way before its last hop begins. */
@@ -106,7 +100,11 @@ public final class PathEstimate {
         if (tells) {
             sent += (double) gap;
             arrived++;
-            usual.heard(hops, lostBeforeNewest);
+            usual.hopLoss.heard(hops, lostBeforeNewest);
+            timing.heard(hops, lostBeforeNewest);
+        }
+        if (count >= 0 && gap > 0 && gap <= LONGEST_JAMMED_GAP) {
+            timing.arrivedOneIn(gap);
         }
         if (gap > 0 || gap < -Long.SIZE) {
             count = newCount;

@@ -67,6 +67,7 @@ public final class Peer {
     int toldHops;
 
     int toldLossPercent;
+    int toldSlowerPercent;
     int toldVersion;
 
     @Nullable

@@ -26,10 +26,19 @@ public final class RadioTiming {
     /** From the gateway to its radio and back, on a machine that keeps up. Each time here includes it. */
     private static final long HANDOVER_US = 200;
 
+    /** A channel that hands out turns can look contended for a moment while it is full. */
+    private static final double SURELY_CONTENDED = 0.75;
+
+    private static final double WIDEST_SPREAD = 4;
+    private static final double JAMMED_AT_ONE_IN = 4;
+    private static final int ARRIVALS_KEPT = 32;
+
+    private final HopLoss recentLoss = new HopLoss(300);
     private final long[] tookUs = new long[FRAMES_KEPT];
     private int frames;
     private long emptyHopUs = 2_400;
     private double contention;
+    private double framesAnArrival = 1;
     private long lateUs;
     private long callUs = USUAL_CALL_US;
 
@@ -54,6 +63,41 @@ public final class RadioTiming {
      */
     public double contention() {
         return contention;
+    }
+
+    /**
+     * How far apart frames should be kept, in crossings of their paths. It is zero where nothing collides, and rises past one as
+     * more is lost than bad hops explain. Senders that cannot sense each other show in no other way.
+     */
+    public double spread() {
+        double excess = Math.max(1, recentLoss.share() / (1.1 * HopLoss.WORST));
+        return contention * Math.min(excess * excess, WIDEST_SPREAD);
+    }
+
+    /**
+     * How much longer a crowd's votes take than with quick calls and no collisions, in steps of a half. Far crowds were
+     * measured to take 80% longer where frames collide, and 65% longer with calls of 50 ms.
+     */
+    int crowdSlowerPercent() {
+        double colliding = contention > SURELY_CONTENDED ? 0.8 * spread() : 0;
+        return 50 * (int) Math.round(2 * Math.max(colliding, (double) slowerCallUs() / 55_000));
+    }
+
+    /**
+     * How many times more slowly answers should be drawn. It is 1 until collisions lose nearly every frame. Each lost answer is
+     * asked for again, so from there on the cell would only get worse.
+     */
+    public double jam() {
+        double excess = framesAnArrival / JAMMED_AT_ONE_IN;
+        return contention > SURELY_CONTENDED ? Math.max(1, Math.min(excess * excess, 2 * WIDEST_SPREAD)) : 1;
+    }
+
+    void arrivedOneIn(long frames) {
+        framesAnArrival += ((double) frames - framesAnArrival) / ARRIVALS_KEPT;
+    }
+
+    void heard(int hops, long lostBefore) {
+        recentLoss.heard(hops, lostBefore);
     }
 
     /** How much longer than usual a hop may take on an empty channel. */

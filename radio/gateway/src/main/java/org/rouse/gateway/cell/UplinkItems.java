@@ -4,6 +4,7 @@ import java.util.List;
 import org.rouse.gateway.cell.Part.Stage;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.Vote;
+import org.rouse.wire.GatewayLink;
 import org.rouse.wire.Uplink;
 import org.rouse.wire.Uplink.Answer;
 
@@ -14,22 +15,23 @@ final class UplinkItems {
 
     private UplinkItems() {}
 
-    static void take(Peer peer, List<Uplink> items, boolean inShortFrame, long nowUs) {
+    static void take(Peer peer, GatewayLink.Received frame, long nowUs) {
         boolean wasSilent = peer.silence().isSilent();
         peer.heardUs = nowUs;
         peer.silence().end();
         peer.joining.joined();
-        for (Uplink item : items) {
+        for (Uplink item : frame.items()) {
             if (item instanceof Uplink.Sample sample) {
                 sample(peer, sample, nowUs);
             } else if (item instanceof Uplink.Vote vote) {
-                vote(peer, vote, inShortFrame, nowUs);
+                vote(peer, vote, frame.wasShort(), nowUs);
             } else if (item instanceof Uplink.Applied applied) {
                 applied(peer, applied.number());
             } else if (item instanceof Uplink.Over over) {
                 peer.highestHeard = Math.max(peer.highestHeard, over.through());
                 List.copyOf(peer.parts.headMap(over.through(), true).keySet()).forEach(number -> applied(peer, number));
-            } else if (item instanceof Uplink.Pong pong) {
+            } else if (item instanceof Uplink.Pong pong && !frame.overtaken()) {
+                // Its times count from when it was sent, so a late one would put the windows in the wrong place.
                 pong(peer, pong, nowUs);
             } else if (item instanceof Uplink.Grouped) {
                 peer.owesGroups = false;

@@ -52,8 +52,12 @@ final class Asking {
 
     private Rank rank = Rank.NONE;
     private long orderUs;
+    private long sinceUs;
     private long notBeforeUs;
     private boolean begun;
+
+    /** How often slow calls that draw no answer have probably woken it, since it was last asked. */
+    private double wokenUnasked;
 
     /** What is wanted, as of the last review. */
     private int partsAsked;
@@ -93,6 +97,15 @@ final class Asking {
 
     long orderUs() {
         return orderUs;
+    }
+
+    /** How long its oldest transaction has been under way. */
+    long ageUs(long nowUs) {
+        return nowUs - sinceUs;
+    }
+
+    boolean isLate(long nowUs) {
+        return wantsVote() && !ofWide && rank != Rank.SPARE && contact.isLate(ageUs(nowUs));
     }
 
     boolean wantsVote() {
@@ -141,6 +154,7 @@ final class Asking {
         }
         if (!begun) {
             begun = true;
+            wokenUnasked = 0;
             chase.begin(contact.telling.chanceOfWaiting(), contact.listensFromUs(), contact.listensUntilUs());
         }
         chase.review(peer, nowUs);
@@ -174,7 +188,8 @@ final class Asking {
         double useful = chase.asleep() + (repeats(nowUs) ? chase.listensAt(nowUs + MARGIN_US) : 0);
         // Those of a crowd are many, and those of no haste cost a call to themselves.
         boolean thrifty = rank == Rank.SPARE || isOneOfMany() || heat.isHot(nowUs) || onlyConfirmsReleases();
-        return useful > (thrifty ? 0.45 : contact.knobs().of(Knob.CALL_IF)) && !(thrifty && chase.awaitsAnswer());
+        return useful > (thrifty ? 0.45 : contact.knobs().of(Knob.CALL_IF) * haste(nowUs))
+                && !(thrifty && chase.awaitsAnswer());
     }
 
     /** Whether a call alone draws the answer that is wanted. Otherwise a frame must follow while the device listens. */
@@ -191,10 +206,12 @@ final class Asking {
         if (!hasItems || notBeforeUs > nowUs) {
             return false;
         }
-        double limit = contact.knobs().of(rides ? Knob.ASK_RIDE_IF : Knob.ASK_IF);
+        double limit = contact.knobs().of(rides ? Knob.ASK_RIDE_IF : Knob.ASK_IF) * (rides ? 1 : haste(nowUs));
         double listens = chase.listensAt(nowUs + contact.leadUs());
         boolean patient = (rank == Rank.SPARE || isOneOfMany()) && chase.awaitsAnswer();
-        return (!patient && listens > (callServes && repeats(nowUs) ? limit : Math.min(limit, MUST_ASK_IF)))
+        // With slow calls over a poor path it falls asleep as fast as it is woken, and is never likely to be listening.
+        double mustAskIf = wokenUnasked < 1 ? MUST_ASK_IF : 0;
+        return (!patient && listens > (callServes && repeats(nowUs) ? limit : Math.min(limit, mustAskIf)))
                 || isInWindow(nowUs);
     }
 
@@ -216,6 +233,7 @@ final class Asking {
             prompted(woken + again, contact.brief().voteCopies(), spokeUs, contact.afterVoteUs(), true);
         } else {
             chase.listens(woken, awakeUs, awakeUs + Brief.AFTER_CALL_MS * 1_000L - MARGIN_US);
+            wokenUnasked += contact.channel.timing().slowerCallUs() > 0 ? woken : 0;
         }
         if (contact.brief().answersCalls()) {
             peer.parts().forEach(Part::mayHaveLocked);
@@ -236,6 +254,7 @@ final class Asking {
 
     /** The first hop of a frame that wants an answer is over. */
     void asked(long handedUs, long reachesUs, long turnUs, boolean fair) {
+        wokenUnasked = 0;
         double reached = chase.reachListener(contact.delivery(), handedUs + contact.leadUs());
         if (isMetInWindows(handedUs)) {
             // Most tries of a search find no window, and say nothing.
@@ -272,6 +291,10 @@ final class Asking {
                 retryUs = vote.answer() == Uplink.Answer.RETRY ? peer.retryUs(part, nowUs) : retryUs;
             }
         }
+    }
+
+    private double haste(long nowUs) {
+        return isLate(nowUs) ? contact.knobs().of(Knob.LATE_HASTE) : 1;
     }
 
     /** While a crowd fills the channel each try must count. Its stragglers are pressed like anyone else. */
@@ -339,9 +362,11 @@ final class Asking {
     private void survey(long nowUs) {
         rank = Rank.NONE;
         orderUs = nowUs;
+        sinceUs = nowUs;
         partsAsked = 0;
         hasItems = false;
-        callServes = true;
+        // A device that cannot guess its part says nothing at a call, whatever its brief.
+        callServes = peer.silence().tries() < 2 * QUICK_TRIES;
         ofWide = false;
         ofCrowd = false;
         refreshes = false;
@@ -368,7 +393,7 @@ final class Asking {
         }
         boolean polls = partsAsked == 0 && contact.telling.pollsUs() <= nowUs;
         if (polls) {
-            rank = contact.telling.isAckAwaited() ? Rank.NORMAL : Rank.SPARE;
+            rank = lacksSafetyAck() ? Rank.SAFETY : contact.telling.isAckAwaited() ? Rank.NORMAL : Rank.SPARE;
             orderUs = contact.telling.pollsUs();
             callServes &= contact.telling.hasLikelyHeardAll();
             ofCrowd = peer.parts().stream().anyMatch(Part::isOfCrowd);
@@ -387,12 +412,18 @@ final class Asking {
         }
     }
 
-    private void want(Effort effort, long sinceUs, long nowUs) {
+    /** The device may have missed every copy of its commit. A crowd's polls would shut everyone else out. */
+    private boolean lacksSafetyAck() {
+        return peer.parts().stream().anyMatch(part -> part.isSafety() && part.moves() && !part.isOfCrowd());
+    }
+
+    private void want(Effort effort, long fromUs, long nowUs) {
+        sinceUs = Math.min(sinceUs, fromUs);
         if (partsAsked++ == 0) {
             transaction = effort.getTransaction();
             ofWide = Contact.isWide(effort);
         }
-        long waitedUs = nowUs - sinceUs + contact.hops() * contact.knobs().us(Knob.HEAD_START_MS);
+        long waitedUs = nowUs - fromUs + contact.hops() * contact.knobs().us(Knob.HEAD_START_MS);
         orderUs = Math.min(orderUs, nowUs - (Contact.isWide(effort) ? waitedUs / WIDE_AGEING : waitedUs));
         raise(
                 switch (effort.getUrgency()) {

@@ -23,7 +23,6 @@ final class Briefer {
     private static final double MUCH_LOAD = 0.3;
     private static final double RETIMED_UNTIL_MISS = 0.25;
 
-    private static final int ASKS = 3;
     private static final int ASKED_IN_A_ROW = 3;
 
     /** An acknowledgement waits long for a ride only where airtime is worth saving. */
@@ -39,6 +38,9 @@ final class Briefer {
 
     /** A crowd's calls go on for about this long after the first of them has its commit. */
     private static final int CROWD_CALLS_MS = 250;
+
+    /** A call names only a few of a crowd, so most of its turns stay empty, and they are kept short. */
+    private static final double CROWD_TURNS = 0.4;
 
     private static final int SPACING_MS = 10;
     private static final double CHATTY_SAMPLES = 9;
@@ -140,7 +142,7 @@ final class Briefer {
 
     /** The fewest copies that are all lost with at most the knob's chance. */
     int copies(Tuning.Values knobs, Knob miss) {
-        double loss = 1 - peer.path().delivery();
+        double loss = (1 - peer.path().delivery()) / (1 + channel.timing().spread() / 2);
         int copies = 1;
         for (double lost = loss; lost > knobs.of(miss) && copies < Brief.MOST_COPIES; lost *= loss) {
             copies++;
@@ -157,11 +159,15 @@ final class Briefer {
         boolean wide = called && peer.spec().getWidestRule() >= Contact.WIDE;
         boolean offers = (hasBeenAsked || peer.spec().getWidestRule() > 0 || groups.isInAny(peer));
         long roundTripUs = 2 * peer.path().leadUs() + DECIDING_US;
-        double callsUs =
-                knobs.us(Knob.RECEIPT_MS) + Math.max(0, hops - 3) * 2.0 * timing.hopUs(0) + timing.slowerCallUs();
+        double callsUs = knobs.us(Knob.RECEIPT_MS)
+                + timing.spread() * hops * timing.hopUs(0)
+                + Math.max(0, hops - 3) * 2.0 * timing.hopUs(0)
+                + timing.slowerCallUs();
         double framesUs = (double) (roundTripUs + LOGGING_US + timing.jitterUs() * hops);
-        double turnUs = knobs.of(Knob.TURN_PATHS) * timing.contention() * hops * timing.hopUs(0);
-        double listenMs = knobs.of(Knob.LISTEN_A_HOP_MS) * hops + timing.slowerCallUs() * (2.0 + hops) / 1_000;
+        double spread = inCrowd ? CROWD_TURNS * timing.contention() : timing.spread();
+        double turnUs = knobs.of(Knob.TURN_PATHS) * spread * hops * timing.hopUs(0);
+        double listenMs = knobs.of(Knob.LISTEN_A_HOP_MS) * (1 + (inCrowd ? 0 : 1.5 * timing.spread())) * hops
+                + timing.slowerCallUs() * (2.0 + hops) / 1_000;
         int listensMs = wide && !inCrowd && has(PointSpec.Role.ACTUATOR) ? WIDE_LISTEN_MS : (int) listenMs;
         return new Brief(
                 hops,
@@ -170,9 +176,9 @@ final class Briefer {
                 !inCrowd && !wide && knobs.of(Knob.REPEATS_AT_CALLS) > 0.5,
                 offers && !chatty ? copies(knobs, Knob.REPORT_MISS) : 1,
                 inCrowd ? 1 : copies(knobs, Knob.VOTE_MISS),
-                wide || inCrowd ? 0 : ASKS,
+                wide || inCrowd ? 0 : (int) Math.max(1, Math.round(knobs.of(Knob.ASKS))),
                 ms(turnUs * groups.placeOf(peer)),
-                ms((knobs.us(Knob.COPY_GAP_MS) + timing.contention() * timing.hopUs(0)) * (hops - 1)),
+                ms((knobs.us(Knob.COPY_GAP_MS) + timing.spread() * timing.hopUs(0)) * (hops - 1)),
                 ms((double) roundTripUs),
                 ms(chatty ? 3 * framesUs : offers && called && !inCrowd ? callsUs : framesUs),
                 inCrowd ? CROWD_CALLS_MS : ms((double) timing.callUs()),

@@ -53,11 +53,11 @@ final class Caller {
                 .filter(contact -> contact.telling.isForSafety() && contact.telling.wantsCall(nowUs))
                 .forEach(wanted::add);
         for (Contact contact : told) {
-            if (contact.telling.wantsCall(nowUs) && contact.telling.hasOutcome()) {
+            if (contact.telling.wantsCall(nowUs) && contact.telling.holdsWorkUp()) {
                 wanted.add(contact);
             }
         }
-        boolean full = admit(asked, wanted, nowUs);
+        boolean full = admit(asked, wanted, isAnyLate(asked, told, nowUs), nowUs);
         boolean goesAnyway = !wanted.isEmpty();
         for (Contact contact : told) {
             if ((goesAnyway && contact.receipt.lacking(nowUs) > contact.knobs().of(Knob.RECEIPT_IF))
@@ -72,7 +72,7 @@ final class Caller {
     }
 
     /** Adds those whose answers have room, oldest first. True if some had none. */
-    private boolean admit(List<Contact> asked, Set<Contact> wanted, long nowUs) {
+    private boolean admit(List<Contact> asked, Set<Contact> wanted, boolean anyLate, long nowUs) {
         long answersBeginUs = nowUs + channel.timing().callUs() + RadioTiming.WAKING_US + RadioTiming.WRITING_US;
         double aheadUs = (double) Math.max(0, channel.clearUs() - answersBeginUs);
         boolean hurried = false;
@@ -80,12 +80,13 @@ final class Caller {
             Asking asking = contact.asking;
             long horizonUs = asking.isOfCrowd() && !asking.answersAtCall() && !asking.refreshes()
                     ? ASKED_WITHIN_US
-                    : contact.knobs().us(Knob.CALL_HORIZON_MS);
+                    : contact.knobs().us(Knob.CALL_HORIZON_MS)
+                            + channel.timing().slowerCallUs();
             boolean spare = asking.rank() == Rank.SPARE;
             if (aheadUs > (spare ? horizonUs / 4.0 : (double) horizonUs) || (spare && hurried && wanted.size() > 1)) {
                 return true;
             }
-            if (asking.wantsCall(nowUs)) {
+            if (asking.wantsCall(nowUs) && !(anyLate && canYield(contact, nowUs))) {
                 wanted.add(contact);
                 aheadUs += asking.airtimeOfCallUs();
                 hurried |= !spare;
@@ -96,6 +97,19 @@ final class Caller {
             }
         }
         return false;
+    }
+
+    private static boolean isAnyLate(List<Contact> asked, Collection<Contact> told, long nowUs) {
+        return asked.stream().anyMatch(contact -> contact.asking.isLate(nowUs))
+                || told.stream().anyMatch(contact -> contact.telling.isLate(nowUs));
+    }
+
+    /** A near room that has only just been set off loses little by waiting, and its votes would hold up a late one's. */
+    private boolean canYield(Contact contact, long nowUs) {
+        Asking asking = contact.asking;
+        double untilUs =
+                contact.knobs().us(Knob.YIELD_UNTIL_MS) * (1 + channel.timing().contention());
+        return asking.rank() != Rank.SAFETY && !asking.isLate(nowUs) && asking.ageUs(nowUs) < untilUs;
     }
 
     private void wake(Set<Contact> wanted, long nowUs) {

@@ -1,5 +1,6 @@
 package org.rouse.gateway.scheduler;
 
+import java.util.List;
 import org.rouse.gateway.cell.Air;
 import org.rouse.gateway.cell.RadioTiming;
 
@@ -15,6 +16,12 @@ final class Channel {
     /** After a frame that waited longer than this, a missing answer says nothing of its device. */
     private static final long CONGESTED_US = 60_000;
 
+    /** A relay's backoff may be this much longer than its mean. */
+    private static final double SLOW_HOPS = 1.25;
+
+    /** Spare copies yield to no more votes than this. */
+    private static final double MOST_AWAITED_US = 100_000;
+
     final Bursts bursts = new Bursts();
     private final Air air;
     private final Tuning tuning;
@@ -22,6 +29,8 @@ final class Channel {
     private boolean inBursts;
     private boolean backlogged;
     private int devicesAsked;
+    private double votesAwaitedUs;
+    private boolean farVotesAwaited;
     private long queueUs;
     private long clearUs;
     private long ownClearUs;
@@ -84,8 +93,22 @@ final class Channel {
         return devicesAsked;
     }
 
-    void setDevicesAsked(int count) {
-        devicesAsked = count;
+    void setAsked(List<Contact> asked) {
+        devicesAsked = asked.size();
+        votesAwaitedUs = 0;
+        farVotesAwaited = false;
+        for (Contact contact : asked) {
+            if (contact.asking.wantsVote()) {
+                votesAwaitedUs += contact.answerUs() / contact.delivery();
+                farVotesAwaited |= contact.hops() > 2;
+            }
+        }
+    }
+
+    /** How much further apart the spare copies of an outcome go, so that votes can pass. */
+    long yieldUs(Tuning.Values knobs) {
+        return (farVotesAwaited ? knobs.us(Knob.SPARE_YIELD_MS) : 0)
+                + (long) (knobs.of(Knob.SPARE_YIELD_SHARE) * Math.min(votesAwaitedUs, MOST_AWAITED_US));
     }
 
     boolean isCongested(long nowUs) {
@@ -96,8 +119,11 @@ final class Channel {
     void sent(long nowUs, long waitedUs, long otherHopsUs) {
         long othersUs = Math.max(0, Math.max(clearUs - nowUs, waitedUs));
         long noWaitUs = NO_WAIT_US + timing().jitterUs();
-        clearUs = nowUs + (waitedUs < noWaitUs ? Math.min(othersUs, NO_WAIT_US) : othersUs) + otherHopsUs;
-        ownClearUs = nowUs + (long) (otherHopsUs * timing().contention());
+        // In a jam, a frame of its own that left at once says nothing of senders that it cannot wait for.
+        clearUs = nowUs
+                + (waitedUs < noWaitUs && timing().jam() == 1 ? Math.min(othersUs, NO_WAIT_US) : othersUs)
+                + otherHopsUs;
+        ownClearUs = nowUs + (long) (otherHopsUs * timing().spread() * SLOW_HOPS);
         queueUs = Math.max(waitedUs, (queueUs + waitedUs) / 2);
         if (waitedUs > CONGESTED_US) {
             congestedUntilUs = nowUs + 4 * waitedUs;

@@ -3,6 +3,7 @@ package org.rouse.gateway.scheduler;
 import java.util.List;
 import org.rouse.gateway.cell.Part;
 import org.rouse.gateway.cell.Peer;
+import org.rouse.gateway.cell.RadioTiming;
 import org.rouse.messages.proto.Effort;
 import org.rouse.wire.Brief;
 import org.rouse.wire.Uplink;
@@ -69,9 +70,21 @@ final class Contact {
         return briefer.inForce();
     }
 
+    /** Whether a firing of this age needs the channel more than others. One that is far later waits for something else. */
+    boolean isLate(long ageUs) {
+        RadioTiming timing = channel.timing();
+        double lateUs = (double) knobs().us(Knob.LATE_MS) * (1 + timing.contention() / 3) + 3.0 * timing.slowerCallUs();
+        return ageUs > lateUs && ageUs < 3 * lateUs;
+    }
+
     /** The airtime of one frame from it, which ends where it is lost. */
     double answerUs() {
-        return hops() * channel.timing().hopUs(0) * (1 + delivery()) / 2 * 1.1;
+        return hops()
+                * channel.timing().hopUs(0)
+                * (1 + delivery())
+                / 2
+                * 1.1
+                * channel.timing().jam();
     }
 
     /** How long it listens after a vote that it is not told to sleep on. */

@@ -83,10 +83,8 @@ final class FrameDraft {
             return false;
         }
         Peer peer = contact.peer;
-        int steps = (int) Math.round(answersUs
-                * channel.timing().contention()
-                * contact.knobs().of(Knob.TURN_PATHS)
-                / Downlink.Turn.STEP_US);
+        int steps = (int) Math.round(
+                answersUs * channel.timing().spread() * contact.knobs().of(Knob.TURN_PATHS) / Downlink.Turn.STEP_US);
         Downlink.Turn turn = new Downlink.Turn(peer.address(), steps);
         if (steps > 0) {
             frame.add(peer, turn);

@@ -39,11 +39,10 @@ final class Framer {
         if (sending || channel.nextFrameUs() > nowUs) {
             return sending ? Contact.NEVER : channel.nextFrameUs();
         }
-        boolean farVotesAwaited = asked.stream().anyMatch(contact -> contact.hops() > 2 && contact.asking.wantsVote());
         long againUs = Contact.NEVER;
         List<Contact> toTell = new ArrayList<>();
         for (Contact contact : told) {
-            long dueUs = contact.peer.hasReplies() ? nowUs : contact.telling.dueUs(nowUs, farVotesAwaited);
+            long dueUs = contact.peer.hasReplies() ? nowUs : contact.telling.dueUs(nowUs);
             if (dueUs <= nowUs) {
                 toTell.add(contact);
             } else {

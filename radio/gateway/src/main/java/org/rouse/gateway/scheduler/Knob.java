@@ -16,6 +16,8 @@ public enum Knob {
     MEET_MS,
     /** How long a locked device listens before it asks for its outcome. */
     LISTEN_A_HOP_MS,
+    /** How often it asks before it goes quiet. */
+    ASKS,
     /** Above a half, a locked device votes again at each call, so that repairs need no frame. */
     REPEATS_AT_CALLS,
     /** A call this soon after a device's frame draws no other. */
@@ -42,6 +44,12 @@ public enum Knob {
     BACKOFF_MS,
     /** A device counts as having waited this much longer for each hop. */
     HEAD_START_MS,
+    /** A firing that has taken this long is late. */
+    LATE_MS,
+    /** While one is late, the devices of a firing that is younger than this are not called. */
+    YIELD_UNTIL_MS,
+    /** The chances at which a late firing's devices are called and asked are this many times the usual ones. */
+    LATE_HASTE,
     /** Copies of an outcome go first while it is this likely to have been missed. */
     URGENT_MISS,
     URGENT_GAP_MS,
@@ -50,6 +58,10 @@ public enum Knob {
     SPARE_GAP_MS,
     /** Those copies are this much further apart while a far room's votes are being gathered. */
     SPARE_YIELD_MS,
+    /** And by this share of the airtime that all awaited votes need. */
+    SPARE_YIELD_SHARE,
+    /** The longest that a copy which an actuator may well need waits for a clear channel. Others wait five times as long. */
+    SPARE_WAIT_MS,
     /** Where the copies of an outcome that moves nothing stop. */
     READER_MISS,
     /** Where the copies of a "logged" stop. */

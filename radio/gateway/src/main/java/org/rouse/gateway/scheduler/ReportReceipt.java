@@ -22,9 +22,10 @@ final class ReportReceipt {
         return nowUs < contact.listensFromUs() ? lacking : 0;
     }
 
-    /** When it is worth a call of its own. Until the shard has answered, its room's call may be about to be wanted. */
+    /** When it is worth a call of its own. Until the shard has answered its offer, its room's call may be about to be wanted. */
     long dueUs(long nowUs) {
-        return lacking(nowUs) < 1 ? NEVER : contact.peer.hasUnloggedSamples() ? reportedUs + MARGIN_US : reportedUs;
+        boolean unanswered = contact.peer.hasUnloggedSamples() || contact.awaitsOutcome();
+        return lacking(nowUs) < 1 ? NEVER : unanswered ? reportedUs + MARGIN_US * 3 / 2 : reportedUs;
     }
 
     void called(long endUs) {

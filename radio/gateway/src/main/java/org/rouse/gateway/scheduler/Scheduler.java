@@ -135,7 +135,7 @@ public final class Scheduler implements RadioPolicy {
             }
         }
         asked.sort(Asking.ORDER);
-        channel.setDevicesAsked(asked.size());
+        channel.setAsked(asked);
         markCrowds(asked);
         rightOfWay.enforce(asked, told, channel.load(), nowUs);
         caller.call(asked, told, nowUs);

@@ -4,18 +4,15 @@ import static org.rouse.gateway.scheduler.Contact.LONG_AGO;
 import static org.rouse.gateway.scheduler.Contact.MARGIN_US;
 import static org.rouse.gateway.scheduler.Contact.NEVER;
 
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.rouse.gateway.cell.OutgoingFrame;
 import org.rouse.gateway.cell.Part;
 import org.rouse.gateway.cell.Peer;
 import org.rouse.gateway.cell.RadioTiming;
+import org.rouse.gateway.scheduler.OwedOutcomes.News;
+import org.rouse.gateway.scheduler.OwedOutcomes.Packed;
 import org.rouse.wire.Brief;
 import org.rouse.wire.Downlink;
-import org.rouse.wire.Downlink.Ack;
 import org.rouse.wire.Uplink;
 
 /**
@@ -33,74 +30,45 @@ final class Telling {
     /** Copies ride on other frames for this long after the last that had one of its own. */
     private static final long RIDES_FOR_US = 100_000;
 
-    /** The longest that a spare copy waits for the channel to clear. */
-    private static final long SPARE_WAITS_US = 20_000;
+    /** An actuator that is this likely to lack its commit holds its firing up. */
+    private static final double LIKELY_MISS = 0.1;
 
-    private static final long SOON_POLL_US = 200_000;
+    /** A report of so many samples most likely has more behind it. */
+    private static final int BACKLOG_SAMPLES = 8;
 
     /** A device that still asks for the outcome of a lock this old is sent to sleep. */
     private static final long RESTS_AFTER_US = 700_000;
 
-    /** One outcome on its way. */
-    private static final class Told {
-        boolean blind = true;
-        boolean inFull;
-        boolean prompt;
-        long firstUs = NEVER;
-        long pollUs = NEVER;
-    }
-
     private final Contact contact;
     private final Peer peer;
-    private final Map<Part, Told> outcomes = new LinkedHashMap<>(2);
+    private final OwedOutcomes owed;
 
     /** The chances that it lacks what is being told, and listens; and that it lacks it, and sleeps. */
     private double missed;
 
     private double sleeps;
-    private boolean moves;
-    private boolean forSafety;
-    private boolean unwanted;
-    private boolean hasOutcome;
-    private boolean inCrowd;
-    private boolean ofCrowd;
     private boolean logs;
+    private boolean drains;
     private boolean rests;
     private boolean lacksFloor;
     private boolean repeatsReport;
     private long toldUs = LONG_AGO;
-    private long firstToldUs = LONG_AGO;
-    private long pollsUs = NEVER;
 
     Telling(Contact contact) {
         this.contact = contact;
         this.peer = contact.peer;
+        this.owed = new OwedOutcomes(contact);
     }
 
     void review(long nowUs) {
-        boolean news = peer.takeLoggedNews();
-        logs |= news;
-        boolean mayCall = news;
-        for (Part part : peer.parts()) {
-            if (part.isOutcome() && !outcomes.containsKey(part)) {
-                Told told = new Told();
-                outcomes.put(part, told);
-                if (part.moves() && part.isOfCrowd() && !contact.briefer.isInCrowd()) {
-                    // They have no group, and blind calls by name would take far longer than their acknowledgements.
-                    told.blind = false;
-                    told.prompt = true;
-                    told.pollUs = nowUs;
-                } else {
-                    news = true;
-                    mayCall |= part.hasVoted();
-                }
-            }
+        boolean logged = peer.takeLoggedNews();
+        logs |= logged;
+        News news = owed.takeNews(nowUs);
+        if (news == News.COPIES_ON_CHANCE) {
+            contact.listens(nowUs, Math.max(contact.listensUntilUs(), nowUs + RIDES_FOR_US));
         }
-        if (!outcomes.isEmpty()) {
-            outcomes.keySet().removeIf(part -> peer.part(part.number()) != part);
-        }
-        if (news) {
-            begin(mayCall, nowUs);
+        if (logged || news != News.NONE) {
+            begin(logged || news == News.CALL, nowUs);
         }
         if (sleeps > 0 && toldUs != LONG_AGO && contact.brief().answersCalls() && !contact.ignoresCalls(nowUs)) {
             // Another call would most likely draw a new vote.
@@ -111,9 +79,12 @@ final class Telling {
             sleeps += toldUs == LONG_AGO || !peer.hearsCalls() ? missed : 0;
             missed = 0;
         }
-        survey();
+        owed.survey();
         if (!isWanted() && (missed <= knob(Knob.RIDE_MISS) || nowUs - toldUs > RIDES_FOR_US)) {
-            settle();
+            missed = 0;
+            sleeps = 0;
+            logs = false;
+            owed.settle();
         }
     }
 
@@ -128,39 +99,48 @@ final class Telling {
 
     /** When an acknowledgement is overdue. */
     long pollsUs() {
-        return pollsUs;
+        return owed.pollsUs;
     }
 
     /** Whether a call would find it unlocked, so that it may answer with a vote that acknowledges all. */
     boolean hasLikelyHeardAll() {
-        return outcomes.values().stream().allMatch(told -> told.firstUs != NEVER);
+        return owed.haveAllGoneOut();
     }
 
     boolean isAckAwaited() {
-        return outcomes.values().stream().anyMatch(told -> told.prompt);
+        return owed.isAckAwaited();
     }
 
     /** When the first copy of its newest outcome went. */
     long firstToldUs() {
-        return firstToldUs;
+        return owed.firstToldUs;
     }
 
     /** Whether all that it lacks is a "logged", for which it is not listening by itself. */
     boolean onlyLogsToASleeper() {
-        return !hasOutcome && sleeps > 0;
+        return !owed.any && sleeps > 0;
+    }
+
+    /** Whether a late firing's actuator may well still lack its commit. */
+    boolean isLate(long nowUs) {
+        return owed.moves
+                && !owed.inCrowd
+                && missed > LIKELY_MISS
+                && contact.isLate(nowUs - owed.movesSinceUs + 2 * peer.path().crossingUs());
     }
 
     boolean isOfCrowd() {
-        return inCrowd;
+        return owed.inCrowd;
     }
 
     /** Whether it has a {@code safety} commit that need not take turns with a crowd's. */
     boolean isForSafety() {
-        return forSafety;
+        return owed.forSafety;
     }
 
-    boolean hasOutcome() {
-        return hasOutcome;
+    /** Whether it has an outcome, or more samples that it sends only once these are logged. */
+    boolean holdsWorkUp() {
+        return owed.any || (logs && drains);
     }
 
     double missed() {
@@ -172,7 +152,7 @@ final class Telling {
     }
 
     /** When a copy is worth a frame of its own. */
-    long dueUs(long nowUs, boolean farVotesAwaited) {
+    long dueUs(long nowUs) {
         if (rests) {
             return nowUs;
         }
@@ -190,19 +170,19 @@ final class Telling {
         if (missed <= enough() / 2) {
             return NEVER;
         }
-        if (ofCrowd
-                || (forSafety && contact.channel.isSwamped())
-                || missed > (moves ? knobs.of(Knob.URGENT_MISS) : 0.6)) {
-            return Math.max(reachableUs, toldUs + (ofCrowd ? 0 : knobs.us(Knob.URGENT_GAP_MS)));
+        if (owed.movesCrowd
+                || (owed.forSafety && contact.channel.isSwamped())
+                || missed > (owed.moves ? knobs.of(Knob.URGENT_MISS) : 0.6)) {
+            return Math.max(reachableUs, toldUs + (owed.movesCrowd ? 0 : knobs.us(Knob.URGENT_GAP_MS)));
         }
-        long gapUs = knobs.us(Knob.SPARE_GAP_MS) + (farVotesAwaited ? knobs.us(Knob.SPARE_YIELD_MS) : 0);
-        long dueUs = Math.max(reachableUs, toldUs + gapUs);
-        return Math.max(dueUs, Math.min(contact.channel.clearUs(), dueUs + SPARE_WAITS_US));
+        long dueUs = Math.max(reachableUs, toldUs + knobs.us(Knob.SPARE_GAP_MS) + contact.channel.yieldUs(knobs));
+        long waitsUs = knobs.us(Knob.SPARE_WAIT_MS) * (owed.moves && missed > LIKELY_MISS ? 1 : 5);
+        return Math.max(dueUs, Math.min(contact.channel.clearUs(), dueUs + waitsUs));
     }
 
     /** Whether a copy is worth its bytes in a frame that goes now. */
     boolean rides(long nowUs) {
-        double worth = hasOutcome ? knob(Knob.RIDE_MISS) : Math.min(knob(Knob.LOGGED_MISS), 0.05);
+        double worth = owed.any ? knob(Knob.RIDE_MISS) : Math.min(knob(Knob.LOGGED_MISS), 0.05);
         boolean callsGoOn = sleeps > callsUntil() && mustCallFirst();
         return missed > worth && !callsGoOn && contact.listensFromUs() <= nowUs + contact.leadUs();
     }
@@ -212,7 +192,7 @@ final class Telling {
         contact.receipt.called(endUs);
         if (sleeps > 0) {
             long awakeUs = endUs + RadioTiming.WAKING_US;
-            boolean locked = hasOutcome || contact.awaitsOutcome();
+            boolean locked = owed.any || contact.awaitsOutcome();
             long listensUs = 1_000L * (locked ? contact.brief().calledMs() : Brief.AFTER_CALL_MS);
             contact.listens(missed > 0 ? contact.listensFromUs() : awakeUs, awakeUs + listensUs - MARGIN_US);
             missed += sleeps * delivery();
@@ -231,21 +211,16 @@ final class Telling {
         boolean logged = false;
         boolean owesLogged = logs;
         for (Part part : peer.parts()) {
-            Told told = outcomes.get(part);
-            if (told == null || !(told.blind || polls)) {
+            if (!(polls ? owed.has(part) : owed.isBlind(part))) {
                 continue;
             }
-            told.prompt |= !ofCrowd && (isAwaited(part) || (sleeps > 0 && confirms(part)));
-            Ack ack = polls ? Ack.NOW : !told.prompt ? Ack.LAZY : part.isSafety() && part.moves() ? Ack.SOON : Ack.NOW;
             owesLogged |= part.wasOffered() && !logged;
-            if (ack == Ack.LAZY && !told.inFull && frame.addShortOutcome(peer, part, owesLogged && !logged)) {
-                logged |= owesLogged;
-            } else if (!frame.addOutcome(peer, part, ack)) {
+            Packed how = owed.pack(frame, part, polls, sleeps > 0, owesLogged && !logged, nowUs);
+            if (how == Packed.NO_ROOM) {
                 return packed;
             }
+            logged |= how == Packed.SHORT && owesLogged;
             packed = true;
-            told.firstUs = Math.min(told.firstUs, nowUs);
-            firstToldUs = Math.max(firstToldUs, told.firstUs);
             part.sent(missed + sleeps > 0.99, nowUs);
         }
         packed |= owesLogged && !logged && frame.add(peer, peer.logged());
@@ -276,53 +251,38 @@ final class Telling {
     void heard(List<Uplink> items, boolean reportsOffer, long nowUs) {
         boolean asks = false;
         boolean fresh = false;
-        boolean reports = false;
+        int samples = 0;
         for (Uplink item : items) {
             if (item instanceof Uplink.Sample sample) {
-                reports = true;
+                samples++;
                 fresh |= sample.number() > peer.newestSample();
             } else if (item instanceof Uplink.Vote vote && vote.answer().holdsLock()) {
                 Part part = peer.part(vote.number());
-                asks |= lacks(part, nowUs);
+                asks |= owed.isLacking(part, nowUs);
                 rests |= part != null
                         && part.stage() == Part.Stage.VOTED
                         && (part.isOfCrowd()
                                 || contact.channel.isBacklogged()
                                 || nowUs - part.sinceUs() > RESTS_AFTER_US);
             } else if (item instanceof Uplink.Over over) {
-                asks |= lacks(peer.part(over.through() + 1), nowUs);
+                asks |= owed.isLacking(peer.part(over.through() + 1), nowUs);
                 lacksFloor = over.through() + 1 < peer.floor();
             }
         }
         rests &= peer.hearsCalls() && contact.listensUntilUs() > nowUs;
         contact.receipt.heard(reportsOffer, fresh, nowUs);
-        repeatsReport = reports && !fresh && contact.listensFromUs() <= nowUs;
-        logs &= reports;
+        drains = samples >= BACKLOG_SAMPLES;
+        repeatsReport = samples > 0 && !fresh && contact.listensFromUs() <= nowUs;
+        logs &= samples > 0;
         if (asks || sleeps > 0 || (missed == 0 && toldUs != LONG_AGO)) {
-            boolean owed = asks || sleeps > 0;
+            boolean again = asks || sleeps > 0;
             missed = 0;
             sleeps = 0;
             toldUs = LONG_AGO;
-            if (owed) {
+            if (again) {
                 begin(true, nowUs);
             }
         }
-    }
-
-    /** Whether a frame that shows this part still locked left the device after its outcome should have come. */
-    private boolean lacks(@Nullable Part part, long nowUs) {
-        Told told = part == null ? null : outcomes.get(part);
-        long crossingUs = 2 * (contact.leadUs() + contact.hops() * contact.channel.queueUs())
-                + contact.channel.timing().hopUs(0)
-                + MARGIN_US;
-        if (told == null || (told.blind && (told.firstUs == NEVER || nowUs < told.firstUs + crossingUs))) {
-            return false;
-        }
-        told.blind = true;
-        told.inFull = true;
-        told.firstUs = NEVER;
-        told.pollUs = NEVER;
-        return true;
     }
 
     private void begin(boolean mayCall, long nowUs) {
@@ -337,64 +297,13 @@ final class Telling {
         toldUs = LONG_AGO;
     }
 
-    private void survey() {
-        moves = false;
-        forSafety = false;
-        unwanted = false;
-        hasOutcome = false;
-        inCrowd = false;
-        ofCrowd = false;
-        pollsUs = NEVER;
-        for (Part part : peer.parts()) {
-            Told told = outcomes.get(part);
-            if (told != null && told.blind) {
-                hasOutcome = true;
-                moves |= part.moves();
-                forSafety |= part.moves() && part.isSafety() && !part.isOfCrowd();
-                unwanted |= part.isUnwantedReady();
-                inCrowd |= part.isOfCrowd();
-                ofCrowd |= part.moves() && part.isOfCrowd() && contact.briefer.isInCrowd();
-            } else if (told != null) {
-                pollsUs = Math.min(pollsUs, told.pollUs);
-            }
-        }
-    }
-
-    /** Ends the blind copies. A release is done with, and a commit waits for its acknowledgement. */
-    private void settle() {
-        missed = 0;
-        sleeps = 0;
-        logs = false;
-        if (!hasOutcome && !peer.silence().isSilent()) {
-            return;
-        }
-        for (Part part : new ArrayList<>(peer.parts())) {
-            Told told = outcomes.get(part);
-            if (told != null && told.blind) {
-                told.blind = false;
-                long waitsUs = told.prompt ? SOON_POLL_US : contact.brief().ackMs() * 1_000L + SOON_POLL_US;
-                told.pollUs = told.firstUs == NEVER ? LONG_AGO : told.firstUs + waitsUs;
-            }
-            if (told != null && (!told.prompt || peer.silence().isSilent())) {
-                peer.released(part);
-            }
-        }
-        outcomes.keySet().removeIf(part -> peer.part(part.number()) != part);
-        survey();
-    }
-
     private boolean isWanted() {
-        return (hasOutcome || logs) && (missed > enough() || sleeps > callsUntil());
+        return (owed.any || logs) && (missed > enough() || sleeps > callsUntil());
     }
 
     /** A reporter has taken a call for its receipt, so "logged" can wait for its outcome's frame. */
     private boolean waitsForOutcome() {
-        return !hasOutcome && peer.hearsCalls() && !repeatsReport && contact.awaitsOutcome();
-    }
-
-    /** A sleeper asks only after seconds, so it confirms its outcome, unless the channel has no room for that. */
-    private boolean confirms(Part part) {
-        return peer.hearsCalls() && !part.isOfCrowd() && !contact.channel.isBacklogged();
+        return !owed.any && peer.hearsCalls() && !repeatsReport && contact.awaitsOutcome();
     }
 
     private boolean mustCallFirst() {
@@ -405,18 +314,21 @@ final class Telling {
 
     /** Among a crowd, some path is worse than it has seemed so far. */
     private double delivery() {
-        return ofCrowd ? peer.path().worstDelivery() : contact.delivery();
+        return owed.movesCrowd ? peer.path().worstDelivery() : contact.delivery();
     }
 
     private double enough() {
-        if (ofCrowd) {
+        if (owed.movesCrowd) {
             return CROWD_MISS;
         }
-        return knob(moves || unwanted ? Knob.SPARE_MISS : hasOutcome ? Knob.READER_MISS : Knob.LOGGED_MISS);
+        return knob(
+                owed.moves || owed.unwanted ? Knob.SPARE_MISS : holdsWorkUp() ? Knob.READER_MISS : Knob.LOGGED_MISS);
     }
 
     private double callsUntil() {
-        return ofCrowd ? CROWD_MISS : Math.max(enough(), moves ? 0.02 : inCrowd ? 0.45 : 0.25);
+        return owed.movesCrowd
+                ? CROWD_MISS
+                : Math.max(enough(), owed.moves || drains ? 0.02 : owed.inCrowd ? 0.45 : 0.25);
     }
 
     private long callableUs(long nowUs) {
@@ -426,9 +338,5 @@ final class Telling {
 
     private double knob(Knob knob) {
         return contact.knobs().of(knob);
-    }
-
-    private static boolean isAwaited(Part part) {
-        return part.stage() == Part.Stage.COMMITTING && (part.effort().getAwaited() || part.isSafety());
     }
 }

@@ -78,6 +78,7 @@ public final class Session {
     private final Transport transport;
     private final List<GatewayItem> outgoing = new ArrayList<>();
     private final Gathering gathering = new Gathering();
+    private final Turnstile turnstile;
     private LeaderClock leaderClock = new LeaderClock(0, 0);
     private boolean flushing;
     private long flushingSinceUs;
@@ -85,6 +86,7 @@ public final class Session {
     private @Nullable String leader;
     private long term;
     private long id;
+    private long unknownId;
     private long batchesSent;
     private long batchesReceived;
     private long heardUs;
@@ -99,6 +101,7 @@ public final class Session {
         this.cell = cell;
         this.loop = loop;
         this.transport = transport;
+        turnstile = new Turnstile(loop, this::gather);
     }
 
     public String building() {
@@ -133,6 +136,12 @@ public final class Session {
      * the session is closed.
      */
     public void send(GatewayItem item) {
+        if (id != 0) {
+            turnstile.take(item);
+        }
+    }
+
+    private void gather(GatewayItem item) {
         if (id == 0) {
             return;
         }
@@ -175,26 +184,32 @@ public final class Session {
             return;
         }
         id = roster.getSession();
+        unknownId = 0;
         leaderClock = new LeaderClock(roster.getStampUs(), loop.nowUs());
         batchesSent = 0;
         batchesReceived = 0;
         outgoing.clear();
         gathering.clear();
+        turnstile.reset(roster.getUrgentList());
         serving = true;
         cell.opened(this, wired.opened(this, roster));
     }
 
     private void accept(String from, ShardBatch batch) {
-        if (id == 0 || batch.getSession() != id) {
+        unknownId = batch.getSession() == id ? 0 : batch.getSession();
+        if (id == 0 || unknownId != 0) {
             return;
         }
         heard(from);
         leaderClock.heard(batch.getStampUs(), loop.nowUs());
         if (batch.getBatch() == ++batchesReceived) {
             batch.getItemsList().forEach(gathering::note);
+            turnstile.setGap(batch.getReportGapMs() * 1_000L);
+            batch.getItemsList().forEach(turnstile::note);
             cell.received(this, batch.getItemsList());
             wired.received(this, batch.getItemsList());
         } else {
+            unknownId = id;
             reopen();
         }
     }
@@ -265,6 +280,7 @@ public final class Session {
                 .setCell(cell.name())
                 .setBoot(cell.boot())
                 .setEpoch(cell.epoch())
+                .setUnknownSession(unknownId)
                 .setShardsUnheard(cell.shardsUnheard())
                 .setChannelPercent(cell.channelPercent());
         if (id == 0 || batchesSent == 0) {

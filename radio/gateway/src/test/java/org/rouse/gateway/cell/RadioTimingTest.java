@@ -34,6 +34,24 @@ class RadioTimingTest {
     }
 
     @Test
+    void heavyLossSpreadsFramesOnlyWhereTheyCanCollide() {
+        for (int frame = 0; frame < FRAMES; frame++) {
+            air.timing().heard(1, 1);
+        }
+        assertThat(air.timing().spread()).isZero();
+
+        for (int frame = 0; frame < FRAMES; frame++) {
+            send(HOP_US + 320 * random.nextLong(8), 200);
+        }
+        assertThat(air.timing().spread()).isGreaterThan(3);
+
+        for (int frame = 0; frame < 4 * FRAMES; frame++) {
+            air.timing().heard(1, 0);
+        }
+        assertThat(air.timing().spread()).isBetween(0.9, 1.0);
+    }
+
+    @Test
     void randomBackoffIsTakenForContention() {
         for (int frame = 0; frame < FRAMES; frame++) {
             send(HOP_US + 320 * random.nextLong(8), 200);

@@ -11,9 +11,24 @@ import org.rouse.tuples.Value;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Hints;
 import org.rouse.wire.Op;
+import org.rouse.wire.Uplink;
 
 /** A leader may fall before its log has a number that it has named to a gateway. The next gives it to another part. */
 class ReusedNumberTest {
+    /** The device may have locked another value under that number, through another gateway. */
+    @Test
+    void aCommitCarriesItsValueIfTheOnlyPrepareWasTentative() {
+        Part part = new Part(1, 9, Part.Stage.ASKING, 0);
+        List<Op> put = List.of(new Op.Put(0, Value.of(7)));
+        part.prepare(Prepare.newBuilder().setNumber(9).setTentative(true).build(), put, 8);
+        part.heardLocked(new Uplink.Vote(9, Uplink.Answer.OK, 0, 1), false);
+        part.setValue(Value.of(7));
+        part.enter(Part.Stage.COMMITTING, 1);
+
+        assertThat(part.outcome(Downlink.Ack.LAZY))
+                .isEqualTo(new Downlink.Commit(1, 9, Downlink.Ack.LAZY, Value.of(7)));
+    }
+
     @Test
     void aSmallPartIsNotSentAsThePiecesOfALargeOneThatHadItsNumber() {
         Part part = new Part(1, 9, Part.Stage.ASKING, 0);

@@ -37,6 +37,7 @@ function tiles(status, waits) {
   const alarms = openAlarms(status).length;
   return tag('div', {class: 'tiles'},
     part('coordinators up', status.coordinators.filter(node => node.up).length, status.coordinators.length),
+    tile('failures to spare', count(status.failures_to_spare), status.failures_to_spare === 0),
     part('buildings led', led.length, status.buildings.length),
     tile(allLed ? `of ${count(sum('devices'))} devices ok` : 'devices ok where there is a leader', count(ok),
       !allLed || ok < sum('devices')),
@@ -81,6 +82,7 @@ export const health = {
             ['Name', node => node.name === status.node ? node.name : consoleLink(node.name, node.url)],
             ['State', node => [badge(node.up ? 'up' : 'down'), node.leaving && badge('leaving')]],
             ['Leads', node => outOf(node.leads, node.replicas), 'number'],
+            ['Safe to restart', node => node.safe_to_restart ? 'yes' : tag('span', {class: 'short'}, 'no')],
           ], status.coordinators, 'None is known yet.')))),
       txn && card(['A recent transaction: ', link('timeline', txn.txn)], drawTimeline(txn)),
       missing(waits),

@@ -42,8 +42,10 @@ final class HoldSurvey {
             clear.run();
         } else {
             List<String> told = new ArrayList<>(stranded.subList(0, Math.min(stranded.size(), MOST_TOLD)));
-            told.add(
-                    "'rouse holds --release OWNER' ends all the holds of one owner; if a device cannot be reached any more, --abandon-holds applies the site regardless");
+            told.set(
+                    told.size() - 1,
+                    told.get(told.size() - 1)
+                            + ". 'rouse holds --release OWNER' ends all the holds of one owner; if a device cannot be reached any more, --abandon-holds applies the site regardless");
             refusal.accept(CatalogLeader.mistakes(told));
         }
     }

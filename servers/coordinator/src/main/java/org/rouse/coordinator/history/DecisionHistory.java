@@ -67,6 +67,9 @@ public final class DecisionHistory {
         } catch (IOException e) {
             throw new UncheckedIOException("the history of " + building + " cannot be listed", e);
         }
+        if (!files.isEmpty()) {
+            secure(files.last());
+        }
     }
 
     /** The number of the newest decision that it has been given. */
@@ -127,6 +130,7 @@ public final class DecisionHistory {
         }
         lastAppended = block.getCursor();
         fileBytes += packed.bytes().length;
+        long first = file;
         disk.append(
                 Disk.Lane.BULK,
                 name(file),
@@ -139,6 +143,7 @@ public final class DecisionHistory {
                                 block.getDecisionsCount(),
                                 failure.toString());
                         fileBytes = FILE_BYTES;
+                        secure(first);
                         onGap.run();
                     }
                 }));
@@ -203,9 +208,21 @@ public final class DecisionHistory {
                     keep(first);
                     if (failure != null) {
                         LOG.warn("{} could not be written: {}", name(first), failure.toString());
+                        secure(first);
                         onGap.run();
                     }
                 }));
+    }
+
+    /** What a failed sync leaves readable would hide the gap from the backfill, and then vanish at a power cut. */
+    private void secure(long first) {
+        try {
+            if (disk.list().contains(name(first))) {
+                disk.secure(name(first));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(name(first) + " cannot be written afresh", e);
+        }
     }
 
     private void keep(long first) {

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.UnavailableException;
+import org.rouse.messages.ActionLog;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.BackupPiece;
 import org.rouse.messages.proto.BuildingImage;
@@ -174,7 +175,7 @@ public final class Backups {
                                 .map(building -> "bag " + building + "/restoring\n")
                                 .collect(joining())));
                 return coordinator
-                        .apply(empty, who, "making the shards for a restore")
+                        .apply(empty, who, ActionLog.AFTER_A_LOST_CLUSTER)
                         .thenAccept(applied -> {
                             if (!coordinator.buildings().containsAll(buildings)) {
                                 throw new UnavailableException("this node has yet to hear of the shards; ask again");

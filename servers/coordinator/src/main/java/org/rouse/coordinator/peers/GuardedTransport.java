@@ -1,24 +1,41 @@
 package org.rouse.coordinator.peers;
 
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.rouse.platform.Delays;
 import org.rouse.platform.Loop;
+import org.rouse.platform.TokenBucket;
 import org.rouse.platform.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Lets only the cluster's coordinators reach a mailbox, except for the two kinds that are meant for gateways. */
+/**
+ * Lets only the cluster's coordinators reach a mailbox, except for the two kinds that are meant for gateways. There each gateway
+ * has a ration, which is spent before its message is parsed, and is the same however many coordinators relay for it.
+ */
 public final class GuardedTransport implements Transport {
     public static final String DIRECTORY = "directory";
     private static final Logger LOG = LoggerFactory.getLogger(GuardedTransport.class);
+
+    /** Several times what the radios of a gateway's cells can give it to say. */
+    private static final long GATEWAY_BYTES_A_SECOND = 1 << 20;
+
+    /** Twice a gateway's fullest batch. A megabyte can be so made that parsing it holds a loop up for most of a second. */
+    private static final int LARGEST_GATEWAY_MESSAGE = 128 << 10;
+
+    /** The work that a message causes whatever its length, in bytes of the ration. */
+    private static final int BYTES_FOR_A_BATCH = 100;
+
+    private static final int BYTES_FOR_A_DIRECTORY = 10_000;
 
     private static final Delays STARVED = new Delays(0, Delays.MOST_JITTER_US);
 
     private final Transport transport;
     private final Predicate<String> isCoordinator;
     private final AtomicLong drops = new AtomicLong();
+    private final Map<String, TokenBucket> rations = new ConcurrentHashMap<>();
     private volatile boolean allStarved;
 
     public GuardedTransport(Transport transport, Predicate<String> isCoordinator) {
@@ -42,7 +59,15 @@ public final class GuardedTransport implements Transport {
     @Override
     public void listen(String mailbox, Loop loop, Receiver receiver) {
         if (mailbox.equals(DIRECTORY) || mailbox.startsWith("cells/")) {
-            transport.listen(mailbox, loop, receiver);
+            int fixedBytes = mailbox.equals(DIRECTORY) ? BYTES_FOR_A_DIRECTORY : BYTES_FOR_A_BATCH;
+            transport.listen(mailbox, loop, (from, message) -> {
+                if (message.length <= LARGEST_GATEWAY_MESSAGE
+                        && affords(from, fixedBytes + message.length, loop.nowUs())) {
+                    receiver.receive(from, message);
+                } else {
+                    dropped(from, mailbox, "it sends more than any radio could give it");
+                }
+            });
             return;
         }
         transport.listen(mailbox, loop, (from, message) -> {
@@ -52,6 +77,12 @@ public final class GuardedTransport implements Transport {
                 dropped(from, mailbox, "the sender is not one of this cluster's coordinators");
             }
         });
+    }
+
+    private boolean affords(String gateway, int bytes, long nowUs) {
+        return rations.computeIfAbsent(
+                        gateway, first -> new TokenBucket(GATEWAY_BYTES_A_SECOND, GATEWAY_BYTES_A_SECOND, nowUs))
+                .spend(bytes, nowUs);
     }
 
     @Override
@@ -84,7 +115,7 @@ public final class GuardedTransport implements Transport {
         allStarved = starved;
     }
 
-    /** How many messages were malformed, or came from a node that may not send them. */
+    /** How many messages were malformed, over a ration, or from a node that may not send them. */
     public long drops() {
         return drops.get();
     }

@@ -29,6 +29,8 @@ final class LeadingFitness {
     private static final long FIRST_REST_US = 60_000_000;
 
     private static final long LONGEST_REST_US = 16 * FIRST_REST_US;
+    /** While most nodes rest, the few that are left would lead everything. */
+    private static final long SHORTEST_REST_US = 5_000_000;
 
     /** A node that lags while it has this much of its machine is behind with its own work, as after a take-over or a start. */
     private static final double OWN_WORK_SHARE = 0.4;
@@ -51,6 +53,7 @@ final class LeadingFitness {
     private long measuredUs;
     private long measuredMachineUs;
     private long ownWorkUs = Long.MIN_VALUE / 2;
+    private long starvedUs = Long.MIN_VALUE / 2;
     private long restUs = FIRST_REST_US;
     private long restEndsUs = Long.MIN_VALUE / 2;
 
@@ -59,6 +62,8 @@ final class LeadingFitness {
         PROMPT,
         /** Seen sooner than starvation, so that the first of several nodes to starve does not take the rest for fit. */
         LAGGING,
+        /** Of processor time, but neither badly nor for long. */
+        SHORT,
         STARVED
     }
 
@@ -90,7 +95,7 @@ final class LeadingFitness {
                 .map(LoopWatch::state)
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
-        if (processor == Processor.STARVED
+        if (processor.compareTo(Processor.SHORT) >= 0
                 && 2 * others.values().stream().filter(Heartbeat::getLagging).count() > others.size()) {
             allStarvedUs = nowUs;
         }
@@ -155,6 +160,11 @@ final class LeadingFitness {
                         restUs / 1_000_000);
             }
             restEndsUs = nowUs + restUs;
+        }
+        starvedUs = starved ? nowUs : starvedUs;
+        long slow = 1 + others.stream().filter(Heartbeat::getSlow).count();
+        if (2 * slow > others.size() + 1 && nowUs - starvedUs >= SHORTEST_REST_US) {
+            restEndsUs = Math.min(restEndsUs, nowUs);
         }
         return nowUs < restEndsUs;
     }

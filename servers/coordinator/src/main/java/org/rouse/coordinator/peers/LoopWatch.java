@@ -16,9 +16,15 @@ final class LoopWatch {
     static final long SPAN_US = SAMPLES * SAMPLE_EVERY_US;
 
     /** A firing waits on a loop about eight times, so this much at each doubles the usual wait. */
-    private static final long STARVED_US = 10_000;
+    private static final long SHORT_US = 10_000;
 
-    private static final long LAGGING_US = STARVED_US / 2;
+    /** A machine that others share is short for a moment now and then, and a hand-over would cost more than that does. */
+    private static final long SHORT_FOR_US = 5_000_000;
+
+    /** This much soon makes firings late. */
+    private static final long STARVED_US = 25_000;
+
+    private static final long LAGGING_US = SHORT_US / 2;
     private static final double FULL_SHARE = 0.6;
 
     private final Loop loop;
@@ -26,6 +32,7 @@ final class LoopWatch {
     private final ArrayDeque<Sample> newestFirst = new ArrayDeque<>();
     private volatile LeadingFitness.Processor state = LeadingFitness.Processor.PROMPT;
 
+    private long notShortUs;
     private boolean probing;
     private long probedUs;
     private long probeTookUs;
@@ -68,17 +75,20 @@ final class LoopWatch {
     private void note(Sample sample) {
         newestFirst.addFirst(sample);
         if (newestFirst.size() <= SAMPLES) {
+            notShortUs = sample.atUs;
             return;
         }
         Sample oldest = newestFirst.removeLast();
         boolean full = sample.processorUs - oldest.processorUs > FULL_SHARE * (sample.atUs - oldest.atUs);
         boolean wasStarved = state == LeadingFitness.Processor.STARVED;
-        if (!full && late(SAMPLES, STARVED_US) > SAMPLES / 2) {
-            state = LeadingFitness.Processor.STARVED;
-            if (!wasStarved) {
+        if (!full && late(SAMPLES, SHORT_US) > SAMPLES / 2) {
+            boolean starved = late(SAMPLES, STARVED_US) > SAMPLES / 2 || sample.atUs - notShortUs >= SHORT_FOR_US;
+            state = starved ? LeadingFitness.Processor.STARVED : LeadingFitness.Processor.SHORT;
+            if (starved && !wasStarved) {
                 starvedNow.run();
             }
         } else {
+            notShortUs = sample.atUs;
             state = late(LATEST_SAMPLES, LAGGING_US) >= LATEST_SAMPLES / 2
                     ? LeadingFitness.Processor.LAGGING
                     : LeadingFitness.Processor.PROMPT;

@@ -92,6 +92,37 @@ class HistoryTest {
         assertThat(missed).isZero();
     }
 
+    @Test
+    void whatAFailedSyncLeftReadableOutlastsALaterPowerCut() {
+        DecisionHistory history = open(100);
+        disk.failNextSync();
+        add(history, 1, 2_000);
+
+        assertAllOutlastAPowerCut(history, 2_000);
+    }
+
+    @Test
+    void soItDoesIfTheProcessEndedBeforeItHeardOfTheFailure() {
+        Loop dead = new VirtualClock(0);
+        DecisionHistory history = new DecisionHistory("b1", dead, disk, neverRun -> {}, 100);
+        add(history, 1, 100);
+        disk.failNextSync();
+        history.write();
+        clock.advance(1_000_000);
+
+        assertAllOutlastAPowerCut(open(100), 100);
+    }
+
+    private void assertAllOutlastAPowerCut(DecisionHistory history, int decisions) {
+        history.write();
+        clock.advance(1_000_000);
+        disk.crash();
+        DecisionHistory restarted = open(100);
+        add(restarted, decisions + 1, decisions + 1);
+
+        assertThat(recall(restarted, Recall.newBuilder())).hasSize(decisions + 1);
+    }
+
     private DecisionHistory open(int files) {
         return new DecisionHistory("b1", clock, disk, clock::execute, files);
     }

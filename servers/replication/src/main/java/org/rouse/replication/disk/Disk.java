@@ -17,7 +17,8 @@ public interface Disk {
 
     /**
      * Reads a file whose last write may have failed, and makes those bytes durable. After a failed sync the kernel goes on
-     * showing bytes that the disk lacks, and a second sync passes over them, so they are written afresh. Only for start-up.
+     * showing bytes that the disk lacks, and a second sync passes over them, so they are written afresh. It blocks, and no change to the
+     * file may succeed meanwhile.
      */
     byte[] secure(String file) throws IOException;
 

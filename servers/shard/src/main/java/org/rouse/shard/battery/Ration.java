@@ -28,13 +28,7 @@ final class Ration {
 
     /** What an attempt costs a device that is woken, locks, votes and is let go at once. */
     private static final double FAILED_PART_UC = 450;
-    /** A locked device listens for its outcome at first, and later only asks now and then. */
-    private static final double LISTENS_FOR_MS = 500;
 
-    /** A sensor that has pinned its reading also reports each new one that it holds back, and listens again. */
-    private static final double PINNED_LISTENS_FOR_MS = 1_000;
-
-    private static final double ASKING_SHARE = 0.06;
     private static final double AWAKE_UC_A_MS = 6;
 
     /** Parts that fail this close to each other have shared their frames. */
@@ -92,13 +86,11 @@ final class Ration {
     }
 
     /** Parts that fail together have shared their listening. */
-    void failed(Spender spender, TxnId txn, long tookUs, boolean pinned) {
+    void failed(Spender spender, TxnId txn, long tookUs, Listening listening) {
         boolean together = settledUs - failedUs < TOGETHER_US;
         double tookMs = Math.min(tookUs, settledUs - failedUs) / 1000.0;
         failedUs = settledUs;
-        double listensMs = Math.min(tookMs, pinned ? PINNED_LISTENS_FOR_MS : LISTENS_FOR_MS);
-        double awakeMs = listensMs + ASKING_SHARE * (tookMs - listensMs);
-        double costUc = (together ? 0 : FAILED_PART_UC) + AWAKE_UC_A_MS * awakeMs;
+        double costUc = (together ? 0 : FAILED_PART_UC) + AWAKE_UC_A_MS * listening.awakeMs(tookMs);
         Cause cause = reached(spender, txn);
         cause.failures += together && cause.failures > 0 ? 0 : 1;
         cause.wasted += costUc / dayUc;

@@ -74,8 +74,8 @@ public final class Rations {
     }
 
     /** A round that reached the device so long ago has let it go. */
-    public void failed(DeviceSpec device, Spender spender, TxnId txn, long tookUs, boolean pinned) {
-        open(device).failed(spender, txn, tookUs, pinned);
+    public void failed(DeviceSpec device, Spender spender, TxnId txn, long tookUs, Listening listening) {
+        open(device).failed(spender, txn, tookUs, listening);
     }
 
     /** {@code paid} is false if it only used a vote that the device had given for another. */

@@ -22,7 +22,6 @@ final class CellMonitor {
     /** When its gateway was last heard, or else when this leader began to listen. */
     private long heardUs;
 
-    private long tickedUs;
     private int channelPercent;
 
     CellMonitor(Tenure tenure, String cell, long missedAfterUs) {
@@ -30,7 +29,6 @@ final class CellMonitor {
         this.cell = cell;
         this.missedAfterUs = missedAfterUs;
         heardUs = tenure.steadyUs();
-        tickedUs = heardUs;
     }
 
     void heard(String server, FromGateway message) {
@@ -40,10 +38,8 @@ final class CellMonitor {
         end();
     }
 
-    /** Goes by the tick before, so that a leader that was itself held up first reads the heartbeats that wait for it. */
     void tick() {
-        long silentUs = tickedUs - heardUs;
-        tickedUs = tenure.steadyUs();
+        long silentUs = tenure.lateness().readUpToUs() - heardUs;
         if (silentUs >= (gateway.isEmpty() ? FIRST_HEARD_WITHIN_US : missedAfterUs) && !isOut()) {
             record(Math.max(1, tenure.wallUs(heardUs)));
         }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.CellSpec;
@@ -17,7 +18,6 @@ import org.rouse.messages.proto.ShardBatch;
 import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.ShardStatus;
 import org.rouse.messages.proto.ToGateway;
-import org.rouse.platform.TokenBucket;
 import org.rouse.platform.Transport;
 import org.rouse.shard.leading.Tenure;
 
@@ -26,27 +26,25 @@ import org.rouse.shard.leading.Tenure;
  * change of gateway, so neither side has to remember what the other has had.
  */
 final class CellSession {
-    private static final long ROSTER_IN_FLIGHT_US = 300_000;
+    /** After this a roster counts as lost, even if its gateway has not said so. */
+    private static final long LONGEST_ROSTER_TRIP_US = 3_000_000;
+
     private static final long HEARTBEAT_US = 100_000;
     private static final long UNSERVED_AFTER_US = 1_500_000;
-
-    /** More than a radio can carry, so only a gateway that makes things up runs out. It then loses its session for a moment. */
-    private static final long ITEMS_A_SECOND = 5_000;
-
-    private static final long ITEMS_AT_ONCE = 30_000;
-    private static final long ITEMS_FOR_A_ROSTER = 200;
 
     private final Tenure tenure;
     private final Transport transport;
     private final RandomGenerator random;
     private final Serving serving;
-    private final Map<String, TokenBucket> rations = new HashMap<>();
+    private final Intake intake;
+    private final Map<String, GatewayRation> rations = new HashMap<>();
     final CellMonitor monitor;
     final CellVersions versions = new CellVersions();
     private final Map<Integer, DeviceSpec> devices = new LinkedHashMap<>();
     private final Map<Integer, RadioPath> paths = new HashMap<>();
     private final List<ShardItem> outbox = new ArrayList<>();
     private CellSpec spec;
+    private List<Integer> urgent = List.of();
     private @Nullable Session session;
     /** The session whose roster has been sent. It lags {@link #session} by a commit. */
     private @Nullable Session sending;
@@ -72,7 +70,8 @@ final class CellSession {
         }
     }
 
-    CellSession(Tenure tenure, Transport transport, RandomGenerator random, CellSpec spec) {
+    CellSession(Tenure tenure, Transport transport, RandomGenerator random, Intake intake, CellSpec spec) {
+        this.intake = intake;
         this.random = random;
         this.tenure = tenure;
         this.transport = transport;
@@ -81,8 +80,13 @@ final class CellSession {
         monitor = new CellMonitor(tenure, spec.getGateway(), UNSERVED_AFTER_US);
     }
 
-    void install(CellSpec newSpec, List<DeviceSpec> members) {
-        if (!newSpec.equals(spec) || !members.equals(devices())) {
+    void install(CellSpec newSpec, List<DeviceSpec> members, Set<String> urgentDevices) {
+        List<Integer> newUrgent = members.stream()
+                .filter(device -> urgentDevices.contains(device.getName()))
+                .map(DeviceSpec::getAddress)
+                .toList();
+        if (!newSpec.equals(spec) || !members.equals(devices()) || !newUrgent.equals(urgent)) {
+            urgent = newUrgent;
             spec = newSpec;
             devices.clear();
             members.forEach(device -> devices.put(device.getAddress(), device));
@@ -95,6 +99,13 @@ final class CellSession {
     /** Null between sessions. */
     Witnesses.@Nullable Server server() {
         return session == null ? null : new Witnesses.Server(session.gateway, session.boot);
+    }
+
+    /** Those that hold the cell's secret. */
+    Set<String> gateways() {
+        return spec.getBackup().isEmpty()
+                ? Set.of(spec.getGateway())
+                : Set.copyOf(List.of(spec.getGateway(), spec.getBackup()));
     }
 
     void reopen() {
@@ -114,7 +125,7 @@ final class CellSession {
     }
 
     boolean isServed() {
-        return session != null && tenure.steadyUs() - heardUs < UNSERVED_AFTER_US;
+        return session != null && tenure.lateness().readUpToUs() - heardUs < UNSERVED_AFTER_US;
     }
 
     void tick() {
@@ -137,9 +148,8 @@ final class CellSession {
         if (!gateway.equals(spec.getGateway()) && !gateway.equals(spec.getBackup())) {
             return;
         }
-        TokenBucket ration = rations.computeIfAbsent(
-                gateway, any -> new TokenBucket(ITEMS_A_SECOND, ITEMS_AT_ONCE, tenure.steadyUs()));
-        if (!ration.spend(1L + message.getItemsCount(), tenure.steadyUs())) {
+        GatewayRation ration = rations.computeIfAbsent(gateway, any -> new GatewayRation(tenure.steadyUs()));
+        if (!ration.allowsBatch(message.getItemsCount(), tenure.steadyUs())) {
             return;
         }
         versions.gatewayRuns(gateway, message.getRelease());
@@ -152,7 +162,7 @@ final class CellSession {
         Transit transit = transit(message);
         Session current = session;
         if (current == null || !continues(current, gateway, message)) {
-            ration.spend(ITEMS_FOR_A_ROSTER + devices.size(), tenure.steadyUs());
+            ration.chargeRoster(devices.size(), tenure.steadyUs());
             current = open(gateway, message.getBoot(), listener);
         }
         for (GatewayItem item : message.getItemsList()) {
@@ -164,7 +174,7 @@ final class CellSession {
                         device.getAddress(),
                         item.getRadioVersion(),
                         tenure.loop().wallUs());
-            } else if (device != null) {
+            } else if (device != null && (!item.hasSample() || ration.allowsSample(heardUs))) {
                 listener.heard(device, transit.aged(item));
             }
         }
@@ -203,14 +213,20 @@ final class CellSession {
         if (message.getSession() == current.id) {
             return message.getBatch() == ++current.received;
         }
-        return current.received == 0 && heardUs - ROSTER_IN_FLIGHT_US < current.rosterSentUs;
+        // Another roster would void the answer to this one, so ends that are slower than any time-out would never meet.
+        return current.received == 0
+                && message.getUnknownSession() != current.id
+                && tenure.lateness().readUpToUs() - LONGEST_ROSTER_TRIP_US < current.rosterSentUs;
     }
 
     private Session open(String gateway, long boot, Cells.Listener listener) {
         Session opened = new Session(random.nextLong() | 1, gateway, boot, serving.issuedEpoch(spec));
         session = opened;
-        Roster.Builder roster =
-                Roster.newBuilder().setSession(opened.id).setBoot(boot).setEpoch(opened.epoch);
+        Roster.Builder roster = Roster.newBuilder()
+                .setSession(opened.id)
+                .setBoot(boot)
+                .setEpoch(opened.epoch)
+                .addAllUrgent(urgent);
         devices.values().forEach(device -> roster.addMembers(listener.member(device)));
         tenure.log().afterBarrier(() -> {
             if (sending != null) {
@@ -239,6 +255,7 @@ final class CellSession {
                                 .setSession(to.id)
                                 .setBatch(++to.sent)
                                 .setStampUs(to.sentUs)
+                                .setReportGapMs(intake.gapMs())
                                 .addAllItems(outbox)));
         outbox.clear();
     }

@@ -19,6 +19,8 @@ final class CellVersions {
     private final Map<String, String> releases = new HashMap<>();
     private final Map<Integer, Integer> radioVersions = new HashMap<>();
     private final Map<Integer, Long> foreignSinceUs = new LinkedHashMap<>();
+    /** Counted again after a change, and not for each status. */
+    private final Map<Integer, Integer> devicesByVersion = new HashMap<>(2);
 
     void gatewayRuns(String gateway, String release) {
         if (!release.isEmpty() && release.length() <= MOST_RELEASE_CHARS) {
@@ -28,6 +30,7 @@ final class CellVersions {
 
     void deviceSpeaks(int address, int version, long wallUs) {
         radioVersions.put(address, version);
+        devicesByVersion.clear();
         if (version == 0 || version == GatewayLink.VERSION) {
             foreignSinceUs.remove(address);
         } else {
@@ -43,6 +46,7 @@ final class CellVersions {
     void keepOnly(CellSpec cell, Set<Integer> addresses) {
         releases.keySet().retainAll(List.of(cell.getGateway(), cell.getBackup()));
         radioVersions.keySet().retainAll(addresses);
+        devicesByVersion.clear();
         foreignSinceUs.keySet().retainAll(addresses);
     }
 
@@ -59,8 +63,12 @@ final class CellVersions {
                             + (foreignSinceUs.size() > 1 ? "; so do " + (foreignSinceUs.size() - 1) + " more" : ""));
         });
         status.putAllGatewayReleases(releases);
-        radioVersions.values().stream()
-                .filter(version -> version != 0)
-                .forEach(version -> status.putRadioVersions(version, status.getRadioVersionsOrDefault(version, 0) + 1));
+        if (devicesByVersion.isEmpty()) {
+            radioVersions.values().stream()
+                    .filter(version -> version != 0)
+                    .forEach(version -> devicesByVersion.merge(version, 1, Integer::sum));
+        }
+        devicesByVersion.forEach((version, count) ->
+                status.putRadioVersions(version, status.getRadioVersionsOrDefault(version, 0) + count));
     }
 }

@@ -2,9 +2,11 @@ package org.rouse.shard.cells;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.rouse.messages.proto.CellRow;
 import org.rouse.messages.proto.CellSpec;
@@ -17,12 +19,17 @@ import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.ShardStatus;
 import org.rouse.platform.Transport;
 import org.rouse.shard.leading.Tenure;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The cells in which this shard has devices. */
 public final class Cells {
     public static final String GATEWAY_MAILBOX = "gateway";
 
+    private static final Logger LOG = LoggerFactory.getLogger(Cells.class);
+
     private final Tenure tenure;
+    private final Intake intake;
     private final Transport transport;
     private final RandomGenerator random;
     private final Witnesses witnesses = new Witnesses();
@@ -42,6 +49,7 @@ public final class Cells {
         this.random = random;
         this.tenure = tenure;
         this.transport = transport;
+        intake = new Intake(tenure.steadyUs());
     }
 
     public static String mailbox(String building) {
@@ -53,21 +61,38 @@ public final class Cells {
         for (DeviceSpec device : tenure.plan().devices().values()) {
             members.computeIfAbsent(device.getCell(), any -> new ArrayList<>()).add(device);
         }
+        Set<String> urgent = new HashSet<>();
+        tenure.plan().source().getSafetyRulesList().forEach(rule -> urgent.addAll(rule.getDevicesList()));
         Map<String, CellSession> before = new LinkedHashMap<>(cells);
         cells.clear();
         for (CellSpec spec : tenure.plan().source().getCellsList()) {
             CellSession cell = before.remove(spec.getGateway());
             if (cell == null) {
-                cell = new CellSession(tenure, transport, random, spec);
+                cell = new CellSession(tenure, transport, random, intake, spec);
                 cell.announce();
             }
-            cell.install(spec, members.getOrDefault(spec.getGateway(), List.of()));
+            cell.install(spec, members.getOrDefault(spec.getGateway(), List.of()), urgent);
             cells.put(spec.getGateway(), cell);
         }
         before.values().forEach(removed -> removed.monitor.end());
     }
 
+    private void paceReports() {
+        long nowUs = tenure.steadyUs();
+        boolean keptUp = intake.gapMs() == 0;
+        intake.tick(
+                nowUs,
+                nowUs - tenure.lateness().readUpToUs(),
+                tenure.halted() == null ? tenure.agenda().unstarted() : 0);
+        if (keptUp && intake.gapMs() > 0) {
+            LOG.warn(
+                    "{} has more work than its leader has processor time for, so reports wait at their gateways. If that lasts, give the coordinators more cores, or split the building.",
+                    tenure.building());
+        }
+    }
+
     public void tick() {
+        paceReports();
         cells.values().forEach(CellSession::tick);
         if (!witnesses.devices().isEmpty()) {
             cells.forEach((name, cell) -> {
@@ -122,11 +147,12 @@ public final class Cells {
     public void showsMoreThanTheLog(DeviceSpec device) {
         CellSession cell = cells.get(device.getCell());
         Witnesses.Server server = cell == null ? null : cell.server();
-        if (server != null) {
+        if (cell != null && server != null) {
             tenure.log().afterBarrier(() -> {
                 if (witnesses.heard(
                         device.getName(),
                         device.getCell(),
+                        cell.gateways(),
                         server,
                         tenure.loop().wallUs())) {
                     tenure.halt(

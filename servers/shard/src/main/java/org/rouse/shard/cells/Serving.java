@@ -109,7 +109,7 @@ final class Serving {
 
     /** Whether to call both gateways now. */
     boolean missesHolder(CellSpec cell) {
-        long silentUs = tenure.steadyUs() - holderHeardUs;
+        long silentUs = tenure.lateness().readUpToUs() - holderHeardUs;
         boolean misses = keeps(cell)
                 && !cell.getBackup().isEmpty()
                 && !lastHeardHolder.isEmpty()

@@ -2,12 +2,14 @@ package org.rouse.shard.cells;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
  * The devices that know of transactions which the log lacks. Either the log has lost its end, or their gateway lies, and a
- * shard cannot tell which. So one gateway's word stops only the cells that it speaks for, and only while it does. It takes
- * two gateways to stop the building.
+ * shard cannot tell which. So one gateway's word stops only the cells that it speaks for, and only while it does. A thief can
+ * also use a cell's secret to mislead its other gateway, so the building stops only if no gateway has the secrets of all the
+ * witnesses.
  */
 final class Witnesses {
     /** One or two may be faulty or stolen devices. */
@@ -19,14 +21,17 @@ final class Witnesses {
     /** One boot of the gateway that serves a cell. */
     record Server(String gateway, long boot) {}
 
-    private record Statement(String cell, Server server) {}
+    private record Statement(String cell, Set<String> secretHolders, Server server) {}
 
     /** Whether the whole building must stop. */
-    boolean heard(String device, String cell, Server server, long wallUs) {
-        byDevice.put(device, new Statement(cell, server));
+    boolean heard(String device, String cell, Set<String> secretHolders, Server server, long wallUs) {
+        byDevice.put(device, new Statement(cell, secretHolders, server));
         review(wallUs);
-        return byDevice.size() >= ENOUGH
-                && byDevice.values().stream().anyMatch(other -> !other.server.gateway.equals(server.gateway));
+        return byDevice.size() >= ENOUGH && secretHolders.stream().noneMatch(this::couldBeBehindAll);
+    }
+
+    private boolean couldBeBehindAll(String gateway) {
+        return byDevice.values().stream().allMatch(said -> said.secretHolders.contains(gateway));
     }
 
     /** If the devices did say so, they will say it to the new server too. */

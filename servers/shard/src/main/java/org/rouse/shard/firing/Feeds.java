@@ -69,7 +69,7 @@ public final class Feeds {
         if (changes == null || follow.getWhole()) {
             Feed.Builder feed = Feed.newBuilder().setWhole(true);
             for (String bag : follow.getBagsList()) {
-                feed.addChanges(shelves.whole(bag));
+                feed.addChanges(shelves.whole(bag).setFollowsGap(changes == null));
             }
             send(follower, feed);
         }
@@ -85,10 +85,13 @@ public final class Feeds {
         unanswered.remove(building);
         long cursor = tenure.state().followedTo(building);
         if (feed.getWhole()) {
-            if (cursor > 0 && feed.getCursor() > cursor) {
+            // Changes that are merely late or lost on their way will be sent again, and must not be passed over.
+            boolean skips =
+                    feed.getCursor() > cursor && feed.getChangesList().stream().anyMatch(BagChange::getFollowsGap);
+            if (skips && cursor > 0) {
                 firings.lostTrackOf(building);
             }
-            if (feed.getCursor() > cursor || (feed.getCursor() == cursor && lacksABag(building))) {
+            if (skips || (feed.getCursor() == cursor && lacksABag(building))) {
                 record(feed.toBuilder().setBuilding(building));
             }
         } else if (feed.getAfter() <= cursor) {

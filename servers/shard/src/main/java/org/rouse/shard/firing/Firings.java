@@ -23,8 +23,10 @@ import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Alternatives;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.state.BagMap;
 import org.rouse.shard.state.Notes;
 
@@ -81,6 +83,7 @@ public final class Firings {
     public void bagChanged(String bag) {
         for (Trigger trigger : watching.getOrDefault(bag, List.of())) {
             trigger.changed = bag;
+            trigger.changes++;
             review(trigger);
         }
     }
@@ -190,24 +193,40 @@ public final class Firings {
         }
     }
 
-    /**
-     * Notes which rules a commit may have set off by itself: those for which it put a tuple in every bag that they take
-     * from. A rule that also needs a tuple from elsewhere is working through a queue, not looping.
-     */
+    /** Another shard's firing carries its cascade on to the rules that watch what it changes here. */
+    public void concluding(Conclusion conclusion) {
+        Prepared branch = conclusion.hasCascade() ? tenure.state().prepared(conclusion.getTxn()) : null;
+        if (branch != null) {
+            setOff(branch.getOpsList(), conclusion.getCascade());
+        }
+    }
+
     void committed(Decision decision, int cascade) {
         if (tenure.state().staged().transactions().contains(decision.getTxn())) {
             stagedCascades.keySet().retainAll(tenure.state().staged().transactions());
             stagedCascades.put(decision.getTxn(), cascade);
         }
-        List<String> put = new ArrayList<>(decision.getOpsCount());
-        for (Op op : decision.getOpsList()) {
+        setOff(decision.getOpsList(), cascade);
+    }
+
+    /**
+     * Notes which rules a commit may have set off by itself, with a tuple that it put or with one that it took out of the way of
+     * a {@code none}. It must have put one in every bag that they take from. A rule that also needs a tuple from elsewhere is working through a queue, not looping.
+     */
+    private void setOff(List<Op> ops, int cascade) {
+        List<String> put = new ArrayList<>(ops.size());
+        for (Op op : ops) {
             if (op.getVerb() == Verb.PUT) {
                 put.add(op.getBag());
             }
         }
-        for (String bag : put) {
-            for (Trigger trigger : watching.getOrDefault(bag, List.of())) {
-                if (put.containsAll(trigger.taken)) {
+        for (Op op : ops) {
+            if (op.getVerb() != Verb.PUT && op.getVerb() != Verb.GET) {
+                continue;
+            }
+            for (Trigger trigger : watching.getOrDefault(op.getBag(), List.of())) {
+                boolean helps = op.getVerb() == Verb.PUT || trigger.wantedEmpty.contains(op.getBag());
+                if (helps && put.containsAll(trigger.taken)) {
                     trigger.pace.setOffAfter(cascade);
                 }
             }

@@ -75,6 +75,10 @@ final class Pace {
         return true;
     }
 
+    int cascade() {
+        return cascade;
+    }
+
     /** Returns the length of the cascade that the firing ended. */
     int committed(boolean reachedDevices) {
         boolean lasts = throttledSinceUs() != null && tenure.steadyUs() - throttledSinceUs > SLOWS_FURTHER_AFTER_US;

@@ -25,6 +25,7 @@ final class QueueTrigger extends Trigger {
     private @Nullable Long retriedSinceWallUs;
 
     private boolean cancelling;
+    private int changesSeen;
 
     QueueTrigger(Firings firings, Rule rule) {
         super(firings, rule);
@@ -42,6 +43,10 @@ final class QueueTrigger extends Trigger {
             takes.addAll(own);
         }
         Matcher.Solution next = match(takes);
+        // Its round would only bind again, and so pass for the next match's if that came quickly.
+        if (hasNewChanges() && next == null && bound > 0 && match(gone) == null) {
+            bound = 0;
+        }
         if (next == null) {
             cancelFrom(bound, MATCH_ENDED);
         }
@@ -59,6 +64,12 @@ final class QueueTrigger extends Trigger {
             retriedSinceWallUs = bound == 0 ? Long.valueOf(sinceUs) : retriedSinceWallUs;
             underWay.add(fire(Map.of(), sinceUs, Decided.newBuilder(), bound == 0 ? null : underWay.get(bound - 1)));
         }
+    }
+
+    private boolean hasNewChanges() {
+        boolean any = changes != changesSeen;
+        changesSeen = changes;
+        return any;
     }
 
     /** Only the match at the head of the queue is owed a firing. The others are matches once it is their turn. */

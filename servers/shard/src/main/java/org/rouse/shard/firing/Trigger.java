@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
@@ -46,13 +47,18 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     final List<String> watched;
 
     final List<String> taken;
+    /** Those in which it needs a tuple to be absent. */
+    final List<String> wantedEmpty;
+
     final Choice choice;
     final RuleHours schedule;
     /** What its commits have taken in another building, and the copy of that bag still shows. */
     final List<Effect.Take> gone = new ArrayList<>(0);
 
-    /** The watched bag that changed last. */
+    /** The watched bag that changed last, and a count of all their changes. */
     String changed;
+
+    int changes;
 
     @Nullable
     OwedFiring owed;
@@ -75,7 +81,8 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
                 .filter(Objects::nonNull)
                 .distinct()
                 .toList();
-        taken = takenBags(rule);
+        taken = bagsOf(rule, Line.Verb.GET);
+        wantedEmpty = bagsOf(rule, Line.Verb.NONE);
         for (Op op : tenure.state().takenAbroad().by(rule.name())) {
             gone.add(new Effect.Take(op.getBag(), Protos.entry(op.getEntry())));
         }
@@ -96,7 +103,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
                 .distinct()
                 .count();
         boolean oneAtATime = !rule.dwell().isZero() || !rule.rest().isZero() || Alternatives.occurIn(rule.when());
-        return buildings == 1 && !oneAtATime && !takenBags(rule).isEmpty()
+        return buildings == 1 && !oneAtATime && !bagsOf(rule, Line.Verb.GET).isEmpty()
                 ? new QueueTrigger(firings, rule)
                 : new MatchTrigger(firings, id, rule);
     }
@@ -137,6 +144,11 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     @Override
     public final boolean isOnReadings() {
         return spender.onReadings();
+    }
+
+    @Override
+    public final OptionalInt cascade() {
+        return OptionalInt.of(pace.cascade());
     }
 
     abstract void follow();
@@ -311,9 +323,9 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         return bag != null && bag.get(take.entry().id()) != null;
     }
 
-    private static List<String> takenBags(Rule rule) {
+    private static List<String> bagsOf(Rule rule, Line.Verb verb) {
         return rule.when().stream()
-                .filter(line -> line instanceof Line.Seek seek && seek.verb() == Line.Verb.GET)
+                .filter(line -> line instanceof Line.Seek seek && seek.verb() == verb)
                 .map(line -> ((Line.Seek) line).bag())
                 .distinct()
                 .toList();

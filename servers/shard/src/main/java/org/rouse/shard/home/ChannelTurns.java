@@ -107,6 +107,12 @@ public final class ChannelTurns {
         return turn.channel.underWay.contains(turn) ? null : crowded(turn);
     }
 
+    /** Whether a transaction that waits is likely to begin when the rounds now under way have ended. */
+    boolean comesSoon(HomeTransaction transaction) {
+        Channel channel = requireNonNull(turns.get(transaction)).channel;
+        return channel.waiting.size() <= channel.underWay.size();
+    }
+
     /** It needs the channel no more, or not now. */
     void leave(HomeTransaction transaction) {
         Turn turn = turns.remove(transaction);

@@ -2,6 +2,7 @@ package org.rouse.shard.home;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.rouse.messages.proto.TxnId;
@@ -55,9 +56,12 @@ public final class Deliveries {
         }
     }
 
-    void deliver(TxnId txn) {
+    void deliver(TxnId txn, OptionalInt cascade) {
         for (Delivery delivery : of(txn)) {
-            tell(delivery, peers::send);
+            tell(delivery, (building, commit) -> {
+                cascade.ifPresent(commit.getConclusionBuilder()::setCascade);
+                peers.send(building, commit);
+            });
         }
     }
 

@@ -299,6 +299,9 @@ public final class HomeTransaction {
             }
             Progress crowded = home.turns.take(this, script);
             if (crowded != null) {
+                if (home.turns.comesSoon(this)) {
+                    home.participant.devices().keepOffers(script.homeBags());
+                }
                 obstacle = crowded;
                 sent = script.sent();
                 nextCourse = course;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.PointSpec;
 import org.rouse.rules.Glob;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
@@ -124,7 +125,8 @@ public final class NameResolver {
                 program.when,
                 actions,
                 bag -> deviceLines.containsKey(bag)
-                        || !requireNonNull(meanings.get(bag)).getStore());
+                        || !requireNonNull(meanings.get(bag)).getStore(),
+                bag -> requireNonNull(meanings.get(bag)).getSensorsList());
         program.script = script;
         program.siteVersion = version;
         return new Known(script);
@@ -146,6 +148,9 @@ public final class NameResolver {
                 Meaning.newBuilder().setName(name).setStore(plan.stores().contains(name));
         if (plan.devices().containsKey(name)) {
             meaning.addDevices(name);
+            requireNonNull(plan.devices().get(name)).getPointsList().stream()
+                    .filter(point -> point.getRole() == PointSpec.Role.SENSOR)
+                    .forEach(point -> meaning.addSensors(point.getName()));
         } else if (Glob.isGlob(name)) {
             meaning.addAllDevices(plan.devices().keySet().stream()
                     .filter(new Glob(name)::matches)

@@ -3,7 +3,6 @@ package org.rouse.shard.home;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -11,26 +10,21 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.VotingTime;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Reason;
-import org.rouse.rules.Line;
-import org.rouse.rules.RuleText;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Bindings;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Binding;
-import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Delivery;
-import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.Ops;
-import org.rouse.tuples.Value;
 
 /**
  * One try at taking a transaction from nothing to its commit.
  *
  * <pre>
  * bind each early step -> rehearse late steps -> gather votes -> bind each late step -> decide
- *                ^-- between when and the actions, sensors whose values go to actuators vote
+ *                ^-- in later rounds, sensors whose values go to actuators vote before the actions are bound
  * </pre>
  *
  * <p>It commits only when every other shard's branch is prepared, its own is still ready, and every vote that vouches
@@ -38,9 +32,7 @@ import org.rouse.tuples.Value;
  * could have committed the round.
  */
 final class Round {
-
     private static final long FOR_LATE_STEPS_US = 200_000;
-    private static final long LEAST_VOTE_AGE_US = 300_000;
     private static final long MOST_FOR_A_SLOW_LOG_US = 1_000_000;
 
     final int number;
@@ -48,12 +40,12 @@ final class Round {
     private final Tenure tenure;
     private final HomeTransaction transaction;
     private final Script script;
-    private final Map<String, Share> shares = new LinkedHashMap<>();
+    private final Shares shares;
+    private final RoundValues values;
+    private final RoundRequests requests;
     private final List<Integer> stepsDone = new ArrayList<>();
     private final Runnable resume;
     private final int rehearsalsEnd;
-    private List<Binding> bindings;
-    private List<Binding> rehearsed;
     private int nextStep;
     private int nextRehearsal;
     private @Nullable List<Effect> takes;
@@ -68,8 +60,9 @@ final class Round {
         this.script = script;
         this.number = number;
         resume = () -> tenure.agenda().soon(this::proceed);
-        bindings = Bindings.write(transaction.bindingsFor(script));
-        rehearsed = bindings;
+        shares = new Shares(home, transaction.id, number);
+        values = new RoundValues(transaction.bindingsFor(script));
+        requests = new RoundRequests(transaction, script, number, values, this::asksLast, this::oldestVoteUs);
         int steps = script.steps().size();
         if (transaction.rehearsesAll()) {
             nextRehearsal = script.early();
@@ -95,14 +88,14 @@ final class Round {
     }
 
     void proceed() {
-        if (over || awaitsAShard()) {
+        if (over || shares.isAnyAwaited()) {
             return;
         }
         int steps = script.steps().size();
         if (sensesFirst()) {
             return;
         } else if (nextStep < script.early()) {
-            bind(nextStep++, Advance.Goal.BIND);
+            bindEarly();
         } else if (nextRehearsal < rehearsalsEnd) {
             bind(nextRehearsal++, Advance.Goal.REHEARSE);
         } else if (takes == null) {
@@ -127,9 +120,11 @@ final class Round {
         share.heard();
         boolean current = share.awaited && progress.getRequest() == share.request.getRequest();
         if (progress.getStatusValue() > Progress.Status.DONE_VALUE) {
-            stop(progress, current ? share.step : -1);
+            stop(progress, current ? share.step : share.isOnFirst(progress) ? share.firstStep : -1);
         } else if (share.token() != 0 && share.token() != progress.getToken()) {
             stop(silence(building), -1);
+        } else if (share.isOnFirst(progress)) {
+            share.progress = progress;
         } else if (current) {
             share.progress = progress;
             if (progress.getStatus() == Progress.Status.DONE) {
@@ -139,7 +134,7 @@ final class Round {
     }
 
     void sendWhatWaitedForTheLog() {
-        shares.values().forEach(Share::send);
+        shares.all().forEach(Share::send);
     }
 
     /** Reassures a branch that has asked whether the round still runs. */
@@ -151,7 +146,7 @@ final class Round {
     }
 
     void tick() {
-        for (Share share : shares.values()) {
+        for (Share share : shares.all()) {
             if (!share.repeatIfUnanswered()) {
                 home.peers.suspect(share.building);
                 stop(silence(share.building), -1);
@@ -160,55 +155,19 @@ final class Round {
         }
     }
 
-    /**
-     * What to blame if the deadline falls now. A device that has not voted comes before anything else. A request that is
-     * merely on its way is no worse than what stopped the round before.
-     */
     Progress waitingFor(Progress lastObstacle) {
-        Progress blamed = home.participant.waitingFor(transaction.id);
-        for (Share share : shares.values()) {
-            if (share.awaited && !share.isHome() && (blamed == null || blamed.getReason() != Reason.UNREACHABLE)) {
-                blamed = share.progress.getReason() != Reason.NO_REASON
-                        ? share.progress
-                        : number > 1 && !share.isOverdue() ? lastObstacle : silence(share.building);
-            }
-        }
-        return blamed != null
-                ? blamed
-                : Progress.newBuilder()
-                        .setReason(Reason.DEADLINE)
-                        .setDetail("it was waiting for other transactions")
-                        .build();
+        return shares.waitingFor(lastObstacle);
     }
 
     void release() {
         end();
-        for (Share share : shares.values()) {
-            Conclusion abort = Conclusion.newBuilder()
-                    .setTxn(transaction.id)
-                    .setRound(number)
-                    .build();
-            if (share.isHome()) {
-                home.participant.conclude(abort);
-            } else {
-                tenure.log()
-                        .afterCommit(() -> home.peers.send(
-                                share.building, PeerMessage.newBuilder().setConclusion(abort)));
-            }
-        }
+        shares.abort();
     }
 
     void committed() {
         end();
-        Share own = shares.get(tenure.building());
-        if (own != null) {
-            home.participant.conclude(Conclusion.newBuilder()
-                    .setTxn(transaction.id)
-                    .setToken(own.token())
-                    .setCommit(true)
-                    .build());
-        }
-        home.deliveries.deliver(transaction.id);
+        shares.commitOwn();
+        home.deliveries.deliver(transaction.id, transaction.work.owner().cascade());
         if (script.width() == 0 && !script.otherBuildings().isEmpty()) {
             tenure.log().hurry();
         }
@@ -227,24 +186,25 @@ final class Round {
             home.turns.leave(transaction);
         }
 
-        if (share.pins && share.step < 0 && takes == null) {
-            Map<String, Value> vouched = new LinkedHashMap<>(Bindings.read(bindings));
-            vouched.putAll(Bindings.read(progress.getPinnedList()));
-            bindings = Bindings.write(vouched);
-        }
         if (share.step >= 0) {
-            if (share.request.getGoal() != Advance.Goal.REHEARSE) {
-                bindings = progress.getBindingsList();
-            }
+            values.stepDone(share.request.getGoal(), progress.getBindingsList());
             if (share.request.getGoal() == Advance.Goal.BIND) {
                 share.takes = progress.getTakesList();
             }
-            rehearsed = progress.getBindingsList();
             if (!stepsDone.contains(share.step)) {
                 stepsDone.add(share.step);
             }
         }
+        if (share.pins && share.request.getGoalValue() >= Advance.Goal.VOTE_VALUE) {
+            adopt(progress.getPinnedList());
+        }
         proceed();
+    }
+
+    private void adopt(List<Binding> pinned) {
+        if (values.adopt(pinned)) {
+            shares.all().forEach(share -> share.outdated = share.holds && takes != null);
+        }
     }
 
     private void stop(Progress why, int step) {
@@ -258,14 +218,13 @@ final class Round {
 
     /**
      * Has the sensors whose values go to actuators vote before the actions are bound. The actions are rehearsed first, so that
-     * no sensor is woken for a round that cannot go on.
+     * no sensor is woken for a round that cannot go on. A first round saves that trip, and trusts the mirror's values to last.
      */
     private boolean sensesFirst() {
-        if (sensed || script.sent().isEmpty() || nextStep < script.whenSteps()) {
+        if (sensed || number == 1 || script.sent().isEmpty() || nextStep < script.whenSteps()) {
             return false;
         }
-        List<Share> pinning =
-                shares.values().stream().filter(share -> share.pins).toList();
+        List<Share> pinning = shares.all().stream().filter(share -> share.pins).toList();
         nextTrial = Math.max(nextTrial, nextStep);
         if (!pinning.isEmpty() && nextTrial < script.early()) {
             bind(nextTrial++, Advance.Goal.REHEARSE);
@@ -274,20 +233,22 @@ final class Round {
         sensed = true;
         if (!pinning.isEmpty()) {
             transaction.voting(true);
-            pinning.forEach(share -> request(share, -1, Advance.Goal.VOTE));
+            pinning.forEach(share -> requests.ask(share, -1, Advance.Goal.VOTE));
         }
         return !pinning.isEmpty();
     }
 
     private void gatherVotes() {
-        takes = shares.values().stream()
+        takes = shares.all().stream()
                 .flatMap(share -> share.takes.stream())
                 .map(take -> Ops.effect(take, tenure.plan()))
                 .toList();
-        transaction.voting(shares.values().stream().anyMatch(share -> share.holds && share.progress.getHasDevices()));
-        for (Share share : shares.values()) {
-            if (share.holds) {
-                request(
+        transaction.voting(shares.all().stream().anyMatch(share -> share.holds && share.progress.getHasDevices()));
+        for (Share share : shares.all()) {
+            if (share.holds && endsWithItsVotes(share)) {
+                requests.askTwo(share, -1, Advance.Goal.VOTE, nextStep++, Advance.Goal.PREPARE);
+            } else if (share.holds) {
+                requests.ask(
                         share,
                         -1,
                         script.visits(share.building, nextStep) ? Advance.Goal.VOTE : lastGoal(share.building));
@@ -314,7 +275,7 @@ final class Round {
 
     /** Another shard may have prepared on top of other rounds of this home. This one comes after them, or not at all. */
     private boolean awaitsEarlierBranches() {
-        for (Share share : shares.values()) {
+        for (Share share : shares.all()) {
             if (share.awaitsEarlierRounds()) {
                 if (share.restsOnARoundThatLetGo()) {
                     stop(
@@ -331,12 +292,12 @@ final class Round {
         return false;
     }
 
-    /** Each shard knows which of its sensors' votes have aged, and asks only those. */
+    /** Each shard knows which of its sensors' votes have aged, and asks only those. It is also told the newest values to send. */
     private boolean askAgainForOldVotes() {
         boolean asked = false;
-        for (Share share : shares.values()) {
-            if (share.progress.getSenses() && share.voteAgeUs() > oldestVoteUs()) {
-                request(share, -1, share.request.getGoal());
+        for (Share share : shares.all()) {
+            if (share.outdated || (share.progress.getSenses() && share.voteAgeUs() > oldestVoteUs())) {
+                requests.ask(share, -1, share.request.getGoal());
                 asked = true;
             }
         }
@@ -355,12 +316,12 @@ final class Round {
     private void decide() {
         List<Op> ops = new ArrayList<>();
         List<Delivery> deliveries = new ArrayList<>();
-        for (Share share : shares.values()) {
+        for (Share share : shares.all()) {
             if (share.isHome()) {
                 List<Op> own = home.participant.readyOps(transaction.id);
                 if (own == null) {
                     // The branch has just stopped, or one of its readers has had to ask afresh.
-                    request(share, -1, share.request.getGoal());
+                    requests.ask(share, -1, share.request.getGoal());
                     return;
                 }
                 ops.addAll(own);
@@ -374,65 +335,61 @@ final class Round {
             }
         }
         transaction.commit(
-                script.inLineOrder(ops), deliveries, script.sent().isEmpty() ? Map.of() : Bindings.read(bindings));
+                script.inLineOrder(ops),
+                deliveries,
+                script.sent().isEmpty() ? Map.of() : Bindings.read(values.bound()));
+    }
+
+    /**
+     * Whether the next step is that shard's last, and waits for nothing but that shard's votes. That shard then has the events too,
+     * and itself keeps the rule's firings in order.
+     */
+    private boolean endsWithItsVotes(Share share) {
+        return takesTwoAtOnce(share.building, nextStep)
+                && !script.visits(share.building, nextStep + 1)
+                && shares.all().stream().noneMatch(other -> other.holds && other != share);
+    }
+
+    /** Values that go to actuators have to come home between two requests. */
+    private boolean takesTwoAtOnce(String building, int secondStep) {
+        return !isHome(building)
+                && script.sent().isEmpty()
+                && secondStep < script.steps().size()
+                && script.steps().get(secondStep).building().equals(building);
+    }
+
+    private void bindEarly() {
+        int step = nextStep++;
+        if (nextStep < script.early() && takesTwoAtOnce(script.steps().get(step).building(), nextStep)) {
+            stepsDone.add(step);
+            requests.askTwo(
+                    shareFor(nextStep, Advance.Goal.BIND), step, Advance.Goal.BIND, nextStep++, Advance.Goal.BIND);
+        } else {
+            bind(step, Advance.Goal.BIND);
+        }
     }
 
     private void bind(int step, Advance.Goal goal) {
-        Share share =
-                shares.computeIfAbsent(script.steps().get(step).building(), building -> new Share(home, building));
+        requests.ask(shareFor(step, goal), step, goal);
+    }
+
+    private Share shareFor(int step, Advance.Goal goal) {
+        Share share = shares.open(script.steps().get(step).building());
         share.holds |= goal != Advance.Goal.REHEARSE;
         if (step == script.early() - 1 && !share.isHome() && script.width() > 0 && transaction.work.isRule()) {
             // The log works while the request travels. A client's request stays out of it, so a new leader can start it
             // afresh.
             transaction.announce();
         }
-        request(share, step, goal);
+        return share;
     }
 
-    private void request(Share share, int step, Advance.Goal goal) {
-        Advance.Builder request = Advance.newBuilder()
-                .setTxn(transaction.id)
-                .setRound(number)
-                .setRequest(share.request.getRequest() + 1)
-                .setGoal(goal)
-                .setRankUs(transaction.rank().atUs())
-                .setUrgency(transaction.work.urgency())
-                .setWidth(script.width())
-                .setStaged(script.staged())
-                .setFollowUp(transaction.work.cause().getDecision().hasFollows())
-                .setToken(share.token())
-                .setCause(transaction.work.causeOn(script.lines()))
-                .setOnReadings(transaction.work.owner().isOnReadings())
-                .setLast(takes != null
-                        && nextStep == script.steps().size()
-                        && script.otherBuildings().isEmpty()
-                        && transaction.isFirstInLine())
-                .setForClient(!transaction.work.isRule())
-                .setLeftUs(transaction.leftUs())
-                .setOldestVoteUs(Math.max(LEAST_VOTE_AGE_US, oldestVoteUs() - share.tripUs()));
-        List<Line> lines = step < 0 ? List.of() : script.steps().get(step).lines();
-        if (step >= 0) {
-            request.addAllBindings(goal == Advance.Goal.REHEARSE ? rehearsed : bindings)
-                    .setSkip(transaction.skip(step))
-                    .addAllExact(script.exact())
-                    .addAllSent(script.sent());
-            request.setLines(share.isHome() ? "" : RuleText.print(lines));
-        }
-
-        share.ask(request.build(), step, lines);
-        // Another shard's devices lock only for a transaction that the home's log knows of.
-        if (step >= 0 || !share.progress.getHasDevices() || transaction.isInTheLog()) {
-            share.send();
-        }
-    }
-
-    private boolean awaitsAShard() {
-        for (Share share : shares.values()) {
-            if (share.awaited) {
-                return true;
-            }
-        }
-        return false;
+    /** Whether nothing but the votes that it now asks for stands between it and its commit. */
+    private boolean asksLast() {
+        return takes != null
+                && nextStep == script.steps().size()
+                && script.otherBuildings().isEmpty()
+                && transaction.isFirstInLine();
     }
 
     private Advance.Goal lastGoal(String building) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.rouse.messages.proto.Op;
 import org.rouse.rules.Line;
@@ -24,7 +25,7 @@ import org.rouse.rules.Names;
  * @param early how many are early
  * @param standsAlone whether the last step is late, at home, and needs nothing from another late step
  * @param exact the variables that more than one line mentions, or all of a client's, since it is told their values
- * @param sent those of them that only go from {@code when} to devices
+ * @param sent those of them that only go from sensors in {@code when} to devices
  * @param width how many devices take part
  * @param staged whether it has {@code then}
  */
@@ -61,7 +62,12 @@ record Script(
         }
     }
 
-    static Script of(String home, List<Line> when, List<Line> actions, Predicate<String> isDevice) {
+    static Script of(
+            String home,
+            List<Line> when,
+            List<Line> actions,
+            Predicate<String> isDevice,
+            Function<String, List<String>> sensorsOf) {
         List<Line> lines = new ArrayList<>(when);
         lines.addAll(actions);
         Set<String> bags = new HashSet<>();
@@ -109,7 +115,7 @@ record Script(
                 early,
                 !atHome.isEmpty(),
                 exact,
-                SentValues.of(when, actions, devices::contains),
+                SentValues.of(when, actions, devices::contains, sensorsOf),
                 devices.size(),
                 staged,
                 homeBags,

@@ -10,7 +10,7 @@ import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.Progress;
 
-/** The home's view of one shard's branch in a round. It has at most one request outstanding, which it repeats until it is answered. */
+/** The home's view of one shard's branch in a round. It has at most one request outstanding, or two sent as one, which it repeats until it is answered. */
 final class Share {
     private static final long REPEAT_AFTER_US = 100_000;
     private static final long SILENT_AFTER_US = 450_000;
@@ -23,6 +23,9 @@ final class Share {
     /** The index of the step that the request binds, or -1. */
     int step = -1;
 
+    /** The same for the request that was sent with it, to be carried out first. */
+    int firstStep = -1;
+
     Progress progress = Progress.getDefaultInstance();
 
     /** What its early steps will take. */
@@ -33,6 +36,9 @@ final class Share {
 
     /** Whether it has sensors whose values go to actuators. */
     boolean pins;
+
+    /** Whether a sensor has vouched for a newer value since its lines were bound. */
+    boolean outdated;
 
     private final Home home;
 
@@ -67,6 +73,13 @@ final class Share {
     /** At most. The request arrived after it left, so this needs no two clocks to agree. */
     long voteAgeUs() {
         return home.tenure.steadyUs() - requestedUs - progress.getTookUs() + progress.getVoteAgeUs();
+    }
+
+    /** Whether this speaks of the first of two requests that are outstanding together. */
+    boolean isOnFirst(Progress news) {
+        return awaited
+                && request.hasFirst()
+                && news.getRequest() == request.getFirst().getRequest();
     }
 
     /** A request for another shard leaves only at {@link #send}. */

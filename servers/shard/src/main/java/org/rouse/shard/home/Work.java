@@ -3,6 +3,7 @@ package org.rouse.shard.home;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Urgency;
@@ -34,6 +35,11 @@ public record Work(
         /** Whether it follows a state, so that a later firing does the work of those that were left out. */
         default boolean isOnReadings() {
             return false;
+        }
+
+        /** How many firings in a row, each set off by the one before, have led to it. Empty unless it is a rule. */
+        default OptionalInt cascade() {
+            return OptionalInt.empty();
         }
 
         /** What to log with its commit, now that its variables have turned out so. */

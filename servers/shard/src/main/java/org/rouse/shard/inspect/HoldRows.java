@@ -21,7 +21,7 @@ import org.rouse.shard.state.DeviceState;
 public final class HoldRows {
     private static final Comparator<Holding> MOST_URGENT_FIRST = Comparator.<Holding, Priority>comparing(
                     hold -> Priority.valueOf(hold.getOp().getPriority().name()))
-            .thenComparingLong(hold -> -hold.getOp().getEntry().getId());
+            .thenComparingLong(hold -> -ActuatorHolds.id(hold));
 
     private HoldRows() {}
 
@@ -45,7 +45,10 @@ public final class HoldRows {
                         .setOwner(op.getOwner())
                         .setInForce(points.add(ActuatorHolds.point(hold)))
                         .setSinceUs(hold.getSinceSteadyUs() <= 0 ? 0 : tenure.wallUs(hold.getSinceSteadyUs()))
-                        .setUntilUs(ActuatorHolds.isTimed(hold) ? tenure.wallUs(ActuatorHolds.endsUs(hold)) : 0)
+                        .setUntilUs(
+                                ActuatorHolds.isTimed(hold)
+                                        ? tenure.wallUs(ActuatorHolds.endsUs(hold, tenure.steadyUs()))
+                                        : 0)
                         .build());
             }
         }
@@ -62,7 +65,7 @@ public final class HoldRows {
     /** When a timed hold of the device last ran out, on the steady clock, or zero. No fact marks that moment. */
     static long lastEndedUs(DeviceState device, long nowUs) {
         return device.holds().stream()
-                .mapToLong(ActuatorHolds::endsUs)
+                .mapToLong(hold -> ActuatorHolds.endsUs(hold, nowUs))
                 .filter(endsUs -> endsUs <= nowUs)
                 .max()
                 .orElse(0);

@@ -124,6 +124,7 @@ public final class Inspector {
                 .setRadioVersion(cells.radioVersion(device))
                 .setHops(cells.path(device).getHops())
                 .setLossPercent(cells.path(device).getLossPercent())
+                .setSlowerPercent(cells.path(device).getSlowerPercent())
                 .build();
     }
 

@@ -1,38 +1,53 @@
 package org.rouse.shard.leading;
 
-import org.rouse.platform.Loop;
+import java.util.function.LongSupplier;
 
 /** How long a message may have waited for this leader lately, judging by its own commits and ticks. */
 public final class Lateness {
     private static final long REMEMBERED_US = 2_000_000;
 
-    private final Loop loop;
+    private final LongSupplier steadyUs;
+    private long readUpToUs;
     private long tickDueUs = Long.MAX_VALUE;
     private long worstUs;
     private long worstAtUs;
 
-    Lateness(Loop loop) {
-        this.loop = loop;
+    Lateness(LongSupplier steadyUs) {
+        this.steadyUs = steadyUs;
+        readUpToUs = steadyUs.getAsLong();
+    }
+
+    /** A tick joins the loop's queue when it is due, so all that had come by then has been read. */
+    public void tickBegins() {
+        readUpToUs = Math.min(tickDueUs, steadyUs.getAsLong());
+    }
+
+    /**
+     * The time on the steady clock by which to judge who is silent. By the present time, a leader that is behind would miss every
+     * gateway at once, and calling them would put it further behind.
+     */
+    public long readUpToUs() {
+        return readUpToUs;
     }
 
     /** The leader has ticked, and means to again after this long. */
     public void ticked(long nextInUs) {
         note(overdueUs());
-        tickDueUs = loop.nowUs() + nextInUs;
+        tickDueUs = steadyUs.getAsLong() + nextInUs;
     }
 
     public long worstUs() {
-        return Math.max(overdueUs(), loop.nowUs() - worstAtUs < REMEMBERED_US ? worstUs : 0);
+        return Math.max(overdueUs(), steadyUs.getAsLong() - worstAtUs < REMEMBERED_US ? worstUs : 0);
     }
 
     void note(long lateUs) {
-        if (lateUs >= worstUs || loop.nowUs() - worstAtUs >= REMEMBERED_US) {
+        if (lateUs >= worstUs || steadyUs.getAsLong() - worstAtUs >= REMEMBERED_US) {
             worstUs = lateUs;
-            worstAtUs = loop.nowUs();
+            worstAtUs = steadyUs.getAsLong();
         }
     }
 
     private long overdueUs() {
-        return Math.max(0, loop.nowUs() - tickDueUs);
+        return Math.max(0, steadyUs.getAsLong() - tickDueUs);
     }
 }

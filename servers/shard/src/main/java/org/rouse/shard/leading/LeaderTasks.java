@@ -84,6 +84,11 @@ public final class LeaderTasks {
         endings.add(task);
     }
 
+    /** How many transactions wait for the leader to have time for them. */
+    public int unstarted() {
+        return backlog.size();
+    }
+
     public void stop() {
         stopped = true;
     }

@@ -60,7 +60,7 @@ public final class Tenure {
         this.state = state;
         this.heap = heap;
         this.rations = new Rations(this::steadyUs, () -> state.plan().devices());
-        this.lateness = new Lateness(loop);
+        this.lateness = new Lateness(this::steadyUs);
         this.trace = new Trace(building, loop);
         this.agenda = new LeaderTasks(loop, this::mayStart);
         this.indexer = new Indexer(state::shelves, agenda::after, wakeups::signal);

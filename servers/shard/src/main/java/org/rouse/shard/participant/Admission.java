@@ -23,7 +23,7 @@ import org.rouse.shard.proto.Progress;
  *
  * <p>A branch does not wait for an older one that it conflicts with. It binds on top of it and is decided after it,
  * so a hot tuple costs no round trip for each user. It queues only behind a claim that is not sealed, was crowded out or defers,
- * a younger holder, a full chain, or an older branch that is queued for one of its bags.
+ * a younger holder, a full chain, one of the {@link Convoys}, or an older branch that is queued for one of its bags.
  *
  * <p>Every wait is thus for an older branch, for one that itself waits only for votes, or for a younger one that is made to give way after a short while. So no
  * cycle of waits lasts, within a shard or across several, and the oldest branch always gets through.
@@ -41,6 +41,7 @@ final class Admission {
     private final BagClaims claims;
     private final ChainLimits chains;
     private final Binder binder;
+    private final Convoys convoys;
     private final Consumer<Branch> onBound;
     private final BiConsumer<Branch, Progress> onStopped;
     private final Map<String, TreeSet<Branch>> queues = new HashMap<>();
@@ -56,12 +57,14 @@ final class Admission {
         this.claims = claims;
         this.chains = chains;
         this.binder = binder;
+        convoys = new Convoys(tenure, claims);
         this.onBound = onBound;
         this.onStopped = onStopped;
     }
 
     void admit(Branch branch) {
         branch.youngerHolders = Integer.MAX_VALUE;
+        branch.admittedUs = tenure.steadyUs();
         attempt(branch);
     }
 
@@ -90,15 +93,36 @@ final class Admission {
         }
     }
 
+    /** The younger ones that wait for this holder should let their devices go. An older one has stopped it, and is next. */
+    void inDoubt(Branch holder) {
+        for (String bag : holder.claims.keySet()) {
+            TreeSet<Branch> queue = queues.get(bag);
+            if (queue != null && holder.rank.isBefore(queue.first().rank)) {
+                freed(bag);
+            }
+        }
+    }
+
     /** A claim on the bag was sealed or has gone. */
     void freed(String bag) {
         if (queues.containsKey(bag)) {
-            tenure.agenda().soon(() -> {
-                TreeSet<Branch> queue = queues.get(bag);
-                if (queue != null) {
-                    attempt(queue.first());
-                }
-            });
+            tenure.agenda().soon(() -> serve(bag, false));
+        }
+    }
+
+    /** The next convoy starts only once this shard's own users are through, with those that each of them sets off. */
+    private void serve(String bag, boolean atEnd) {
+        TreeSet<Branch> queue = queues.get(bag);
+        Branch passer = queue == null ? null : convoys.passer(queue, bag);
+        if (passer != null) {
+            attempt(passer);
+        }
+        if (queue != null && !queue.isEmpty() && (passer == null || queue.contains(passer))) {
+            if (!atEnd && convoys.wouldLead(queue.first())) {
+                tenure.agenda().atEnd(() -> serve(bag, true));
+            } else {
+                attempt(queue.first());
+            }
         }
     }
 
@@ -108,10 +132,15 @@ final class Admission {
         }
         Set<String> bags = branch.unboundBags();
         Set<Branch> obstacles = new LinkedHashSet<>();
+        boolean passes = false;
         for (String bag : bags) {
             TreeSet<Branch> queue = queues.get(bag);
             if (queue != null && queue.first().rank.isBefore(branch.rank) && !branch.claims.containsKey(bag)) {
-                obstacles.add(queue.first());
+                if (convoys.mayPass(branch, queue.first(), bag)) {
+                    passes = true;
+                } else {
+                    obstacles.add(queue.first());
+                }
             }
             for (BagClaim claim : claims.on(bag)) {
                 if ((!claim.sealed || claim.crowdedOut || (claim.defers && claim.branch.end == null))
@@ -138,6 +167,7 @@ final class Admission {
                 return;
             }
             if (claim(branch, (Binder.Bound) result, obstacles)) {
+                convoys.bound(branch, passes);
                 onBound.accept(branch);
                 return;
             }
@@ -196,8 +226,9 @@ final class Admission {
                                     || takesInTurn(claim, branch, effect)
                                     || (full && claim.device != null))) {
                         boolean commands = effect instanceof Effect.Put command && command.replaces();
-                        (!full && mayFollow(branch, claim.branch, commands) ? predecessors : obstacles)
-                                .add(claim.branch);
+                        boolean follows =
+                                !full && mayFollow(branch, claim.branch, commands) && !convoys.waitsFor(branch, claim);
+                        (follows ? predecessors : obstacles).add(claim.branch);
                         if (!commands) {
                             restsOn.add(claim.branch);
                         }
@@ -208,6 +239,7 @@ final class Admission {
                 return false;
             }
             bound.effects().forEach(effect -> claims.add(branch, effect));
+            branch.commands.bound(branch.unbound, branch.request.getSentList(), bound.bindings());
             branch.predecessors.addAll(predecessors);
             branch.restsOn.addAll(restsOn);
             predecessors.forEach(predecessor -> predecessor.successors.add(branch));
@@ -254,9 +286,13 @@ final class Admission {
         if (older.urgency == Urgency.SAFETY && younger.urgency != Urgency.SAFETY) {
             return 0;
         }
+        // Without devices a round is cheap to repeat, and may be waiting for the older one in another shard.
+        if (younger.request.getWidth() == 0) {
+            return PATIENCE_US;
+        }
         boolean pastBinding =
                 younger.wantsVotes() || younger.claims.values().stream().anyMatch(BagClaim::wasAsked);
         long forTheLogUs = Math.min(COMMITS_TO_END * tenure.lateness().worstUs(), MOST_PATIENCE_FOR_THE_LOG_US);
-        return forTheLogUs + (younger.request.getWidth() > 0 && pastBinding ? PATIENCE_WITH_RADIO_US : PATIENCE_US);
+        return forTheLogUs + (pastBinding ? PATIENCE_WITH_RADIO_US : PATIENCE_US);
     }
 }

@@ -105,10 +105,13 @@ final class BagClaim {
         return part == null ? 0 : part.number;
     }
 
-    /** A commit applies all of a part. So what stands after {@code then} is put to the vote only in a part that will be released. */
+    /**
+     * A commit applies all of a part. So what stands after {@code then} is put to the vote only in a part that will be released.
+     * This is a copy, since a command may later take a newer value, and a prepare must never change under its number.
+     */
     List<Effect> toVoteOn() {
         return !defers
-                ? effects
+                ? List.copyOf(effects)
                 : effects.stream()
                         .filter(effect -> !writes || !(effect instanceof Effect.Later))
                         .map(Effect::eventual)

@@ -66,6 +66,13 @@ final class BagClaims {
         return null;
     }
 
+    void noteTaken(String device, long number) {
+        NumberedPart part = numbered(device, number);
+        if (part != null) {
+            part.taken = true;
+        }
+    }
+
     /** A claim that may put tuples needs its number at once, since their ids contain it. */
     void add(Branch branch, Effect effect) {
         BagClaim claim = bind(branch, effect);

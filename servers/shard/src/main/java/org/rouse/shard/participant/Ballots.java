@@ -74,6 +74,7 @@ final class Ballots {
     void covered(NumberedPart part, Offer offer) {
         if (!part.offered) {
             part.offered = true;
+            part.ready = true;
             part.askedUs += ((part.resent ? 0 : offer.getWaitedMs()) - offer.getAgeMs()) * 1000;
         }
         vote(
@@ -216,23 +217,25 @@ final class Ballots {
         }
     }
 
-    /** Gives up the drifted votes that have grown too old for their branch. */
+    /** Has each sensor whose drifted vote has grown too old pin its newest reading instead. */
     void reviewPins(Branch branch) {
         for (Effect.Read read : List.copyOf(branch.pins.values())) {
             BagClaim claim = branch.claims.get(read.bag());
             NumberedPart part = claim == null ? null : claim.part;
             // Once it has told its home that it is ready, the home judges the age.
-            if (part != null
+            if (claim != null
+                    && part != null
                     && part.drifted
+                    && branch.end == null
                     && !branch.reachedGoal
                     && branch.wantsVotes()
                     && tenure.steadyUs() - part.vouchedUs() > branch.request.getOldestVoteUs()) {
-                String why =
-                        "its reading changed, and the other devices took over 2 s to vote; split the rule, or give the sensor a deadband";
-                // Once may be bad luck, but further rounds would only drain the batteries.
-                listener.stop(
-                        branch,
-                        branch.round > 1 ? branch.failed(Reason.NOK, read.bag(), why) : branch.lost(read.bag(), why));
+                if (claim.reader && mayRepin(claim)) {
+                    tenure.state().shelves().entries(claim.bag).forEach(claim::reads);
+                    listener.needsAnotherPart(claim);
+                } else {
+                    listener.stop(branch, branch.outpaced(claim.bag));
+                }
             }
         }
     }
@@ -250,6 +253,10 @@ final class Ballots {
                         claim.branch, claim.branch.lost(device, "a more urgent transaction needs the newer reading"));
             }
         }
+    }
+
+    private static boolean mayRepin(BagClaim claim) {
+        return !claim.branch.toldPins && claim.branch.commands.canFollow(claim.branch);
     }
 
     private void drift(NumberedPart part) {
@@ -285,7 +292,7 @@ final class Ballots {
             }
             if (isBrokenBy(claim.effects, reading, replaces) || claim.laterReadings.size() > MOST_LATER_READINGS) {
                 withdraw(claim, "its reading changed before the decision");
-            } else if (changesAPin && claim.branch.toldPins && !(claim.part != null && claim.part.drifted && !moves)) {
+            } else if (changesAPin && !mayRepin(claim) && !(claim.part != null && claim.part.drifted && !moves)) {
                 listener.stop(claim.branch, claim.branch.stop(Progress.Status.LOST, Reason.NOK, claim.bag, WITHDREW));
             } else if (moves && claim.branch.end == null) {
                 listener.needsAnotherPart(claim);

@@ -33,6 +33,7 @@ final class Binder {
     private final Tenure tenure;
     private final BagClaims claims;
     private final Reach reach;
+    private final Backlogs backlogs;
     private final Promises promises;
     private final Searches searches;
 
@@ -43,11 +44,12 @@ final class Binder {
 
     record Stopped(Progress progress) implements Result {}
 
-    Binder(Tenure tenure, BagClaims claims, Reach reach, Promises promises, Searches searches) {
+    Binder(Tenure tenure, BagClaims claims, Reach reach, Backlogs backlogs, Promises promises, Searches searches) {
         this.searches = searches;
         this.tenure = tenure;
         this.claims = claims;
         this.reach = reach;
+        this.backlogs = backlogs;
         this.promises = promises;
     }
 
@@ -129,7 +131,10 @@ final class Binder {
                     return branch.failed(
                             Reason.NOK, effect.bag(), "the device is installed with other points than the site's");
                 }
-
+                // It would refuse a read too, and waking it for that would count against its ration.
+                if (tenure.state().device(effect.bag()).unfit() && reach.seek(branch, List.of(device)) == null) {
+                    return branch.failed(Reason.NOK, effect.bag(), "the device is faulty or in manual override");
+                }
                 Progress rationed = rationed(branch, device);
                 if (rationed != null) {
                     return rationed;
@@ -153,6 +158,11 @@ final class Binder {
                     Reason.DEADLINE,
                     kept,
                     "an earlier commit has a part here that waits for its then");
+        }
+        String behind = backlogs.firstBehind(branch, effects);
+        if (behind != null) {
+            return branch.stop(
+                    Progress.Status.UNREADY, Reason.DEADLINE, behind, "the device is still reporting older readings");
         }
         Progress absence = devices.isEmpty() ? null : reach.seek(branch, List.copyOf(devices.values()));
         if (absence != null && absence.getPatienceMs() > 0) {
@@ -233,9 +243,6 @@ final class Binder {
     }
 
     private @Nullable Progress refusal(Branch branch, DeviceSpec device, Tuple command) {
-        if (tenure.state().device(device.getName()).unfit() && reach.seek(branch, List.of(device)) == null) {
-            return branch.failed(Reason.NOK, device.getName(), "the device is faulty or in manual override");
-        }
         String refusal = command.size() < 2 ? null : DeviceLines.refusal(device, command);
         return refusal == null ? null : nok(branch, device.getName(), refusal);
     }

@@ -47,11 +47,17 @@ final class Branch {
     List<Line> unbound = List.of();
 
     Map<String, Value> bindings = Map.of();
+    /** The request that came with this one, and follows it. */
+    @Nullable
+    Advance following;
+
     long requestedUs;
     /** The reads whose values go to actuators, as they were bound, by variable. */
     final Map<String, Effect.Read> pins = new LinkedHashMap<>(0);
-    /** Its home has been told what the sensors vouched for, and builds on it. */
+    /** Its home has been told what the sensors vouched for, and builds on it until it asks again. */
     boolean toldPins;
+
+    final SentCommands commands = new SentCommands();
 
     boolean reachedGoal;
 
@@ -78,6 +84,14 @@ final class Branch {
     int youngerHolders;
 
     long stuckSinceUs;
+
+    /** When its latest lines came to be bound, and when the convoy that they joined began. */
+    long admittedUs;
+
+    long convoySinceUs;
+    /** Its last lines are bound, after its votes. */
+    boolean boundLate;
+
     Loop.@Nullable Timer patience;
 
     Branch(TxnId txn, int round, long token, long rankUs, Urgency urgency) {
@@ -175,6 +189,14 @@ final class Branch {
 
     Progress failed(Reason reason, String bag, String detail) {
         return stop(Progress.Status.FAILED, reason, bag, detail);
+    }
+
+    /** Once may be bad luck, but further rounds would only drain the batteries. */
+    Progress outpaced(String bag) {
+        String why =
+                "a reading that it sends on changed while the devices voted, and this part cannot take the new one;"
+                        + " split the rule, or give the sensor a deadband";
+        return round > 1 ? failed(Reason.NOK, bag, why) : lost(bag, why);
     }
 
     /** What it is waiting for. */

@@ -3,7 +3,10 @@ package org.rouse.shard.participant;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PartId;
 import org.rouse.shard.leading.Tenure;
@@ -26,7 +29,10 @@ final class Canvasser {
     /** How long asking again may take: this for the slowest path, and a share of the channel for each sensor. */
     private static final long ASKING_US = 400_000;
 
-    private static final long ASKING_US_A_SENSOR = 2_000;
+    private static final long ASKING_US_A_SENSOR = 1_000;
+
+    /** A gateway takes these in no order, so with more at once the oldest vote could wait behind all the others. */
+    private static final int MOST_ASKED_AGAIN_IN_A_CELL = 44;
 
     private final Tenure tenure;
     private final BagClaims claims;
@@ -44,6 +50,15 @@ final class Canvasser {
 
     /** Logs a number for each of these claims of one branch, and asks the devices whose votes are not at hand. */
     void ask(Branch branch, List<BagClaim> unasked) {
+        ask(branch, unasked, branch.round == 1 && !branch.commands.isEmpty());
+    }
+
+    /**
+     * @param steady expects that no reading will change. A value that goes to actuators is then locked as it is, which a
+     *     sensor can answer at its call, where a pin takes a prepare. If the actuators are all in other shards, a wrong guess
+     *     would cost their votes too.
+     */
+    private void ask(Branch branch, List<BagClaim> unasked, boolean steady) {
         if (unasked.isEmpty()) {
             return;
         }
@@ -59,7 +74,7 @@ final class Canvasser {
         for (BagClaim claim : unasked) {
             NumberedPart part = requireNonNull(claim.part);
             if (!part.wasAsked()) {
-                askFirst(claim, part);
+                askFirst(claim, part, steady);
             } else if (!part.offered && isAging(part, branch, 1)) {
                 askAgain(claim, part);
             }
@@ -93,15 +108,25 @@ final class Canvasser {
     void move(Branch branch, List<BagClaim> readers) {
         readers.forEach(reader -> sharing.leave(reader, false));
         branch.promised = false;
-        ask(branch, readers);
+        ask(branch, readers, false);
     }
 
     /** True if a reader has moved, perhaps to a part whose vote is in. */
     private boolean refresh(Branch branch, int sensors) {
         List<BagClaim> moving = new ArrayList<>(0);
+        Map<String, Integer> asked = new HashMap<>();
+        List<BagClaim> aging = new ArrayList<>(0);
         for (BagClaim claim : branch.claims.values()) {
-            NumberedPart part = claim.part;
-            if (claim.senses && part != null && isAging(part, branch, sensors)) {
+            if (claim.senses && claim.awaitsVote()) {
+                asked.merge(requireNonNull(claim.device).getCell(), 1, Integer::sum);
+            } else if (claim.senses && claim.part != null && isAging(claim.part, branch, sensors)) {
+                aging.add(claim);
+            }
+        }
+        aging.sort(Comparator.comparingLong(claim -> requireNonNull(claim.part).vouchedUs()));
+        for (BagClaim claim : aging) {
+            NumberedPart part = requireNonNull(claim.part);
+            if (asked.merge(part.device.getCell(), 1, Integer::sum) <= MOST_ASKED_AGAIN_IN_A_CELL) {
                 if (part.offered && part.served.size() > 1) {
                     sharing.close(part);
                     moving.add(claim);
@@ -131,27 +156,27 @@ final class Canvasser {
         return part;
     }
 
-    private void askFirst(BagClaim claim, NumberedPart part) {
+    private void askFirst(BagClaim claim, NumberedPart part, boolean steady) {
         part.firstAskedUs = tenure.steadyUs();
         claim.paid = true;
         part.urgency = claim.branch.urgency;
         if (!offers.voteFor(claim, part)) {
-            part.effects = claim.reader ? sharing.toLock(claim) : claim.toVoteOn();
+            part.effects = claim.reader ? sharing.toLock(claim, steady && claim.pins()) : claim.toVoteOn();
             send(claim, part);
         }
     }
 
     /** A prepare takes the place of an offer, which locked the very reading, and locks only what its one claim needs. */
     private void askAgain(BagClaim claim, NumberedPart part) {
-        if (part.offered && part.served.size() == 1) {
-            part.effects = List.copyOf(claim.toVoteOn());
+        if (part.offered && !part.ready && part.served.size() == 1) {
+            part.effects = claim.toVoteOn();
         }
         send(claim, part);
     }
 
     private void send(BagClaim claim, NumberedPart part) {
         part.effort = DeviceOrders.effort(claim.branch);
-        part.pins = part.served.stream().anyMatch(BagClaim::pins);
+        part.pins = part.served.stream().anyMatch(BagClaim::pins) && !part.locksTheVeryReadings();
         part.asked(tenure.steadyUs());
         tenure.trace().called(claim.branch.txn, claim.bag, part.number);
         orders.ask(part);

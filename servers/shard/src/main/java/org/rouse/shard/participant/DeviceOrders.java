@@ -7,6 +7,7 @@ import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Effort;
 import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Prepare;
 import org.rouse.messages.proto.ShardItem;
@@ -17,7 +18,9 @@ import org.rouse.messages.proto.Verb;
 import org.rouse.messages.proto.Welcome;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Holding;
+import org.rouse.shard.proto.Numbered;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.state.ActuatorHolds;
 import org.rouse.shard.state.DeviceState;
@@ -99,6 +102,18 @@ final class DeviceOrders {
                         !tenure.state().staged().on(device.getName()).isEmpty()));
     }
 
+    /** Makes sure that no part is ever given a number that the device has taken by itself. */
+    void spend(DeviceSpec device, long number) {
+        if (number >= tenure.state().device(device.getName()).nextNumber()) {
+            tenure.log()
+                    .record(Fact.newBuilder()
+                            .setNumbered(Numbered.newBuilder()
+                                    .addParts(PartId.newBuilder()
+                                            .setDevice(device.getName())
+                                            .setNumber(number))));
+        }
+    }
+
     void release(DeviceSpec device, long number) {
         afterCommit(device, ShardItem.newBuilder().setRelease(number));
     }
@@ -132,7 +147,7 @@ final class DeviceOrders {
             }
         }
         for (Holding hold : state.holds()) {
-            long leftMs = (ActuatorHolds.endsUs(hold) - tenure.steadyUs()) / 1000;
+            long leftMs = (ActuatorHolds.endsUs(hold, tenure.steadyUs()) - tenure.steadyUs()) / 1000;
             if (!ActuatorHolds.isTimed(hold) || leftMs > 0) {
                 Op op = hold.getOp();
                 TupleData tuple = op.getEntry().getTuple();

@@ -44,6 +44,7 @@ public final class Devices implements Cells.Listener {
     private final BagClaims claims;
     private final DeviceOrders orders;
     private final Reach reach;
+    private final Backlogs backlogs;
     private final Ballots ballots;
     private final Offers offers;
     private final Nameplates nameplates;
@@ -59,6 +60,7 @@ public final class Devices implements Cells.Listener {
             BagClaims claims,
             DeviceOrders orders,
             Reach reach,
+            Backlogs backlogs,
             Ballots ballots,
             Offers offers,
             Nameplates nameplates,
@@ -69,6 +71,7 @@ public final class Devices implements Cells.Listener {
         this.claims = claims;
         this.orders = orders;
         this.reach = reach;
+        this.backlogs = backlogs;
         this.ballots = ballots;
         this.onApplied = onApplied;
     }
@@ -138,7 +141,10 @@ public final class Devices implements Cells.Listener {
                 case SAMPLE -> sample(device, state, filter.sound(device.getName(), item.getSample()));
                 case SPENDING -> tenure.rations().heard(device, item.getSpending());
                 case VOTE -> ballots.vote(device, item.getVote());
-                case OFFER -> offers.offered(device, item.getOffer());
+                case OFFER -> {
+                    claims.noteTaken(device.getName(), item.getOffer().getNumber());
+                    offers.offered(device, item.getOffer());
+                }
                 case APPLIED -> applied(device, state.pending().get(item.getApplied()), item.getDeliveredAfterUs());
                 default -> {}
             }
@@ -155,6 +161,12 @@ public final class Devices implements Cells.Listener {
             }
         });
         due.forEach(this::expire);
+        backlogs.tick();
+    }
+
+    /** A transaction on these bags waits for its turn in a cell, and will then want the votes that they have offered. */
+    public void keepOffers(List<String> bags) {
+        offers.keepAWhile(bags);
     }
 
     /** A prepared part may yet commit, and the snapshot has to include it, so the device waits for that and asks again. One with other points than the site's is given an empty snapshot, so that it stops asking, unless that would settle a part. */
@@ -214,11 +226,13 @@ public final class Devices implements Cells.Listener {
         long takenUs = sample.hasAfterPreviousMs()
                 ? Math.min(tenure.steadyUs(), state.sampledUs() + sample.getAfterPreviousMs() * 1000)
                 : tenure.steadyUs() - sample.getAgeMs() * 1000;
+        backlogs.logged(name, takenUs);
         tenure.log()
                 .record(Fact.newBuilder()
                         .setSampled(Sampled.newBuilder()
                                 .setDevice(name)
                                 .setSample(sample)
+                                .setFeedsBoot(sample.getKind() == Sample.Kind.BOOT)
                                 .setTakenSteadyUs(takenUs)));
         tenure.trace()
                 .sampled(name, DeviceTupleIds.sampled(state.incarnation(), sample.getNumber()), tenure.wallUs(takenUs));

@@ -8,6 +8,7 @@ import org.rouse.messages.proto.Effort;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Vote;
 import org.rouse.rules.matching.Effect;
+import org.rouse.shard.battery.Listening;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
@@ -19,6 +20,7 @@ import org.rouse.tuples.Tuple;
  * <pre>
  * reserved --> asked --ok--> voted --grown old--> asked again, and its vote stands meanwhile --ok--> voted
  * reserved --an offer--> voted --grown old--> asked, with no vote, since a prepare ends an offer
+ * reserved --a ready--> voted --grown old--> asked again, and its vote stands meanwhile
  * </pre>
  *
  * <p>A part that only reads sensors can serve many claims. Any other serves one.
@@ -57,6 +59,12 @@ final class NumberedPart {
     /** Whether the vote is a lock that the device took unasked. */
     boolean offered;
 
+    /** Whether the device has been heard to hold this number, which a round has reserved and may never ask for. */
+    boolean taken;
+
+    /** Whether that lock was taken at a call. The part's own prepare leaves such a lock standing. */
+    boolean ready;
+
     /** An {@code ok} that counts once the log has the samples that came before it. */
     @Nullable
     Vote earlyVote;
@@ -84,7 +92,7 @@ final class NumberedPart {
         ask = wasAsked() ? ask + 1 : kept || pins ? 1 : 0;
         askedUs = nowUs;
         awaitsAnswer = true;
-        voted &= !offered;
+        voted &= !offered || ready;
         logged &= !offered;
         offered = false;
         resent = false;
@@ -120,13 +128,25 @@ final class NumberedPart {
         return answered;
     }
 
+    Listening listening(Branch branch) {
+        if (branch.claims.size() >= WideRounds.FEWEST_DEVICES) {
+            return Listening.IN_A_CROWD;
+        }
+        return pins ? Listening.PINNED : Listening.USUAL;
+    }
+
     long vouchedUs() {
         return vouchedUs;
     }
 
+    /** If so, any new reading breaks the lock, and it is as good as a pin. */
+    boolean locksTheVeryReadings() {
+        return effects.stream().allMatch(effect -> effect.equals(exact(effect)));
+    }
+
     /** Whether a device that keeps this lock thereby meets all of a reader's lines. */
     boolean serves(BagClaim reader) {
-        if (reader.pins() != pins && !(offered && effects.stream().allMatch(effect -> effect.equals(exact(effect))))) {
+        if (reader.pins() != pins && !locksTheVeryReadings()) {
             return false;
         }
         for (Effect wanted : reader.effects) {

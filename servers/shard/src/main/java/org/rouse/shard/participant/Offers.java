@@ -3,15 +3,14 @@ package org.rouse.shard.participant;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Offer;
-import org.rouse.messages.proto.PartId;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Tenure;
-import org.rouse.shard.proto.Fact;
-import org.rouse.shard.proto.Numbered;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.tuples.DeviceTupleIds;
 
@@ -21,7 +20,7 @@ import org.rouse.tuples.DeviceTupleIds;
  * <pre>
  * offered --a part with that number wants just what was locked--> that part's vote
  * offered --the number went to a part that wants something else--> replaced by that part's prepare
- * offered --nobody is binding the device's lines any more--> the number is spent in the log, and released
+ * offered --nobody binds the device's lines, and no other shard is about to--> the number is spent in the log, and released
  * ready --the gateway finds that it covers its number's first prepare--> that part's vote
  * ready --no part has its number--> the number is spent in the log, and released
  * </pre>
@@ -34,20 +33,28 @@ final class Offers {
 
     private static final long LOOK_AGAIN_US = 20_000;
 
+    /** A rule of another building asks for its reading or event after a trip there and back, and a commit at each end. */
+    private static final long ASKED_FROM_ABROAD_US = 30_000;
+
     /** A device cannot lock further ahead of what it has been told. */
     private static final int FURTHEST_AHEAD = 256;
 
     private final Tenure tenure;
     private final BagClaims claims;
+    private final DeviceOrders orders;
     private final Ballots ballots;
     private final Map<Key, Unused> unused = new HashMap<>();
+
+    /** Those of them whose firings wait for their turns in a cell. */
+    private final Set<Key> awaitingTurns = new HashSet<>();
 
     private record Key(String device, long number) {}
 
     /** {@code vouchedUs} allows for the time that the report may have waited for this leader. */
     private record Unused(Offer offer, int incarnation, long heardUs, long vouchedUs) {}
 
-    Offers(Tenure tenure, BagClaims claims, Ballots ballots) {
+    Offers(Tenure tenure, BagClaims claims, DeviceOrders orders, Ballots ballots) {
+        this.orders = orders;
         this.tenure = tenure;
         this.claims = claims;
         this.ballots = ballots;
@@ -108,6 +115,10 @@ final class Offers {
         return true;
     }
 
+    void keepAWhile(List<String> devices) {
+        unused.keySet().stream().filter(key -> devices.contains(key.device)).forEach(awaitingTurns::add);
+    }
+
     private void keep(DeviceSpec device, Key key, Offer offer) {
         long nowUs = tenure.steadyUs();
         Unused earlier = unused.get(key);
@@ -116,22 +127,29 @@ final class Offers {
             unused.put(key, new Unused(offer, tenure.state().device(key.device).incarnation(), nowUs, vouchedUs));
         }
         if (earlier == null) {
-            tenure.agenda().atEnd(() -> keepWhileWanted(device, key, nowUs + OLDEST_US));
+            tenure.agenda().atEnd(() -> keepWhileWanted(device, key, nowUs));
         }
     }
 
     /** A firing whose other lines lie in another shard asks for its votes a trip later. */
-    private void keepWhileWanted(DeviceSpec device, Key key, long untilUs) {
+    private void keepWhileWanted(DeviceSpec device, Key key, long heardUs) {
         NumberedPart part = claims.numbered(key.device, key.number);
-        if ((part == null || !part.wasAsked())
-                && tenure.steadyUs() < untilUs
-                && claims.allOn(key.device).stream()
-                        .anyMatch(claim -> !claim.sealed && wouldServe(claim, key.number))) {
-            tenure.agenda().after(LOOK_AGAIN_US, () -> keepWhileWanted(device, key, untilUs));
+        long keptUs = tenure.steadyUs() - heardUs;
+        if ((part == null || !part.wasAsked()) && keptUs < OLDEST_US && mayBeWanted(key, keptUs)) {
+            tenure.agenda().after(LOOK_AGAIN_US, () -> keepWhileWanted(device, key, heardUs));
         } else {
             unused.remove(key);
+            awaitingTurns.remove(key);
             declineIfUnused(device, key);
         }
+    }
+
+    private boolean mayBeWanted(Key key, long keptUs) {
+        boolean followed = tenure.plan().exported().contains(key.device);
+        return awaitingTurns.contains(key)
+                || (followed
+                        && keptUs < ASKED_FROM_ABROAD_US + 3 * tenure.lateness().worstUs())
+                || claims.allOn(key.device).stream().anyMatch(claim -> !claim.sealed && wouldServe(claim, key.number));
     }
 
     private void declineIfUnused(DeviceSpec device, Key key) {
@@ -139,14 +157,7 @@ final class Offers {
                 || !tenure.plan().devices().containsKey(key.device)) {
             return;
         }
-        if (key.number >= tenure.state().device(key.device).nextNumber()) {
-            tenure.log()
-                    .record(Fact.newBuilder()
-                            .setNumbered(Numbered.newBuilder()
-                                    .addParts(PartId.newBuilder()
-                                            .setDevice(key.device)
-                                            .setNumber(key.number))));
-        }
+        orders.spend(device, key.number);
         ballots.tellOutcome(device, key.number);
     }
 }

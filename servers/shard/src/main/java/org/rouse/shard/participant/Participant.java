@@ -1,6 +1,5 @@
 package org.rouse.shard.participant;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -16,7 +15,6 @@ import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.Line;
-import org.rouse.shard.battery.Spender;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
@@ -26,7 +24,6 @@ import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Progress;
-import org.rouse.shard.proto.Resolved;
 import org.rouse.shard.proto.Settled;
 import org.rouse.shard.state.Ops;
 
@@ -46,24 +43,19 @@ import org.rouse.shard.state.Ops;
  * that the home has heard, so they end such a branch and never build on it.
  */
 public final class Participant {
-    /** A part that has gone unanswered for so long has met an outage, and most likely never reached its device. */
-    private static final long UNANSWERED_US = 1_000_000;
-
     private final Tenure tenure;
     private final ShardSender peers;
     private final BagClaims claims;
-    private final DeviceOrders orders;
     private final Reach reach;
     private final Promises promises;
     private final Searches searches;
-    private final ChainLimits chains = new ChainLimits();
     private final Admission admission;
-    private final SharedVotes sharing;
     private final Canvasser canvasser;
     private final WideRounds wideRounds;
     private final Ballots ballots;
     private final Devices devices;
     private final Sweeps sweeps;
+    private final BranchEndings endings;
     private final Map<TxnId, Branch> branches = new LinkedHashMap<>();
 
     public Participant(Tenure tenure, ShardSender peers, Cells cells) {
@@ -71,24 +63,37 @@ public final class Participant {
         this.peers = peers;
         claims = new BagClaims(tenure);
         promises = new Promises(tenure);
-        orders = new DeviceOrders(tenure, cells, claims);
+        DeviceOrders orders = new DeviceOrders(tenure, cells, claims);
         reach = new Reach(tenure, cells, orders);
+        Backlogs backlogs = new Backlogs(tenure);
         searches = new Searches(tenure, claims);
         wideRounds = new WideRounds(tenure, cells);
+        ChainLimits chains = new ChainLimits();
         admission = new Admission(
                 tenure,
                 claims,
                 chains,
-                new Binder(tenure, claims, reach, promises, searches),
+                new Binder(tenure, claims, reach, backlogs, promises, searches),
                 this::pursueGoal,
                 this::stop);
-        sharing = new SharedVotes(tenure, claims, orders);
-        ballots = new Ballots(tenure, claims, orders, cells, sharing, new News());
-        Offers offers = new Offers(tenure, claims, ballots);
+        SharedVotes sharing = new SharedVotes(tenure, claims, orders);
+        News news = new News();
+        ballots = new Ballots(tenure, claims, orders, cells, sharing, news);
+        Offers offers = new Offers(tenure, claims, orders, ballots);
         canvasser = new Canvasser(tenure, claims, orders, offers, sharing);
         devices = new Devices(
-                tenure, claims, orders, reach, ballots, offers, new Nameplates(tenure, cells), this::reportSettled);
+                tenure,
+                claims,
+                orders,
+                reach,
+                backlogs,
+                ballots,
+                offers,
+                new Nameplates(tenure, cells),
+                this::reportSettled);
         sweeps = new Sweeps(tenure, peers, cells, claims, sharing, branches.values(), this::stop);
+        PartEndings parts = new PartEndings(tenure, claims, orders, reach, sharing);
+        endings = new BranchEndings(tenure, claims, admission, chains, promises, searches, wideRounds, parts, news);
     }
 
     public Sweeps sweeps() {
@@ -115,14 +120,24 @@ public final class Participant {
         }
     }
 
+    /** For another shard, whose request has its lines as text. */
+    public void advance(Advance request) {
+        Advance first = request.hasFirst() ? request.getFirst() : request;
+        advance(first, Advances.lines(first), request.hasFirst() ? request : null);
+    }
+
     public void advance(Advance request, List<Line> lines) {
+        advance(request, lines, null);
+    }
+
+    private void advance(Advance request, List<Line> lines, @Nullable Advance following) {
         Branch branch = branches.get(request.getTxn());
         if (branch != null && branch.round > request.getRound()) {
             return;
         }
         if (branch == null || branch.round < request.getRound()) {
             if (branch != null) {
-                abort(branch);
+                endings.abort(branch);
             }
             branch = new Branch(
                     request.getTxn(), request.getRound(), tenure.uniqueId(), request.getRankUs(), request.getUrgency());
@@ -153,10 +168,14 @@ public final class Participant {
                         Protos.text(branch.txn) + " was asked to go on before its lines were bound");
             }
             branch.request = request;
+            branch.following = following;
             branch.requestedUs = tenure.steadyUs();
             branch.reachedGoal = false;
+            branch.toldPins = false;
             branch.unbound = lines;
-            if (lines.isEmpty()) {
+            if (lines.isEmpty() && request.getBindingsCount() > 0) {
+                revalue(branch);
+            } else if (lines.isEmpty()) {
                 pursueGoal(branch);
             } else {
                 admission.admit(branch);
@@ -218,11 +237,11 @@ public final class Participant {
         boolean named = branch != null && branch.token == conclusion.getToken();
         if (conclusion.getCommit()) {
             if (branch != null && named) {
-                commit(branch);
+                endings.commit(branch);
             }
             reportSettled(conclusion.getTxn());
         } else if (branch != null && (named || (conclusion.getToken() == 0 && branch.round == conclusion.getRound()))) {
-            abort(branch);
+            endings.abort(branch);
         }
     }
 
@@ -231,6 +250,15 @@ public final class Participant {
         searches.tick();
         List.copyOf(branches.values()).forEach(this::checkGoal);
         devices.tick();
+    }
+
+    private void revalue(Branch branch) {
+        String refuses = branch.commands.revalue(branch, Bindings.read(branch.request.getBindingsList()), claims);
+        if (refuses != null) {
+            stop(branch, branch.outpaced(refuses));
+        } else {
+            pursueGoal(branch);
+        }
     }
 
     private void pursueGoal(Branch branch) {
@@ -268,6 +296,13 @@ public final class Participant {
                 || branch.end != null
                 || !branch.unbound.isEmpty()
                 || (branch.wantsVotes() && !canvasser.review(branch))) {
+            return;
+        }
+        if (branch.following != null) {
+            branch.request = Advances.second(branch.following, branch);
+            branch.following = null;
+            branch.unbound = Advances.lines(branch.request);
+            tenure.agenda().soon(() -> admission.admit(branch));
             return;
         }
         if (branch.request.getGoal() == Advance.Goal.PREPARE && !branch.promised) {
@@ -309,94 +344,13 @@ public final class Participant {
             branch.end = why;
             tell(why);
             if (branch.prepared) {
+                admission.inDoubt(branch);
                 List.copyOf(branch.successors)
                         .forEach(successor ->
                                 stop(successor, successor.lost("", "a transaction before it is in doubt")));
             } else {
-                abort(branch);
+                endings.abort(branch);
             }
-        }
-    }
-
-    /** The home committed its predecessors first, though the word of that may have been lost. */
-    private void commit(Branch branch) {
-        while (!branch.predecessors.isEmpty()) {
-            commit(branch.predecessors.iterator().next());
-        }
-        chains.committed(branch);
-        resolve(branch, true);
-        promises.leave(branch.txn);
-        for (Branch successor : List.copyOf(branch.successors)) {
-            successor.predecessors.remove(branch);
-            successor.restsOn.remove(branch);
-            checkGoal(successor);
-        }
-    }
-
-    private void abort(Branch first) {
-        chains.broken(first);
-        ArrayDeque<Branch> doomed = new ArrayDeque<>(List.of(first));
-        while (!doomed.isEmpty()) {
-            Branch branch = doomed.remove();
-            wideRounds.aborted(branch);
-            resolve(branch, false);
-            branch.predecessors.forEach(predecessor -> predecessor.successors.remove(branch));
-            for (Branch successor : branch.successors) {
-                successor.predecessors.remove(branch);
-                if (!successor.restsOn.contains(branch)) {
-                    tenure.agenda().soon(() -> checkGoal(successor));
-                } else if (successor.end == null) {
-                    successor.end = successor.lost(successor.working().getBag(), "a transaction before it let go");
-                    tell(successor.end);
-                    doomed.add(successor);
-                }
-            }
-        }
-    }
-
-    private void resolve(Branch branch, boolean commit) {
-        branches.remove(branch.txn);
-        admission.leave(branch);
-        branch.end = branch.end != null ? branch.end : branch.lost("", "it is over");
-        if (branch.prepared) {
-            tenure.log()
-                    .record(Fact.newBuilder()
-                            .setResolved(Resolved.newBuilder()
-                                    .setTxn(branch.txn)
-                                    .setCommit(commit)
-                                    .setSteadyUs(tenure.steadyUs())));
-        }
-        for (BagClaim claim : branch.claims.values()) {
-            claims.remove(claim);
-            searches.resolved(claim, commit);
-            admission.freed(claim.bag);
-            if (claim.sealed && (claim.writes || branch.prepared)) {
-                tenure.wakeups().signal(claim.bag);
-            }
-            if (claim.part != null && claim.wasAsked()) {
-                charge(claim, claim.part, commit);
-            }
-            if (claim.part != null && commit && claim.writes) {
-                claims.remove(claim.part);
-                if (branch.prepared) {
-                    orders.commitAsHomeHas(claim.part.device, claim.number(), DeviceOrders.effort(branch));
-                } else {
-                    orders.commit(claim.part.device, claim.number(), DeviceOrders.effort(branch));
-                }
-            } else if (claim.part != null) {
-                sharing.leave(claim, !commit);
-            }
-        }
-    }
-
-    /** A reader that has joined another's vote has cost the sensor nothing, and an outage is not the rule's waste. */
-    private void charge(BagClaim claim, NumberedPart part, boolean commit) {
-        Spender spender = Spender.of(claim.branch.request);
-        if (commit) {
-            tenure.rations().committed(part.device, spender, claim.branch.txn, claim.paid);
-        } else if (claim.paid && (part.hasVote() || tenure.steadyUs() - part.firstAskedUs < UNANSWERED_US)) {
-            tenure.rations()
-                    .failed(part.device, spender, claim.branch.txn, tenure.steadyUs() - part.firstAskedUs, part.pins);
         }
     }
 
@@ -419,7 +373,7 @@ public final class Participant {
         peers.send(progress.getTxn().getHome(), PeerMessage.newBuilder().setProgress(progress));
     }
 
-    private final class News implements Ballots.Listener {
+    private final class News implements Ballots.Listener, BranchEndings.Listener {
         @Override
         public void voted(BagClaim claim) {
             admission.voted(claim);
@@ -442,6 +396,21 @@ public final class Participant {
         @Override
         public void stop(Branch branch, Progress why) {
             Participant.this.stop(branch, why);
+        }
+
+        @Override
+        public void over(Branch branch) {
+            branches.remove(branch.txn);
+        }
+
+        @Override
+        public void mayGoOn(Branch successor) {
+            checkGoal(successor);
+        }
+
+        @Override
+        public void lost(Progress why) {
+            tell(why);
         }
     }
 }

@@ -30,6 +30,7 @@ final class Reach {
     private final Map<String, Long> silentSince = new LinkedHashMap<>();
     private final Map<String, Long> attentiveUntil = new HashMap<>();
     private final Map<String, Long> probed = new HashMap<>();
+    private final Unanswered unanswered = new Unanswered();
 
     Reach(Tenure tenure, Cells cells, DeviceOrders orders) {
         this.tenure = tenure;
@@ -83,8 +84,14 @@ final class Reach {
         silentSince.putIfAbsent(device.getName(), tenure.steadyUs());
     }
 
+    /** A part is let go that its device has never answered. */
+    void unanswered(NumberedPart part) {
+        unanswered.add(part.device.getName(), part.firstAskedUs, tenure.steadyUs());
+    }
+
     void heard(DeviceSpec device) {
-        if (silentSince.remove(device.getName()) != null) {
+        boolean doubted = unanswered.forget(device.getName());
+        if (silentSince.remove(device.getName()) != null || doubted) {
             probed.remove(device.getName());
             tenure.wakeups().signal(device.getName());
         }
@@ -124,7 +131,9 @@ final class Reach {
         if (tenure.state().device(device.getName()).mustJoin()) {
             return "the device has yet to join again";
         }
-        return silentSince.containsKey(device.getName()) ? "the device does not answer" : null;
+        return silentSince.containsKey(device.getName()) || unanswered.isInDoubt(device.getName())
+                ? "the device does not answer"
+                : null;
     }
 
     private void probe(DeviceSpec device, Urgency urgency) {

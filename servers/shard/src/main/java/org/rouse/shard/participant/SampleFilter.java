@@ -31,13 +31,13 @@ final class SampleFilter {
         } else {
             sample.setAgeMs(bounded(heard.getAgeMs()));
         }
-        if (fitsATuple(heard.getValue())) {
+        if (fitsADevice(heard.getValue())) {
             sample.setValue(heard.getValue());
         } else if (heard.getKind() == Sample.Kind.READING) {
             sample.setKind(Sample.Kind.NO_READING);
             if (Long.bitCount(++dropped) == 1) {
                 LOG.warn(
-                        "{} sent a reading that no tuple can hold; check it and its gateway ({} so far)",
+                        "{} sent a reading that no device can hold; check it and its gateway ({} so far)",
                         device,
                         dropped);
             }
@@ -49,11 +49,11 @@ final class SampleFilter {
         return Long.compareUnsigned(unsignedMs, OLDEST_MS) > 0 ? OLDEST_MS : unsignedMs;
     }
 
-    private static boolean fitsATuple(ValueData value) {
+    private static boolean fitsADevice(ValueData value) {
         return value.getUnknownFields().getSerializedSize() == 0
                 && switch (value.getKindCase()) {
                     case INTEGER, TRUTH -> true;
-                    case TEXT -> Limits.fitsIn(value.getText(), Limits.STRING_BYTES);
+                    case TEXT -> Limits.fitsIn(value.getText(), Limits.DEVICE_STRING_BYTES);
                     case DECIMAL -> NUMBER.matcher(value.getDecimal()).matches();
                     case KIND_NOT_SET -> false;
                 };

@@ -38,6 +38,9 @@ final class SharedVotes {
     /** A round that has let go is followed by the next within a trip to its home. */
     private static final long KEPT_FOR_A_RETRY_US = 20_000;
 
+    /** The releases of many sensors would fill the wake channel while an actuator waits to be told its commit. */
+    private static final long COMMITS_GO_FIRST_US = 150_000;
+
     private final Tenure tenure;
     private final BagClaims claims;
     private final DeviceOrders orders;
@@ -87,7 +90,10 @@ final class SharedVotes {
     }
 
     /** What to lock for a reader that has found no part to join. */
-    List<Effect> toLock(BagClaim reader) {
+    List<Effect> toLock(BagClaim reader, boolean exactly) {
+        if (exactly) {
+            return reader.effects.stream().map(NumberedPart::exact).toList();
+        }
         if (claims.parts(reader.bag).stream().filter(part -> part.open).count() <= MOST_PATTERNS) {
             return List.copyOf(reader.effects);
         }
@@ -99,7 +105,7 @@ final class SharedVotes {
         NumberedPart part = requireNonNull(claim.part);
         part.served.remove(claim);
         claim.part = null;
-        long forUs = !part.open ? 0 : part.kept ? BUSY_GAP_US : mayRetry ? KEPT_FOR_A_RETRY_US : 0;
+        long forUs = part.open ? keptForUs(claim, part, mayRetry) : 0;
         if (!part.served.isEmpty() || forUs > 0) {
             tenure.trace().released(claim.bag, part.number);
         }
@@ -130,6 +136,13 @@ final class SharedVotes {
                 .forEach(this::close);
     }
 
+    private static long keptForUs(BagClaim claim, NumberedPart part, boolean mayRetry) {
+        if (part.kept || mayRetry) {
+            return part.kept ? BUSY_GAP_US : KEPT_FOR_A_RETRY_US;
+        }
+        return claim.branch.claims.size() >= WideRounds.FEWEST_DEVICES ? COMMITS_GO_FIRST_US : 0;
+    }
+
     private Effect pinned(Effect effect) {
         if (effect instanceof Effect.Read read) {
             Iterator<Entry> shown = tenure.state().shelves().find(read.bag(), read.pattern());
@@ -143,6 +156,10 @@ final class SharedVotes {
             part.open = false;
             claims.remove(part);
             if (part.wasAsked()) {
+                orders.release(part.device, part.number);
+            } else if (part.taken && tenure.plan().devices().containsKey(part.device.getName())) {
+                // Or the next round would reserve the number again, and the device might never find it free.
+                orders.spend(part.device, part.number);
                 orders.release(part.device, part.number);
             }
         }

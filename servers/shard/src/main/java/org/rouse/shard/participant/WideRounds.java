@@ -18,7 +18,7 @@ import org.rouse.shard.proto.Progress;
  */
 final class WideRounds {
     /** Fewer devices fill no channel. If they are slow, it is because one of them hardly answers. */
-    private static final int FEWEST_DEVICES = 16;
+    static final int FEWEST_DEVICES = 16;
 
     private static final long FAILURE_REMEMBERED_US = 30_000_000;
 

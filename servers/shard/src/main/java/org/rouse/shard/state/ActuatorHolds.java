@@ -11,7 +11,10 @@ import org.rouse.tuples.HoldTerms;
 
 /**
  * The holds on one device's outputs, oldest first. A brief one is the device's to end, and is forgotten here some time after.
- * A long one stays until a commit has released it, since a device that has lost power cannot tell when its time is up.
+ * A long one stays until its device says that it has run out or a commit releases it, since a device that has lost power cannot
+ * tell when its time is up.
+ *
+ * <p>No hold may end early. So a long one's time starts only once it is known to be committed, and runs on the steady clock alone.
  */
 public record ActuatorHolds(List<Holding> all) {
     static final ActuatorHolds NONE = new ActuatorHolds(List.of());
@@ -28,9 +31,14 @@ public record ActuatorHolds(List<Holding> all) {
         return hold.getOp().getLastsMs() > 0;
     }
 
-    /** On the steady clock. */
-    public static long endsUs(Holding hold) {
-        return isTimed(hold) ? hold.getSinceSteadyUs() + hold.getOp().getLastsMs() * 1000 : Long.MAX_VALUE;
+    /** On the steady clock, as far as is known at {@code nowUs}. */
+    public static long endsUs(Holding hold, long nowUs) {
+        long sinceUs = hold.getUndated() ? nowUs : hold.getSinceSteadyUs();
+        return isTimed(hold) ? sinceUs + hold.getOp().getLastsMs() * 1000 : Long.MAX_VALUE;
+    }
+
+    public static long id(Holding hold) {
+        return hold.getOp().getEntry().getId();
     }
 
     public static String point(Holding hold) {
@@ -40,10 +48,13 @@ public record ActuatorHolds(List<Holding> all) {
     /** After a committed hold or release. */
     ActuatorHolds after(Op claim, long steadyUs) {
         List<Holding> next = new ArrayList<>(all);
-        next.removeIf(hold -> Ops.replaces(claim, hold.getOp()) || (isBrief(hold) && endsUs(hold) <= steadyUs));
+        next.removeIf(
+                hold -> Ops.replaces(claim, hold.getOp()) || (isBrief(hold) && endsUs(hold, steadyUs) <= steadyUs));
         if (claim.getVerb() == Verb.HOLD) {
+            Holding made =
+                    Holding.newBuilder().setOp(claim).setSinceSteadyUs(steadyUs).build();
             next.add(
-                    Holding.newBuilder().setOp(claim).setSinceSteadyUs(steadyUs).build());
+                    made.toBuilder().setUndated(isTimed(made) && !isBrief(made)).build());
         }
         return new ActuatorHolds(next);
     }
@@ -54,11 +65,10 @@ public record ActuatorHolds(List<Holding> all) {
                 .with(hold -> hold.toBuilder().setInterrupted(!isBrief(hold)).build());
     }
 
-    /** After time that the steady clock has missed. */
-    ActuatorHolds olderBy(long missedUs) {
-        return with(hold -> hold.toBuilder()
-                .setSinceSteadyUs(hold.getSinceSteadyUs() - missedUs)
-                .build());
+    ActuatorHolds dated(long id, long steadyUs) {
+        return with(hold -> id(hold) != id
+                ? hold
+                : hold.toBuilder().setSinceSteadyUs(steadyUs).clearUndated().build());
     }
 
     ActuatorHolds on(String device) {

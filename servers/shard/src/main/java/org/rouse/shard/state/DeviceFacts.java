@@ -13,6 +13,7 @@ import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
 import org.rouse.shard.proto.Fitting;
+import org.rouse.shard.proto.HoldDated;
 import org.rouse.shard.proto.Joined;
 import org.rouse.shard.proto.Numbered;
 import org.rouse.shard.proto.PendingPart;
@@ -39,6 +40,7 @@ final class DeviceFacts {
         device.incarnation = Math.max(device.incarnation + 1, state.epoch.leastIncarnation());
         device.mustJoin = false;
         device.nonce = joined.getNonce();
+        device.leftStanding = device.fits() ? List.of() : device.leftStanding;
         device.loggedSample = 0;
         device.condition = Sample.Kind.FIT;
         settleAll(state, name);
@@ -84,6 +86,9 @@ final class DeviceFacts {
         }
         if (sample.getKind() == Sample.Kind.BOOT && observes(state, sampled.getDevice())) {
             state.shelves.noteGap(sampled.getDevice());
+            if (sampled.getFeedsBoot()) {
+                state.shelves.feedGap(sampled.getDevice());
+            }
         }
         switch (sample.getKind()) {
             case READING -> read(state, sampled.getDevice(), device, sample);
@@ -111,6 +116,10 @@ final class DeviceFacts {
                         .filter(other -> !other.equals(point.getName()))
                         .toList();
             }
+        } else if (point.getRole() == PointSpec.Role.ACTUATOR) {
+            device.holds = device.holds.without(hold -> ActuatorHolds.isTimed(hold)
+                    && Value.of(ActuatorHolds.id(hold)).equals(entry.tuple().get(1)));
+            state.shelves.touch(name);
         } else if (point.getRole() == PointSpec.Role.EVENT
                 && requireNonNull(state.shelves.bag(name)).size() >= MOST_TUPLES) {
             device.overflows++;
@@ -170,8 +179,19 @@ final class DeviceFacts {
         if (state.plan.role(op.getBag(), Protos.tuple(op.getEntry().getTuple())) == PointSpec.Role.ACTUATOR) {
             DeviceState device = state.device(op.getBag());
             device.holds = device.holds.after(op, steadyUs);
+            if (state.appliesFirstFormat) {
+                // Nothing in such a log dates a hold or tells of its end, so one that ran out long ago would begin
+                // again.
+                device.holds = device.holds.dated(op.getEntry().getId(), steadyUs);
+            }
             state.shelves.touch(op.getBag());
         }
+    }
+
+    static void dateHold(ShardState state, HoldDated dated) {
+        DeviceState device = state.device(dated.getDevice());
+        device.holds = device.holds.dated(dated.getId(), dated.getSteadyUs());
+        state.shelves.touch(dated.getDevice());
     }
 
     static void number(ShardState state, Numbered numbered) {
@@ -206,10 +226,7 @@ final class DeviceFacts {
 
     static void noteOutage(ShardState state, long byUs) {
         if (byUs > 0) {
-            for (DeviceState device : state.devices.values()) {
-                device.outageUs += byUs;
-                device.holds = device.holds.olderBy(byUs);
-            }
+            state.devices.values().forEach(device -> device.outageUs += byUs);
         }
     }
 }

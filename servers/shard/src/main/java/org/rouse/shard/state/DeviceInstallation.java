@@ -2,6 +2,7 @@ package org.rouse.shard.state;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceSpec;
@@ -43,6 +44,9 @@ final class DeviceInstallation {
             MendingFacts.fence(state, name, 0);
             device.fitting = Fitting.getDefaultInstance();
         }
+        if (before == null && !spec.getReturning()) {
+            device.leftStanding = List.of();
+        }
         if (before == null || !before.getPointsList().equals(spec.getPointsList())) {
             device.nextNumber = Math.max(device.nextNumber, state.epoch.leastPartNumber());
             state.shelves.bags.putIfAbsent(name, new IndexedBag());
@@ -76,6 +80,11 @@ final class DeviceInstallation {
 
     private void giveFirstTuple(int index) {
         PointSpec point = spec.getPoints(index);
+        Tuple standing = DroppedOutputs.standing(state.device(name), point);
+        if (standing != null && !stays(standing.get(0))) {
+            state.shelves.add(name, new Entry(unusedId(index), standing));
+            return;
+        }
         boolean isActuator = point.getRole() == PointSpec.Role.ACTUATOR;
         if (!point.hasInitial() || (!isActuator && point.getRole() != PointSpec.Role.SLOT)) {
             return;

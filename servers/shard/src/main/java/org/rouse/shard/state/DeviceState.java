@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Op;
@@ -16,6 +17,7 @@ import org.rouse.shard.proto.DeviceImage;
 import org.rouse.shard.proto.Fitting;
 import org.rouse.shard.proto.Holding;
 import org.rouse.shard.proto.PendingPart;
+import org.rouse.tuples.Tuple;
 
 /** What the log knows of one device, apart from its bag. It is kept when a site drops the device: numbers never repeat. */
 public final class DeviceState {
@@ -46,6 +48,9 @@ public final class DeviceState {
     /** The sensors whose newest sample says that they have no reading. */
     List<String> unreadable = List.of();
 
+    /** Where its actuators stood when the site dropped them, until it joins with the site's points. */
+    List<Tuple> leftStanding = List.of();
+
     private DeviceState() {}
 
     static DeviceState unheard() {
@@ -72,6 +77,7 @@ public final class DeviceState {
         expiries.putAll(other.expiries);
         holds = other.holds;
         fitting = other.fitting;
+        leftStanding = other.leftStanding;
     }
 
     DeviceState(DeviceImage image) {
@@ -91,6 +97,7 @@ public final class DeviceState {
             holds = holds.after(hold, 0);
         }
         fitting = image.getFitting();
+        leftStanding = image.getLeftStandingList().stream().map(Protos::tuple).toList();
         unreadable = List.copyOf(image.getUnreadableList());
         image.getPendingList().forEach(part -> pending.put(part.getNumber(), part));
         image.getEventsList().forEach(event -> expiries.put(event.getId(), event.getExpiresSteadyUs()));
@@ -113,6 +120,7 @@ public final class DeviceState {
                 .setFitting(fitting)
                 .addAllUnreadable(unreadable)
                 .addAllPending(pending.values());
+        leftStanding.forEach(tuple -> image.addLeftStanding(Protos.data(tuple)));
         expiries.forEach((id, atUs) ->
                 image.addEvents(DeviceImage.Event.newBuilder().setId(id).setExpiresSteadyUs(atUs)));
         return image.build();
@@ -202,7 +210,7 @@ public final class DeviceState {
 
     /** Whether the device has the hold at this time, or will have once its part is applied. */
     public boolean keeps(Holding hold, long steadyUs) {
-        return steadyUs < ActuatorHolds.endsUs(hold)
+        return steadyUs < ActuatorHolds.endsUs(hold, steadyUs)
                 || hold.getInterrupted()
                 || pending.containsKey(hold.getOp().getNumber());
     }

@@ -23,15 +23,21 @@ public final class HealthFacts {
         return known == null ? null : shown(state, device, known);
     }
 
+    /** The same of the plan's device at this index, which spares a pass over them all the look-ups by name. */
+    public static @Nullable Fitness shownInRoll(ShardState state, int index) {
+        DeviceState device = state.roll().get(index);
+        return device.knowsShown
+                ? device.shown
+                : shown(state, state.plan.source().getDevices(index).getName(), device);
+    }
+
     /** The devices that show trouble, have lost events, or have had a part pending since before this time. */
     public static List<DeviceSpec> troubled(ShardState state, long pendingBeforeUs) {
         List<DeviceSpec> troubled = new ArrayList<>();
         List<DeviceState> roll = state.roll();
         for (int index = 0; index < roll.size(); index++) {
             DeviceState device = roll.get(index);
-            Fitness shown = device.knowsShown
-                    ? device.shown
-                    : shown(state, state.plan.source().getDevices(index).getName(), device);
+            Fitness shown = shownInRoll(state, index);
             if ((shown != null && shown != Fitness.OK && shown != Fitness.UNREACHABLE)
                     || device.overflows > 0
                     || (!device.pending.isEmpty()

@@ -13,6 +13,7 @@ final class Installation {
 
     static void install(ShardState state, Plan plan) {
         Plan old = Renames.carryOut(state, state.plan, plan);
+        DroppedOutputs.note(state, old, plan);
         state.adopt(plan);
         state.shelves.weighAgain();
 

@@ -39,6 +39,7 @@ final class MendingFacts {
             for (String device : state.plan.devices().keySet()) {
                 fence(state, device, epoch.leastIncarnation());
             }
+            restartTimers(state, mending.getSteadyUs());
         }
         // The leader starts afresh after each order, and must not give out its ids again.
         long termOffset = Math.max(epoch.termOffset() + 1, epoch.leastTerm() - mending.getLogTerm());
@@ -51,6 +52,16 @@ final class MendingFacts {
         device.incarnation = Math.max(device.incarnation + 1, leastIncarnation);
         device.mustJoin = true;
         device.loggedSample = 0;
+    }
+
+    /** No rule has followed its bags during the pause, so a match may have ended and begun again unseen. */
+    private static void restartTimers(ShardState state, long steadyUs) {
+        state.marks.replaceAll((rule, mark) -> mark.getFired()
+                ? mark
+                : mark.toBuilder()
+                        .setSinceSteadyUs(steadyUs)
+                        .setBeganSteadyUs(steadyUs)
+                        .build());
     }
 
     private static void begin(ShardState state, Epoch epoch) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
+import org.rouse.messages.Release;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.EntryData;
 import org.rouse.messages.proto.TxnId;
@@ -57,6 +58,8 @@ public final class ShardState {
     Epoch epoch = Epoch.FIRST;
     long committed;
     long aborted;
+    /** Whether release 0.1.0 logged the fact that is being applied. */
+    boolean appliesFirstFormat;
 
     @Nullable
     List<DeviceState> roll;
@@ -72,6 +75,12 @@ public final class ShardState {
     }
 
     public void apply(Fact fact, Listener listener) {
+        apply(fact, Release.NEWEST_VERSION, listener);
+    }
+
+    /** For a fact from a log entry of this format. */
+    public void apply(Fact fact, int format, Listener listener) {
+        appliesFirstFormat = format < Release.FIRST_ROLLING_VERSION;
         switch (fact.getKindCase()) {
             case TOOK_OVER -> {
                 TransactionFacts.abortUndecided(this, fact.getTookOver(), listener);
@@ -81,6 +90,7 @@ public final class ShardState {
             case SERVED -> cells.put(fact.getServed().getCell(), fact.getServed());
             case JOINED -> DeviceFacts.join(this, fact.getJoined());
             case FITTED -> Fittings.fit(this, fact.getFitted());
+            case HOLD_DATED -> DeviceFacts.dateHold(this, fact.getHoldDated());
             case SAMPLED -> DeviceFacts.sample(this, fact.getSampled());
             case EXPIRED ->
                 take(fact.getExpired().getDevice(), fact.getExpired().getId());
@@ -173,6 +183,10 @@ public final class ShardState {
 
     public RaisedAlarms alarms() {
         return alarms;
+    }
+
+    public @Nullable Prepared prepared(TxnId txn) {
+        return prepared.get(txn);
     }
 
     public Collection<Prepared> prepared() {

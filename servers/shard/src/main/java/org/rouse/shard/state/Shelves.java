@@ -2,7 +2,6 @@ package org.rouse.shard.state;
 
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,7 +29,6 @@ public final class Shelves implements Bags {
     Set<String> exported = Set.of();
     private Set<String> changed = new LinkedHashSet<>();
     private final Map<String, Integer> gaps = new HashMap<>();
-    private final Set<String> untoldGaps = new HashSet<>();
     private final Set<String> indexing = new LinkedHashSet<>();
 
     @Override
@@ -120,7 +118,7 @@ public final class Shelves implements Bags {
             grow(entry.tuple().heapBytes());
             changed.add(name);
             if (exported.contains(name)) {
-                export(name, BagChange.newBuilder().addAdded(Protos.data(entry)));
+                feed.add(name, BagChange.newBuilder().addAdded(Protos.data(entry)));
             }
         }
     }
@@ -132,7 +130,7 @@ public final class Shelves implements Bags {
             grow(-removed.tuple().heapBytes());
             changed.add(name);
             if (exported.contains(name)) {
-                export(name, BagChange.newBuilder().addRemoved(id));
+                feed.add(name, BagChange.newBuilder().addRemoved(id));
             }
         }
     }
@@ -151,8 +149,12 @@ public final class Shelves implements Bags {
     void noteGap(String name) {
         gaps.merge(name, 1, Integer::sum);
         changed.add(name);
+    }
+
+    /** Tells the bag's followers of a gap. */
+    void feedGap(String name) {
         if (exported.contains(name)) {
-            untoldGaps.add(name);
+            feed.add(name, BagChange.newBuilder().setFollowsGap(true));
         }
     }
 
@@ -175,14 +177,6 @@ public final class Shelves implements Bags {
             changed = new LinkedHashSet<>();
         }
         changed.clear();
-    }
-
-    /**
-     * A gap goes with the bag's next change, which is the reading that a device takes when it boots. A change of its own would
-     * move the feed's cursor, and every release must number the changes of one log alike: other shards have logged the numbers.
-     */
-    private void export(String name, BagChange.Builder change) {
-        feed.add(name, change.setFollowsGap(untoldGaps.remove(name)));
     }
 
     private void grow(int bytes) {

@@ -162,7 +162,8 @@ final class TransactionFacts {
                 .setTxn(txn)
                 .setSinceSteadyUs(steadyUs)
                 .setUrgency(urgency);
-        if (op.getVerb() == Verb.PUT && !op.getEntry().getTuple().getFields(1).hasText()) {
+        boolean commands = op.getVerb() == Verb.PUT || op.getVerb() == Verb.HOLD;
+        if (commands && !op.getEntry().getTuple().getFields(1).hasText()) {
             part.setValue(op.getEntry().getTuple().getFields(1));
         }
         return part.build();

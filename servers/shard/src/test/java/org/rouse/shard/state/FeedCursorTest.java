@@ -8,7 +8,6 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.ValueData;
-import org.rouse.shard.proto.BagChange;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Feed;
 import org.rouse.shard.proto.Sampled;
@@ -26,13 +25,10 @@ class FeedCursorTest {
                     .addPoints(PointSpec.newBuilder().setName("v"))));
 
     @Test
-    void aBootMovesNoCursorAndIsToldWithTheReadingThatFollowsIt() {
+    void aBootThatAnEarlierReleaseLoggedMovesNoCursor() {
         long before = owner.shelves().feed().cursor();
         sample(Sample.newBuilder().setNumber(1).setKind(Sample.Kind.BOOT));
         assertThat(owner.shelves().feed().cursor()).isEqualTo(before);
-
-        sample(reading(2));
-        assertThat(owner.shelves().feed().after(before)).singleElement().matches(BagChange::getFollowsGap);
     }
 
     @Test

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.hardware.Antenna;
 import org.rouse.hardware.SimulatedCell;
 import org.rouse.hardware.Station;
+import org.rouse.platform.Loop;
 import org.rouse.tether.Datagram;
 import org.rouse.tether.DatagramCodec;
 import org.rouse.tether.DatagramSink;
@@ -22,7 +23,12 @@ import org.rouse.wire.WakeAddress;
 public final class CellHub {
     private final Map<Long, SimulatedCell> cells = new HashMap<>();
     private final Map<Address, Guest> guests = new HashMap<>();
+    private final Loop loop;
     private long dropped;
+
+    public CellHub(Loop loop) {
+        this.loop = loop;
+    }
 
     /** Only the named gateways, the devices that the cell was told run elsewhere, and new units of its devices can attach. */
     public void host(SimulatedCell cell, List<String> gateways) {
@@ -91,8 +97,9 @@ public final class CellHub {
         }
     }
 
-    private static final class GatewayGuest extends Guest implements GatewayRadio.Listener {
+    private final class GatewayGuest extends Guest implements GatewayRadio.Listener {
         private final GatewayRadio radio;
+        private long clockAheadUs;
 
         GatewayGuest(Address address, GatewayRadio radio) {
             super(address);
@@ -109,12 +116,16 @@ public final class CellHub {
                 radio.wake(call.ticket(), call.addresses());
                 return true;
             }
-            return body instanceof Datagram.Attach;
+            if (body instanceof Datagram.Attach attach) {
+                clockAheadUs = attach.clockUs() - loop.nowUs();
+                return true;
+            }
+            return false;
         }
 
         @Override
         public void received(Frame frame, int hops) {
-            tell(new Datagram.Arrived(frame, hops));
+            tell(new Datagram.Arrived(frame, hops, loop.nowUs() + clockAheadUs));
         }
 
         @Override
@@ -160,7 +171,7 @@ public final class CellHub {
 
         @Override
         public void frameArrives(Frame frame) {
-            tell(new Datagram.Arrived(frame, 0));
+            tell(new Datagram.Arrived(frame, 0, 0));
         }
 
         @Override

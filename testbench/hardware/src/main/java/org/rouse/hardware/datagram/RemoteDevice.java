@@ -40,7 +40,7 @@ public final class RemoteDevice {
         this.rack = new DeviceRack(agenda, format, bench);
         this.station = rack.install(setup, this::send);
         loop.execute(() -> link.stayAttached(
-                new Datagram.Fit(HardwareId.of(setup.provisioning().name()))));
+                () -> new Datagram.Fit(HardwareId.of(setup.provisioning().name()))));
     }
 
     /** A rack of this one device. */

@@ -15,6 +15,15 @@ record JavaCommand(int cores, int devices) {
     // Below this, the optimising compiler and a concurrent collector cost a worker more than they save it.
     private static final int LARGE_SITE_DEVICES = 1_000;
 
+    // What survives one collection is mostly log and state, and stays, so it is copied only once.
+    // The heap grows only for want of room: G1 would grow it to save time too, and touch the new memory inside a pause.
+    private static final List<String> COORDINATORS_COLLECTOR = List.of(
+            "-XX:+UseG1GC",
+            "-XX:MaxGCPauseMillis=40",
+            "-XX:MaxTenuringThreshold=1",
+            "-XX:G1RSetUpdatingPauseTimePercent=40",
+            "-XX:GCTimeRatio=1");
+
     static boolean isLarge(int devices) {
         return devices >= LARGE_SITE_DEVICES;
     }
@@ -36,17 +45,11 @@ record JavaCommand(int cores, int devices) {
             command.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms48m", "-Xmn24m"));
         } else {
             // Memory is touched at the start, in large pages, since a page fault is slow in a virtual machine.
-            command.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:+AlwaysPreTouch"));
-            command.addAll(List.of("-Xms" + heapMib(job) + "m", "-Xmx" + 3 * heapMib(job) + "m"));
-            if (job.hasCoordinator()) {
-                // With the usual inlining, the optimising compiler is still busy a minute into the peak.
-                command.addAll(List.of("-XX:FreqInlineSize=60", "-XX:InlineSmallCode=600", "-XX:MaxInlineLevel=5"));
-                // What survives one collection is mostly log and state, and stays, so it is copied only once.
-                command.addAll(List.of(
-                        "-XX:MaxGCPauseMillis=40",
-                        "-XX:MaxTenuringThreshold=1",
-                        "-XX:G1RSetUpdatingPauseTimePercent=40"));
-            }
+            command.addAll(
+                    List.of("-XX:+AlwaysPreTouch", "-Xms" + heapMib(job) + "m", "-Xmx" + 3 * heapMib(job) + "m"));
+            // With the usual inlining, the optimising compiler is still busy a minute into the peak.
+            command.addAll(List.of("-XX:FreqInlineSize=60", "-XX:InlineSmallCode=600", "-XX:MaxInlineLevel=5"));
+            command.addAll(job.hasCoordinator() ? COORDINATORS_COLLECTOR : cellsCollector(job));
             if (System.getProperty("os.name").equals("Linux")) {
                 command.add("-XX:+UseTransparentHugePages");
             }
@@ -59,6 +62,20 @@ record JavaCommand(int cores, int devices) {
         return command;
     }
 
+    /** Next to nothing of theirs outlives a few seconds, so a large young generation makes pauses rarer and no longer. */
+    private static List<String> cellsCollector(Job job) {
+        return List.of(
+                "-XX:+UseParallelGC",
+                "-XX:-UseAdaptiveSizePolicy",
+                "-Xmn" + youngMib(job) + "m",
+                "-XX:InitialTenuringThreshold=2",
+                "-XX:MaxTenuringThreshold=2");
+    }
+
+    private static int youngMib(Job job) {
+        return 64 + 6 * cells(job);
+    }
+
     private static List<String> options(String variable) {
         String options = System.getenv().getOrDefault(variable, "").strip();
         return options.isEmpty() ? List.of() : List.of(options.split("\\s+"));
@@ -66,10 +83,10 @@ record JavaCommand(int cores, int devices) {
 
     private int heapMib(Job job) {
         if (job.hasCoordinator()) {
-            return 256 + devices / 40;
+            return 384 + devices / 30;
         }
         // A devices process reads the whole scenario before it keeps its own share.
-        return 96 + 8 * cells(job) + (job.hasDevices() ? devices / 200 : 0);
+        return youngMib(job) + 96 + 4 * cells(job) + (job.hasDevices() ? devices / 200 : 0);
     }
 
     private static int cells(Job job) {

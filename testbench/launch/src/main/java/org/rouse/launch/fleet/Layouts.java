@@ -12,6 +12,7 @@ import org.rouse.launch.proto.DevicesJob;
 import org.rouse.launch.proto.Job;
 import org.rouse.launch.proto.Layout;
 import org.rouse.network.Identity;
+import org.rouse.node.GatewayShell;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Scenario;
 import org.rouse.site.SiteGateway;
@@ -22,7 +23,8 @@ public final class Layouts {
     private static final int CORES_A_PROCESS = 4;
     // Every JVM compiles the same code again, which on a large site takes more of the machine than the work does.
     private static final int CORES_A_LARGE_PROCESS = 32;
-    private static final int CELLS_A_THREAD = 40;
+    /** As many as share a gateways' thread, so that the two talk only to each other, in bundles. */
+    private static final int CELLS_A_THREAD = GatewayShell.GATEWAYS_A_LOOP;
 
     private Layouts() {}
 
@@ -100,7 +102,8 @@ public final class Layouts {
         DevicesJob devices = job.getDevices();
         Map<InetSocketAddress, List<String>> cells = new LinkedHashMap<>();
         for (int i = 0; i < devices.getCellsCount(); i++) {
-            var address = new InetSocketAddress(job.getHost(), devices.getPorts(i % devices.getPortsCount()));
+            var address = new InetSocketAddress(
+                    job.getHost(), devices.getPorts(i * devices.getPortsCount() / devices.getCellsCount()));
             cells.computeIfAbsent(address, first -> new ArrayList<>()).add(devices.getCells(i));
         }
         return cells;

@@ -98,7 +98,7 @@ public final class DevicesShell {
                 scenario.site().gateways().stream().collect(Collectors.toMap(SiteGateway::name, Function.identity()));
         DevicesShell shell = new DevicesShell(threads);
         UdpPort port = UdpPort.bind(listen);
-        CellHub hub = new CellHub();
+        CellHub hub = new CellHub(shell.loop);
         for (String name : names) {
             SiteGateway gateway = gateways.get(name);
             if (gateway == null) {
@@ -121,7 +121,7 @@ public final class DevicesShell {
             shell.add(cell.devices());
         }
         shell.shareOut(scenario.stimuli());
-        threads.listen(port, shell.loop, (from, datagram) -> hub.receive(datagram, reply -> port.send(from, reply)));
+        threads.listen(port, shell.loop, new HubPort(hub, port, shell.loop));
         return shell;
     }
 

@@ -47,6 +47,7 @@ final class IdealCell implements Session.Served, Transport {
         final DeviceSpec spec;
         int incarnation;
         long samples;
+        long logged;
         long highestNumber;
         final Set<Long> tentative = new HashSet<>(0);
 
@@ -64,7 +65,7 @@ final class IdealCell implements Session.Served, Transport {
         answer(() -> session.setMembers(List.of(LoneShard.NODE)));
     }
 
-    /** A {@code voting} device sends its vote along, as one does whose sample may set a rule off. */
+    /** A {@code voting} device sends its vote along, as one does whose sample may set a rule off. Like firmware, it cannot while its last report is unanswered. */
     void report(String device, String point, Value value, boolean voting) {
         Unit unit = requireNonNull(byName.get(device), device);
         GatewayItem.Builder sample = GatewayItem.newBuilder()
@@ -73,7 +74,7 @@ final class IdealCell implements Session.Served, Transport {
                         .setPoint(Plan.pointIndex(unit.spec, Value.of(point)))
                         .setValue(Protos.data(value))
                         .setAgeMs(10));
-        if (voting) {
+        if (voting && unit.logged == unit.samples - 1) {
             Offer.Builder offer = Offer.newBuilder().setNumber(++unit.highestNumber);
             say(
                     unit,
@@ -152,6 +153,8 @@ final class IdealCell implements Session.Served, Transport {
                 unit.highestNumber =
                         Math.max(unit.highestNumber, item.getPrepare().getNumber());
                 answer(() -> say(unit, vote(unit, item.getPrepare())));
+            } else if (item.hasLogged()) {
+                unit.logged = item.getLogged();
             } else if (item.hasCommit()) {
                 answer(() -> say(
                         unit,

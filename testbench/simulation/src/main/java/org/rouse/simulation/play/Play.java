@@ -168,7 +168,9 @@ public final class Play {
         }
         // A fault that has only just ended may have kept a commit from another shard's bags.
         boolean healed = faults.haveStruck() && faults.areOver() && faults.healedForUs() >= SECOND_US;
-        if (hasty && clients.areDone() && healed && calmSurveys >= 2) {
+        // The final bags must have each commit from within the duration, and another shard hears of one a moment later.
+        boolean told = loop.nowUs() >= zeroUs + durationUs + SURVEY_GAP_US;
+        if (hasty && clients.areDone() && healed && told && calmSurveys >= 2) {
             end();
             return;
         }

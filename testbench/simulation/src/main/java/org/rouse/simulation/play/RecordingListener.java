@@ -7,6 +7,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.NodeListener;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.Reason;
@@ -64,6 +65,12 @@ public final class RecordingListener implements NodeListener {
                                 decision.getFollows().getNumber())
                         : null));
         afterDecision.accept(decision);
+    }
+
+    @Override
+    public void acknowledged(String building, Alarm alarm) {
+        recorder.write(new RecordLine.Acknowledged(
+                building, alarm.getId(), alarm.getKind(), alarm.getSubject(), alarm.getText(), alarm.getCount()));
     }
 
     @Override

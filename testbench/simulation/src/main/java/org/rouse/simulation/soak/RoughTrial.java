@@ -3,8 +3,10 @@ package org.rouse.simulation.soak;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.rouse.record.Energy;
@@ -12,6 +14,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Scenario;
+import org.rouse.scenario.Settings;
 import org.rouse.scenario.generation.Conditions;
 import org.rouse.scenario.generation.Dice;
 import org.rouse.scenario.generation.RoughRecipe;
@@ -37,9 +40,7 @@ record RoughTrial(RoughRecipe recipe, Conditions conditions) {
     /** The longest pause of a rule that the ration has slowed, at the default allowance. */
     private static final Duration SLOWED_PAUSE = Duration.ofMinutes(5);
 
-    /** The record has a device's counters this often. */
-    private static final Duration METERED_EVERY = Duration.ofMinutes(10);
-
+    private static final Comparator<Energy> BY_TIME = Comparator.comparingLong(Energy::atUs);
     private static final int MOST_SHOWN = 3;
 
     static RoughTrial of(long seed) {
@@ -53,8 +54,14 @@ record RoughTrial(RoughRecipe recipe, Conditions conditions) {
                 new Conditions(workload != RoughWorkload.DEEP && dice.chance(0.4), Radios.draw(dice, seed)));
     }
 
+    /** A trial that is long enough to spend a ration goes on until its last change is due. */
     Scenario scenario() {
-        return conditions.imposeOn(recipe.generate());
+        Scenario scenario = conditions.imposeOn(recipe.generate());
+        Settings settings = scenario.settings();
+        return recipe.workload() != RoughWorkload.HEATING_LOOP
+                ? scenario
+                : scenario.withSettings(settings.withDuration(
+                        settings.duration().plus(SLOWED_PAUSE).plus(recovery())));
     }
 
     /** What is demanded beyond the promises: every rule keeps up, and one that rests between firings is not starved. */
@@ -84,24 +91,34 @@ record RoughTrial(RoughRecipe recipe, Conditions conditions) {
         long dueUs = Math.max(firing.stimulus().atUs(), healedUs) + Times.micros(recovery());
         long slowedUs = dueUs + Times.micros(SLOWED_PAUSE);
         return isServedBy(history, firing, dueUs)
-                || (isRationed(history, firing)
-                        && (slowedUs > history.endUs() || isServedBy(history, firing, slowedUs)));
+                || (isRationed(history, firing) && isServedBy(history, firing, slowedUs));
     }
 
-    /** Whether, by the hardware's own meter, one of the rule's devices had spent enough to be slowed. */
+    /** Whether, by the hardware's last meter before the change, one of the rule's devices had spent enough to be slowed. */
     private static boolean isRationed(History history, Expected firing) {
-        long untilUs = firing.stimulus().atUs() + Times.micros(METERED_EVERY);
+        long changedUs = firing.stimulus().atUs();
         Set<String> bags = firing.rule().lines().stream().map(Line::bag).collect(Collectors.toSet());
         return !isEvent(history, firing)
                 && firing.rule().priority() != Priority.SAFETY
                 && history.record().energy().stream()
-                        .filter(energy -> bags.contains(energy.device()) && energy.atUs() <= untilUs)
-                        .anyMatch(energy -> leastLevel(energy) >= BatteryRation.SLOWED);
+                        .filter(meter -> bags.contains(meter.device()) && meter.atUs() <= changedUs)
+                        .collect(Collectors.toMap(Energy::device, meter -> meter, BinaryOperator.maxBy(BY_TIME)))
+                        .values()
+                        .stream()
+                        .anyMatch(meter -> level(history, meter, changedUs) >= BatteryRation.SLOWED);
     }
 
-    private static double leastLevel(Energy energy) {
-        double spentDays = (energy.extraUc() - energy.unavoidableUc()) / energy.allowanceUcADay();
-        return spentDays - BatteryRation.FALL * (double) energy.atUs() / (double) Times.micros(Duration.ofDays(1));
+    /** Each lock since the meter was read is taken to have cost what those before did. */
+    private static double level(History history, Energy meter, long atUs) {
+        List<Long> locksUs = requireNonNull(history.device(meter.device())).locks().stream()
+                .map(lock -> lock.taken().atUs())
+                .filter(takenUs -> takenUs >= 0 && takenUs <= atUs)
+                .toList();
+        long metered =
+                locksUs.stream().filter(takenUs -> takenUs <= meter.atUs()).count();
+        double spentDays = (meter.extraUc() - meter.unavoidableUc()) / meter.allowanceUcADay();
+        return spentDays * locksUs.size() / Math.max(1, metered)
+                - BatteryRation.FALL * (double) atUs / (double) Times.micros(Duration.ofDays(1));
     }
 
     /** A later reading stands in for an earlier one. Each event needs its own firing. */

@@ -42,9 +42,13 @@ public final class Soak {
         }
     }
 
+    public static boolean isRough(long seed) {
+        return seed % ROUGH_EVERY == 0;
+    }
+
     /** With a folder, it also writes the scenario, the record and its report there. */
     public static Verdict run(long seed, @Nullable Path out) {
-        if (seed % ROUGH_EVERY == 0) {
+        if (isRough(seed)) {
             return runRough(seed, out);
         }
         return caught(seed, () -> run(seed, seed % ALWAYS_LONG_EVERY == 0 ? LONGEST : 0, out));

@@ -2,39 +2,43 @@ package org.rouse.simulation.soak;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.PrimitiveIterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 
 /** Many seeds on several threads. */
 public final class Sweep {
     private final List<Long> failed = new ArrayList<>();
+    private PrimitiveIterator.OfLong left;
     private long seeds;
     private long commits;
     private long aborts;
     private long faults;
 
-    private Sweep() {}
+    private Sweep(LongStream toPlay) {
+        left = toPlay.iterator();
+    }
 
     /** Sums over the seeds so far, and those that failed, in order. */
     public record Totals(long seeds, long commits, long aborts, long faults, List<Long> failed) {}
 
     /** {@code each} is given one verdict at a time, in no fixed order. */
     public static Totals run(long from, long seeds, int threads, Consumer<Soak.Verdict> each) {
-        return run(from, seeds, threads, seed -> Soak.run(seed, null), each);
+        return run(LongStream.range(from, from + seeds), threads, seed -> Soak.run(seed, null), each);
     }
 
     public static Totals run(
-            long from, long seeds, int threads, LongFunction<Soak.Verdict> player, Consumer<Soak.Verdict> each) {
-        Sweep sweep = new Sweep();
-        AtomicLong taken = new AtomicLong();
+            LongStream seeds, int threads, LongFunction<Soak.Verdict> player, Consumer<Soak.Verdict> each) {
+        Sweep sweep = new Sweep(seeds);
         ExecutorService pool = Executors.newFixedThreadPool(threads);
         Runnable work = () -> {
-            for (long next = taken.getAndIncrement(); next < seeds; next = taken.getAndIncrement()) {
-                sweep.count(player.apply(from + next), each);
+            for (OptionalLong seed = sweep.take(); seed.isPresent(); seed = sweep.take()) {
+                sweep.count(player.apply(seed.getAsLong()), each);
             }
         };
         try {
@@ -44,10 +48,18 @@ public final class Sweep {
             }
             workers.forEach(CompletableFuture::join);
         } finally {
-            taken.set(seeds);
+            sweep.stop();
             pool.shutdown();
         }
         return sweep.totals();
+    }
+
+    private synchronized OptionalLong take() {
+        return left.hasNext() ? OptionalLong.of(left.nextLong()) : OptionalLong.empty();
+    }
+
+    private synchronized void stop() {
+        left = LongStream.empty().iterator();
     }
 
     private synchronized void count(Soak.Verdict verdict, Consumer<Soak.Verdict> each) {

@@ -51,7 +51,9 @@ class BatteryRationTest {
     void aRuleWhoseReadingKeepsOutrunningItsActuatorsIsPacedByWhatItsSensorReallySpends() {
         String[] blinds =
                 IntStream.range(0, 100).mapToObj(index -> "a/blind-" + index).toArray(String[]::new);
-        stage.path(3, 0.2).device("a/temp", "sensor", "0").actuators(blinds).rules(FOLLOW.replace("valve", "blind-*"));
+        stage.path(3, 0.2).device("a/temp", "sensor", "0").actuators(blinds).device("a/valve", "slot", "");
+        // A slot cannot be given a newer value at the commit.
+        stage.rules(FOLLOW.replace("\nend", "\n put a/blind-* (\"v\", 1)\nend"));
         LongStream.rangeClosed(1, 60).forEach(step -> stage.sample(step * 1_000, "a/temp", step, ""));
         Played played = stage.play(61);
 
@@ -147,6 +149,21 @@ class BatteryRationTest {
             assertThat(played.commits("door"))
                     .anyMatch(commit -> commit.decidedUs() > fromUs && commit.decidedUs() < fromUs + 10_000_000);
         }
+    }
+
+    @Test
+    void aSensorInOverrideIsNotWokenToRefuseAndItsRuleIsBackWithinTenSeconds() {
+        Played played = stage.allowanceUa(1)
+                .device("a/temp", "sensor", "0")
+                .actuators("a/valve")
+                .rules(FOLLOW)
+                .fault("at: 1s, do: override, target: device a/temp, for: 599s")
+                .sample(5_000, "a/temp", 7, "")
+                .play(610);
+
+        assertThat(played.totalEnergy("a/valve").days()).isLessThan(0.02);
+        assertThat(played.moves("a/valve")).containsExactly(7L);
+        assertThat(played.commits("follow").get(0).decidedUs()).isLessThan(610_000_000);
     }
 
     @Test

@@ -37,6 +37,21 @@ class SensorTrustTest {
                 .isBetween(605L, 607L));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a/button", "b/button"})
+    void itAlsoBeginsAgainForADeviceThatHasNoReadingToGiveAtItsBoot(String button) {
+        Played played = stage.device("a/mode", "actuator", "1")
+                .device(button, "event", "")
+                .actuators("a/lamp")
+                .rules("rule off; when for 20s; rd a/mode (\"v\", 1); none " + button
+                        + " (\"v\", _); do; put a/lamp (\"v\", 1); end")
+                .fault("at: 2s, do: kill, target: device " + button + ", for: 8s")
+                .play(40);
+
+        assertThat(played.commits("off")).singleElement().satisfies(commit -> assertThat(commit.decidedUs() / 1_000_000)
+                .isBetween(30L, 32L));
+    }
+
     @Test
     void aTimerThatRanOutWhileItsSensorWasDeadDoesNotFireAtItsBoot() {
         Played played = emptyRoom("a/room")

@@ -7,7 +7,9 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.record.Attempt;
 
 /** A new reading that only changes what a rule sends to actuators does not stop its firing. */
 class SentValueTest {
@@ -71,6 +73,25 @@ class SentValueTest {
                 .play(80);
 
         assertThat(played.moves("a/fan")).hasSizeGreaterThanOrEqualTo(5).endsWith(59_900L);
+    }
+
+    /** They take longer to vote than a value may be behind. A gateway that is new has not seen what they locked. */
+    @ParameterizedTest
+    @CsvSource({"a, put, false", "a, put, true", "b, put, false", "a, hold, true", "b, hold, false"})
+    void manyFarActuatorsVoteOnceAndActOnTheNewestValue(String building, String verb, boolean losesGateway) {
+        stage.path(1, 0).device("a/lux", "sensor", "0").path(3, 0.2);
+        LongStream.rangeClosed(1, 130).forEach(blind -> stage.actuators(building + "/blind-" + blind));
+        LongStream.rangeClosed(1, 100).forEach(step -> stage.sample(1_000 + step * 100, "a/lux", step, ""));
+        if (losesGateway) {
+            stage.fault("when: decided follow, do: kill, target: gateway a/gw, for: 1s");
+        }
+        Played played = stage.rules(
+                        "rule follow\n deadline 15s\n at most every 600s\nwhen\n rd a/lux (\"v\", ?x > 0)\ndo\n " + verb
+                                + " " + building + "/blind-* (\"v\", ?x)\nend")
+                .play(30);
+
+        assertThat(played.attempts("follow")).singleElement().matches(Attempt::committed);
+        assertThat(played.moves(building + "/blind-1")).singleElement().matches(value -> value > 10);
     }
 
     /** The light changes ten times a second, and the blinds take longer than that to vote. */

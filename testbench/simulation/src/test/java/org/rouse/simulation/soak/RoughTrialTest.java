@@ -43,24 +43,47 @@ class RoughTrialTest {
                 .startsWith("slow-recovery: heat:b01/c01/r1 had not served row 1 ");
     }
 
+    /** Its valve has spent its ration within the hour, and the last reading comes at 3,600 s. */
+    @Test
+    void aSlowedRuleMustStillServeItsLastChange() {
+        assertThat(doubtsOfASlowedRule(List.of())).isEmpty();
+        assertThat(doubtsOfASlowedRule(List.of(outage(3_595, 1_000)))).anyMatch(doubt -> doubt.contains("served row"));
+    }
+
+    /** The meter that is read at 600 s shows a spent ration, but this reading came long before that. */
+    @Test
+    void aRationThatIsSpentLaterExcusesNothing() {
+        assertThat(doubtsOfASlowedRule(List.of(outage(19, 25)))).anyMatch(doubt -> doubt.contains("served row 1 "));
+    }
+
     @Test
     void aRestingRuleThatNeverCommitsIsStarved() {
         assertThat(doubtsAfterUnannouncedOutage(RoughWorkload.DAYLIGHT, 1_000))
                 .contains("starved: follow never committed after the warm-up");
     }
 
-    /** The coordinators are away from 19 s on, and the judge is given the scenario without that fault. */
+    private static List<String> doubtsOfASlowedRule(List<Fault> faults) {
+        return doubtsAfterUnannounced(new RoughRecipe(RoughWorkload.HEATING_LOOP, 1, 1, 3_590, 0.5, 1), faults);
+    }
+
     private static List<String> doubtsAfterUnannouncedOutage(RoughWorkload workload, int seconds) {
-        RoughTrial trial = new RoughTrial(
-                new RoughRecipe(workload, 1, 1, 60, 0, 1), new Conditions(false, Settings.Radio.DEFAULT));
-        Scenario scenario = trial.scenario();
-        Fault outage = new Fault(
-                new Fault.At(Duration.ofSeconds(19)),
+        return doubtsAfterUnannounced(new RoughRecipe(workload, 1, 1, 60, 0, 1), List.of(outage(19, seconds)));
+    }
+
+    private static Fault outage(int fromS, int seconds) {
+        return new Fault(
+                new Fault.At(Duration.ofSeconds(fromS)),
                 Fault.Action.KILL,
                 new Fault.AllCoordinators(),
                 Duration.ofSeconds(seconds));
-        RunRecord record = Simulation.run(
-                scenario.withSettings(scenario.settings().withFaults(List.of(outage))), Protocol.WAKE_AWARE);
+    }
+
+    /** The judge is given the scenario without these faults. */
+    private static List<String> doubtsAfterUnannounced(RoughRecipe recipe, List<Fault> faults) {
+        RoughTrial trial = new RoughTrial(recipe, new Conditions(false, Settings.Radio.DEFAULT));
+        Scenario scenario = trial.scenario();
+        RunRecord record =
+                Simulation.run(scenario.withSettings(scenario.settings().withFaults(faults)), Protocol.WAKE_AWARE);
         return trial.doubts(new History(scenario, record));
     }
 }

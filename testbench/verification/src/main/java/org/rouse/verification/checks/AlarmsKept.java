@@ -3,25 +3,19 @@ package org.rouse.verification.checks;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.rouse.record.Attempt;
-import org.rouse.record.RecordLine;
 import org.rouse.record.RecordedOp;
 import org.rouse.rules.AlarmText;
 import org.rouse.rules.Names;
-import org.rouse.tuples.Tuple;
-import org.rouse.tuples.Value;
+import org.rouse.verification.checks.KnownAlarms.Alarm;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.History;
 
-/** Nobody acknowledges anything in a scenario, so at the end each alarm is open, counted once for each commit. */
+/** Each alarm that a commit raised is open at the end or was acknowledged, and is counted once for each commit. */
 final class AlarmsKept {
-    private record Alarm(String bag, String subject, String text) {}
-
     private AlarmsKept() {}
 
     static void check(History history, Findings findings) {
@@ -32,46 +26,31 @@ final class AlarmsKept {
                 if (op.bag().equals(Names.ALARMS) && op.tuple() != null) {
                     String subject = attempt.rule() != null ? attempt.rule() : requireNonNull(attempt.key());
                     raised.computeIfAbsent(
-                                    new Alarm(Names.alarms(commit.home()), subject, AlarmText.of(op.tuple())),
+                                    new Alarm(commit.home(), KnownAlarms.RAISED, subject, AlarmText.of(op.tuple())),
                                     any -> new ArrayList<>())
                             .add(commit);
                 }
             }
         }
-        Map<Alarm, Long> open = new LinkedHashMap<>();
-        Set<String> answered = new HashSet<>();
-        for (RecordLine.Bag bag : history.record().bags()) {
-            String alarms = Names.alarms(Names.building(bag.bag()));
-            if (history.device(bag.bag()) == null) {
-                answered.add(alarms);
-            }
-            for (Tuple tuple : bag.bag().equals(alarms) ? bag.tuples() : List.<Tuple>of()) {
-                if (tuple.size() == 3
-                        && tuple.get(0) instanceof Value.Text subject
-                        && tuple.get(1) instanceof Value.Text text
-                        && tuple.get(2) instanceof Value.Decimal count) {
-                    open.put(
-                            new Alarm(alarms, subject.text(), text.text()),
-                            count.number().longValue());
-                }
-            }
-        }
+        KnownAlarms known = new KnownAlarms(history);
+        Map<Alarm, Long> counts = known.ofKind(KnownAlarms.RAISED);
         // A shard that has run out of room counts the rest under one subject.
-        open.keySet().stream()
-                .filter(alarm -> alarm.subject.equals(Names.ALARMS))
-                .forEach(alarm ->
-                        raised.keySet().removeIf(other -> other.bag.equals(alarm.bag) && !open.containsKey(other)));
-        open.keySet().stream()
-                .filter(alarm -> !alarm.subject.equals(Names.ALARMS))
+        counts.keySet().stream()
+                .filter(alarm -> alarm.subject().equals(Names.ALARMS))
+                .forEach(alarm -> raised.keySet()
+                        .removeIf(other -> other.building().equals(alarm.building()) && !counts.containsKey(other)));
+        counts.keySet().stream()
+                .filter(alarm -> !alarm.subject().equals(Names.ALARMS))
                 .forEach(alarm -> raised.putIfAbsent(alarm, List.of()));
         raised.forEach((alarm, commits) -> {
-            long count = open.getOrDefault(alarm, 0L);
+            long count = counts.getOrDefault(alarm, 0L);
             long sure = commits.stream()
                     .filter(commit -> commit.decidedUs() < history.closingUs())
                     .count();
-            if (count > commits.size() || (count < sure && (answered.contains(alarm.bag) || !history.hadFaults()))) {
+            if (count > commits.size()
+                    || (count < sure && (known.answered(alarm.building()) || !history.hadFaults()))) {
                 findings.add(
-                        "the alarm " + Names.quoted(alarm.text) + " of " + alarm.subject + " counts " + count
+                        "the alarm " + Names.quoted(alarm.text()) + " of " + alarm.subject() + " counts " + count
                                 + " after " + commits.size() + " commits",
                         commits.stream().map(Commit::attempt).toList());
             }

@@ -96,16 +96,24 @@ final class BatteryBound {
      */
     static Map<String, Long> longestPacingUs(History history) {
         Map<String, Double> wastedUc = new HashMap<>();
+        Map<String, Double> ifAwakeUc = new HashMap<>();
         for (DeviceHistory device : history.devices()) {
             for (LockSpan lock : device.locks()) {
                 Attempt attempt = history.attempt(lock.taken().txn());
                 if (attempt != null && !attempt.committed()) {
-                    wastedUc.merge(
-                            device.name(),
-                            failedPartUc(
-                                    lock.endUs(history.endUs()) - lock.taken().atUs()),
-                            Double::sum);
+                    long lockedUs = lock.endUs(history.endUs()) - lock.taken().atUs();
+                    wastedUc.merge(device.name(), failedPartUc(lockedUs), Double::sum);
+                    ifAwakeUc.merge(device.name(), 6 * lockedUs / 1000.0, Double::sum);
                 }
+            }
+        }
+        for (Energy meter : history.record().energy()) {
+            DeviceHistory device = history.device(meter.device());
+            if (device != null && device.parts().isEmpty()) {
+                // Nothing of its ever committed, so its meter shows the waste, up to being awake through those locks.
+                double meteredUc =
+                        Math.min(meter.extraUc() - meter.unavoidableUc(), ifAwakeUc.getOrDefault(device.name(), 0.0));
+                wastedUc.computeIfPresent(device.name(), (name, uc) -> Math.max(uc, meteredUc));
             }
         }
         Map<String, Long> pacingUs = new HashMap<>();

@@ -21,6 +21,7 @@ import org.rouse.rules.SyntaxException;
 import org.rouse.scenario.Request;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.History;
+import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
 
 /**
@@ -35,6 +36,7 @@ final class BlockedBags {
 
     private final History history;
     private final Findings findings;
+    private final Spans outages;
     private final Map<String, Set<String>> bagsByKey = new HashMap<>();
     private final Map<String, List<Attempt>> turnedAway = new LinkedHashMap<>();
     private final Map<String, Long> promisedUntilUs = new HashMap<>();
@@ -42,6 +44,7 @@ final class BlockedBags {
     private BlockedBags(History history, Findings findings) {
         this.history = history;
         this.findings = findings;
+        outages = history.outages().preventing(history.devices());
     }
 
     static void check(History history, Findings findings) {
@@ -93,7 +96,7 @@ final class BlockedBags {
         }
         long fromUs = attempts.get(0).decidedUs();
         long toUs = attempts.get(attempts.size() - 1).decidedUs();
-        long blockedUs = history.outages().preventing(history.devices()).longestGapUs(fromUs, toUs);
+        long blockedUs = outages.longestGapUs(fromUs, toUs);
         if (blockedUs > TimeBounds.LOCK_US && !hadBacklog(Names.building(bag), fromUs, toUs)) {
             findings.add(
                     bag + " turned " + attempts.size() + " attempts away in a row, for " + Times.text(blockedUs)

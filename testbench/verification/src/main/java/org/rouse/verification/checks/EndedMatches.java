@@ -25,24 +25,31 @@ import org.rouse.rules.matching.Matcher;
 import org.rouse.site.Point;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Value;
+import org.rouse.verification.history.BagHistory;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
 
 /**
- * Finds, from what devices published, the matches of a rule that surely reached its shard and ended there. It knows rules
- * whose {@code when} reads only sensors of one building, and rules whose {@code when} takes one event.
+ * Finds, from what devices published and commits changed, the matches of a rule that surely reached its shard and ended
+ * there. It knows a {@code when} made of sensors, store bags and at most one event.
  */
 final class EndedMatches {
     private static final int MOST_DEVICES = 8;
+    /** Many rules may share a busy store bag, and each would go through all of its past. */
+    private static final int MOST_STORED_TUPLES = 500;
+
+    /** In one building, the time in which a rule surely hears of what is logged. */
+    private static final long SAME_LOG_US = Times.SECOND_US;
 
     /**
      * @param begin the line that began it
+     * @param beginUs when it began, at the earliest. A sample that a lock holds back reaches the shard before it is published
      * @param overUs when the shard knew that it was over, at the latest
      * @param event whether it is an event that nobody took
      */
-    record Match(DeviceLine begin, long overUs, boolean event) {}
+    record Match(RecordLine begin, long beginUs, long overUs, boolean event) {}
 
     private record Source(DeviceHistory device, Point point) {
         List<DeviceLine> publishes() {
@@ -77,31 +84,86 @@ final class EndedMatches {
     /** In the order of their beginnings. */
     List<Match> of(Rule rule) {
         Set<Source> sources = new LinkedHashSet<>();
+        Set<BagHistory> storeBags = new LinkedHashSet<>();
         for (Line line : rule.when()) {
             if (line instanceof Line.Seek seek) {
                 Source source = source(seek);
-                if (source == null) {
+                BagHistory storeBag = storeBag(seek.bag());
+                if (source != null) {
+                    sources.add(source);
+                } else if (storeBag != null) {
+                    storeBags.add(storeBag);
+                } else {
                     return List.of();
                 }
-                sources.add(source);
             }
         }
         boolean local = buildings(rule.lines()) == 1;
-        if (buildings(rule.when()) != 1 || (!local && history.hadFaults())) {
-            return List.of();
-        }
         // Another building's shard hears of a sample a little after its own.
         long lagUs = history.slackUs() + (local ? 0 : RuleWatch.HEARD_WITHIN_US);
-        if (sources.stream().allMatch(source -> source.point.role() == Point.Role.SENSOR)) {
+        List<Source> events = sources.stream()
+                .filter(source -> source.point.role() != Point.Role.SENSOR)
+                .toList();
+        events.forEach(sources::remove);
+        if (!local && history.hadFaults()) {
+            return List.of();
+        }
+        if (events.isEmpty() && storeBags.isEmpty() && buildings(rule.when()) == 1) {
             return ofReadings(rule, sources, lagUs);
         }
-        boolean takesOneEvent = rule.dwell().isZero()
-                && rule.when().get(0).is(Line.Verb.GET)
-                && rule.when().stream().skip(1).allMatch(Line.If.class::isInstance);
-        return takesOneEvent ? ofEvents(rule, sources.iterator().next()) : List.of();
+        WhenTimeline timeline = timeline(sources, storeBags, lagUs + SAME_LOG_US);
+        if (timeline == null || !rule.dwell().isZero()) {
+            return List.of();
+        }
+        if (events.isEmpty()) {
+            return ofTimeline(rule, timeline, lagUs + SAME_LOG_US);
+        }
+        List<Line> onEvents = rule.when().stream()
+                .filter(line -> line instanceof Line.Seek seek && events.contains(source(seek)))
+                .toList();
+        boolean takesOneEvent = onEvents.size() == 1 && onEvents.get(0).is(Line.Verb.GET);
+        return takesOneEvent ? ofEvents(rule, events.get(0), timeline) : List.of();
     }
 
-    private List<Match> ofEvents(Rule rule, Source source) {
+    /** Null if the record leaves doubt about what the shard had. A new leader may report a change late. */
+    private @Nullable WhenTimeline timeline(Set<Source> sensors, Set<BagHistory> storeBags, long marginUs) {
+        if (leadersFailed && sensors.size() + storeBags.size() > 0) {
+            return null;
+        }
+        WhenTimeline timeline = new WhenTimeline(marginUs);
+        storeBags.forEach(timeline::addStoreBag);
+        for (Source sensor : sensors) {
+            if (isInDoubt(sensor.device)
+                    || !timeline.addSensor(history, sensor.device, sensor.point.name(), this::loggedUs)) {
+                return null;
+            }
+        }
+        return timeline;
+    }
+
+    private List<Match> ofTimeline(Rule rule, WhenTimeline timeline, long lagUs) {
+        List<Match> matches = new ArrayList<>();
+        WhenTimeline.Step unmet = null;
+        WhenTimeline.Step met = null;
+        for (WhenTimeline.Step step : timeline.settledSteps()) {
+            if (isMet(rule, timeline.at(step.atUs()))) {
+                met = met == null && step.atUs() >= 0 ? step : met;
+                continue;
+            }
+            if (unmet != null && met != null && step.atUs() + lagUs <= history.endUs()) {
+                long beginUs = timeline.within(unmet.atUs() + 1, met.atUs()).stream()
+                        .mapToLong(WhenTimeline.Step::earliestUs)
+                        .min()
+                        .orElseThrow();
+                matches.add(new Match(met.line(), beginUs, step.atUs() + lagUs, false));
+            }
+            unmet = step;
+            met = null;
+        }
+        return matches;
+    }
+
+    private List<Match> ofEvents(Rule rule, Source source, WhenTimeline others) {
         List<Match> matches = new ArrayList<>();
         if (source.point.role() != Point.Role.EVENT || source.point.expiry() == null) {
             return matches;
@@ -111,13 +173,14 @@ final class EndedMatches {
             long heardUs = loggedUs(event);
             // After a power cut nobody knows an event's age.
             long agedFromUs = source.device.interrupted() ? heardUs : history.takenUs(event);
+            long overUs = Math.max(heardUs + RuleWatch.HEARD_WITHIN_US, agedFromUs + lifeUs);
             if (event.atUs() >= 0
                     && heardUs + RuleWatch.HEARD_WITHIN_US < history.endUs()
                     && history.outages().ofShards().longestGapUs(agedFromUs, history.endUs()) > lifeUs
                     && !taken.contains(new Id(event.device(), event.id()))
-                    && isMet(rule, List.of(event))) {
-                long overUs = Math.max(heardUs + RuleWatch.HEARD_WITHIN_US, agedFromUs + lifeUs);
-                matches.add(new Match(event, leadersFailed ? Spans.FOREVER_US : overUs, true));
+                    && others.isSteady(heardUs, overUs)
+                    && isMet(rule, both(holding(List.of(event)), others.at(heardUs)))) {
+                matches.add(new Match(event, history.takenUs(event), leadersFailed ? Spans.FOREVER_US : overUs, true));
             }
         }
         return matches;
@@ -130,10 +193,7 @@ final class EndedMatches {
         boolean timed = !rule.dwell().isZero();
         if (devices.size() > MOST_DEVICES
                 || (timed && leadersFailed)
-                || ((timed || sources.size() > 1)
-                        && devices.stream()
-                                .anyMatch(device ->
-                                        device.interrupted() || device.broken().touches(0, history.endUs())))) {
+                || ((timed || sources.size() > 1) && devices.stream().anyMatch(this::isInDoubt))) {
             return matches;
         }
         List<DeviceLine> lines = devices.stream()
@@ -157,14 +217,14 @@ final class EndedMatches {
                 // The shard may never have seen this state, which may have broken a timer.
                 begin = timed ? null : begin;
                 wasUnmet &= !timed;
-            } else if (isMet(rule, state)) {
+            } else if (isMet(rule, holding(state))) {
                 begin = wasUnmet && line.atUs() >= 0 ? line : begin;
                 wasUnmet = false;
             } else {
                 if (begin != null
                         && history.takenUs(line) - history.takenUs(begin) >= leastUs
                         && knownUs + lagUs <= history.endUs()) {
-                    matches.add(new Match(begin, knownUs + lagUs, false));
+                    matches.add(new Match(begin, history.takenUs(begin), knownUs + lagUs, false));
                 }
                 begin = null;
                 wasUnmet = true;
@@ -198,12 +258,29 @@ final class EndedMatches {
         return device == null || point == null ? null : new Source(device, point);
     }
 
-    private static boolean isMet(Rule rule, List<DeviceLine> published) {
-        Bags bags = (bag, pattern) -> published.stream()
+    private @Nullable BagHistory storeBag(String name) {
+        BagHistory bag =
+                name.equals(Names.CLOCK) || name.equals(Names.health(Names.building(name))) ? null : history.bag(name);
+        return bag != null && bag.device() == null && bag.lives().size() <= MOST_STORED_TUPLES ? bag : null;
+    }
+
+    private boolean isInDoubt(DeviceHistory device) {
+        return device.interrupted() || device.broken().touches(0, history.endUs());
+    }
+
+    private static Bags both(Bags event, Bags others) {
+        return (bag, pattern) -> (event.find(bag, pattern).hasNext() ? event : others).find(bag, pattern);
+    }
+
+    private static Bags holding(List<DeviceLine> published) {
+        return (bag, pattern) -> published.stream()
                 .filter(line -> line.device().equals(bag))
                 .map(line -> new Entry(line.id(), requireNonNull(line.tuple())))
                 .filter(entry -> pattern.fits(entry.tuple()))
                 .iterator();
+    }
+
+    private static boolean isMet(Rule rule, Bags bags) {
         return Matcher.solve(rule.when(), Map.of(), bags) instanceof Matcher.Solution;
     }
 

@@ -25,6 +25,15 @@ final class Mismatches {
                         .noneMatch(part -> part.number() >= restore.number() && part.number() < nextFloor);
     }
 
+    /** Only a blank device, or one that has had other points, has cause to join and so to lose its events. */
+    static boolean hadCauseToJoin(History history, DeviceHistory device, DeviceLine restore) {
+        int earlier = device.restores().indexOf(restore);
+        long joinedUs = earlier == 0 ? 0 : device.restores().get(earlier - 1).atUs();
+        return restore.atUs() <= 0
+                || hasHadOne(history, device, restore.atUs())
+                || device.wipes().stream().anyMatch(wipe -> joinedUs <= wipe.atUs() && wipe.atUs() <= restore.atUs());
+    }
+
     static boolean endsParked(History history, DeviceHistory device) {
         List<DeviceLine> restores = device.restores();
         return !restores.isEmpty() && onlyParks(history, device, restores.get(restores.size() - 1));

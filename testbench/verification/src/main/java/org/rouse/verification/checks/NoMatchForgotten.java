@@ -130,9 +130,16 @@ final class NoMatchForgotten {
         changed(world.apply(line), line.atUs());
         if (line.event() == DeviceLine.Event.PUBLISH) {
             lastPublished.put(line.device(), line);
-        } else if (line.event() == DeviceLine.Event.WIPE) {
+        } else if (line.event() == DeviceLine.Event.WIPE || isJoinWithCause(line)) {
             watchesByBag.getOrDefault(line.device(), List.of()).forEach(RuleWatch::deviceWiped);
         }
+    }
+
+    private boolean isJoinWithCause(DeviceLine line) {
+        DeviceHistory device = history.device(line.device());
+        return line.event() == DeviceLine.Event.RESTORE
+                && device != null
+                && Mismatches.hadCauseToJoin(history, device, line);
     }
 
     private void play(Attempt attempt) {

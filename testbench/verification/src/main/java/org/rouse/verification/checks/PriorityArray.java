@@ -260,7 +260,9 @@ final class PriorityArray {
         if (atUs > fromUs + (hold.isBrief() && outlivedABoot(hold) ? 0 : hold.lastsUs()) + slackUs(hold)) {
             return true;
         }
+        // Only a wall clock could tell a shard how long it was down, and none may shorten a hold.
         long dueUs = hold.decidedUs() + hold.lastsUs();
+        dueUs += history.outages().ofShards().totalUs(hold.decidedUs(), dueUs);
         return hold.isLong()
                 && atUs > dueUs
                 && history.outages().preventing(List.of(device)).longestGapUs(dueUs, atUs)

@@ -17,6 +17,7 @@ import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.LockSpan;
+import org.rouse.verification.history.Spans;
 
 /** The half of {@link ValidAtDecision} that is about one device's readings and events. */
 final class SensedAtDecision {
@@ -90,13 +91,17 @@ final class SensedAtDecision {
     private void absent(CommittedPart part, RecordedOp op) {
         Pattern pattern = history.pattern(op);
         long atUs = vouchedUs(part);
-        long wipedUs = lastWipeUs(atUs);
+        List<DeviceLine> joins = device.restores().stream()
+                .filter(restore -> Mismatches.hadCauseToJoin(history, device, restore))
+                .toList();
+        // A device may publish more in the instant in which it gets its snapshot.
+        long emptiedUs = Math.max(lastUs(device.wipes(), atUs), lastUs(joins, atUs) - 1);
         for (Point point : device.spec().points()) {
             List<DeviceLine> publishes = device.publishes(point.name());
             int count = DeviceHistory.countUpTo(publishes, atUs);
             int oldest = point.role() == Point.Role.SENSOR ? count - 1 : count - MOST_LOOKED_BACK;
             for (DeviceLine line : publishes.subList(Math.max(0, oldest), count)) {
-                if (line.atUs() > wipedUs && pattern.fits(requireNonNull(line.tuple())) && !hadLeft(line, part, op)) {
+                if (line.atUs() > emptiedUs && pattern.fits(requireNonNull(line.tuple())) && !hadLeft(line, part, op)) {
                     findings.add(
                             device.name() + " showed " + line.tuple() + " when none " + op.pattern() + " committed",
                             line,
@@ -136,9 +141,8 @@ final class SensedAtDecision {
         return count == 0 || (gone != null && gone.atUs() <= atUs) ? null : publishes.get(count - 1);
     }
 
-    private long lastWipeUs(long atUs) {
-        List<DeviceLine> wipes = device.wipes();
-        int count = DeviceHistory.countUpTo(wipes, atUs);
-        return count == 0 ? Long.MIN_VALUE : wipes.get(count - 1).atUs();
+    private static long lastUs(List<DeviceLine> lines, long atUs) {
+        int count = DeviceHistory.countUpTo(lines, atUs);
+        return count == 0 ? -Spans.FOREVER_US : lines.get(count - 1).atUs();
     }
 }

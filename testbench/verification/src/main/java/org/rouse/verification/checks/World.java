@@ -122,6 +122,8 @@ final class World implements Bags {
             case PUBLISH -> publish(shelf, device, line);
             case EXPIRE -> List.of(new Change(line.device(), shelf.remove(line.id()), List.of(), false));
             case OFF, WIPE -> dropEvents(shelf, device, line.event() == DeviceLine.Event.WIPE);
+            case RESTORE ->
+                Mismatches.hadCauseToJoin(history, device, line) ? dropEvents(shelf, device, true) : List.of();
             default -> List.of();
         };
     }

@@ -51,6 +51,13 @@ public final class Spans {
         return Math.max(longestUs, toUs - freeFromUs);
     }
 
+    /** How much of the time between two times lies in this set. */
+    public long totalUs(long fromUs, long toUs) {
+        return spans.stream()
+                .mapToLong(span -> Math.max(0, Math.min(span.toUs(), toUs) - Math.max(span.fromUs(), fromUs)))
+                .sum();
+    }
+
     Spans intersection(Spans other) {
         List<Span> shared = new ArrayList<>();
         for (Span one : spans) {

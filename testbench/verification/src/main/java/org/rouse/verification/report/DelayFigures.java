@@ -5,10 +5,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordLine;
+import org.rouse.rules.Priority;
+import org.rouse.rules.Rule;
 import org.rouse.verification.checks.Votes;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.CommittedPart;
@@ -72,11 +77,26 @@ final class DelayFigures {
         history.record()
                 .extras(RecordLine.ShownApplied.class)
                 .forEach(line -> shownUs.put(history.part(line.txn(), line.device()), line.atUs()));
-        LongStream lags = history.commits().stream()
-                .flatMap(commit -> commit.parts().stream())
+        writeIfNoted(json, "applied_lag_ms", shownUs, appliedLagsUs(history.commits().stream(), shownUs));
+        Set<String> safetyRules = history.scenario().site().rules().stream()
+                .filter(rule -> rule.priority() == Priority.SAFETY)
+                .map(Rule::name)
+                .collect(Collectors.toSet());
+        Stream<Commit> awaited = history.commits().stream().filter(commit -> isAwaited(commit, safetyRules));
+        writeIfNoted(json, "awaited_applied_lag_ms", shownUs, appliedLagsUs(awaited, shownUs));
+    }
+
+    /** A client, a person or a later stage waits to see its parts applied. */
+    private static boolean isAwaited(Commit commit, Set<String> safetyRules) {
+        return commit.attempt().key() != null
+                || commit.promisedOps() > 0
+                || safetyRules.contains(commit.attempt().rule());
+    }
+
+    private static LongStream appliedLagsUs(Stream<Commit> commits, Map<CommittedPart, Long> shownUs) {
+        return commits.flatMap(commit -> commit.parts().stream())
                 .filter(part -> !part.changes().isEmpty() && part.applied())
                 .mapToLong(part -> lagUs(part.appliedUs(), shownUs.get(part)));
-        writeIfNoted(json, "applied_lag_ms", shownUs, lags);
     }
 
     /** From each published row after the warm-up, and before the run began to close, until it could be read. */

@@ -60,6 +60,7 @@ final class Summary {
         times("locks", json.path("lock_ms"));
         row("stalest vote", "%s", millis(json.at("/stale_ms/max")));
         times("applied shown", json.path("applied_lag_ms"));
+        times("  if awaited", json.path("awaited_applied_lag_ms"));
         times("samples shown", json.path("sample_lag_ms"));
         row(
                 "extra charge",

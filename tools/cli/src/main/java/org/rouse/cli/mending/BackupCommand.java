@@ -37,7 +37,8 @@ public final class BackupCommand implements Callable<Integer> {
         }
         output.result(
                 Map.of("file", file.toString(), "bytes", bytes),
-                () -> "Saved " + Output.count(bytes, "byte") + " to " + file + ".");
+                () -> "Saved " + Output.count(bytes, "byte") + " to " + file
+                        + ". The history is not in it; export that with 'rouse history --csv'.");
         return Exit.FINE;
     }
 }

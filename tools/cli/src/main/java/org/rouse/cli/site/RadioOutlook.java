@@ -91,6 +91,7 @@ record RadioOutlook(List<Worry> tooSlowRules, List<Worry> crowdedCells) {
                                     RadioPath.newBuilder()
                                             .setHops(device.hops())
                                             .setLossPercent(device.lossPercent())
+                                            .setSlowerPercent(device.slowerPercent())
                                             .build());
                 }
             }

@@ -84,8 +84,9 @@ public final class HistoryCommand implements Callable<Integer> {
                 .forEach((building, missed) -> output.progress("This may not be all: no member of " + building
                         + " that answers has " + Output.count(missed, "earlier decision") + "."));
         if (actions.forgottenUntil() != null) {
-            output.progress("This may not be all: acknowledgements and edits up to " + actions.forgottenUntil()
-                    + " are no longer kept.");
+            output.progress(
+                    "This may not be all: the record up to " + actions.forgottenUntil()
+                            + " is not whole. Old acknowledgements and edits make room for new ones, and a backup has no history.");
         }
         return recalled.missed().isEmpty() && actions.forgottenUntil() == null ? Exit.FINE : Exit.FAILED;
     }

@@ -95,7 +95,7 @@ public final class FileDisk implements Disk, Closeable {
     }
 
     @Override
-    public byte[] secure(String file) throws IOException {
+    public synchronized byte[] secure(String file) throws IOException {
         byte[] bytes = Files.readAllBytes(folder.resolve(file));
         Path copy = folder.resolve(COPY_FILE);
         Files.deleteIfExists(copy);

@@ -1,0 +1,57 @@
+"""A coordinator whose disk or heap fails it stops, and has kept what it had vouched for."""
+
+import os
+import subprocess
+from pathlib import Path
+from unittest import mock
+
+from by_hand import ClusterCase, kill
+from campus import PATIENCE_S, until
+
+SITE = {
+    "gateways.csv": "gateway\nh/gw\n",
+    "devices.csv": "device,gateway,wake_period_s,on_demand\nh/lamp,h/gw,1,yes\n",
+    "points.csv": "device,point,role,type,initial\nh/lamp,level,actuator,number,0\n",
+    "rules/notes.rules": "bag h/notes\n",
+}
+
+
+class StoppingTest(ClusterCase):
+    def start_alone(self, **environment):
+        self.write_site(SITE)
+        self.issue(1)
+        with mock.patch.dict(os.environ, environment):
+            node = self.start_coordinator(1)
+        self.rouse("apply", "site")
+        self.rouse("put", "h/notes", "(1)")
+        return node
+
+    def test_after_a_failed_sync_it_answers_nothing_and_writes_its_log_afresh_at_the_next_start(self):
+        library = self.folder / "failing_sync.so"
+        subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("failing_sync.c")], check=True)
+        node = self.start_alone(LD_PRELOAD=str(library))
+        until("a history file", lambda: list(self.folder.glob("data/1/history-*")))
+
+        (self.folder / "fail-next-sync").touch()
+        self.assertNotIn("committed", self.run_rouse("put", "h/notes", "(2)", "--key", "second", "--patience", "2").stdout)
+        self.assertEqual(node.process.wait(PATIENCE_S), 70)
+        self.assertIn("Input/output error", node.text())
+
+        doubted = max(self.folder.glob("data/1/log-*"))
+        with doubted.open() as before:
+            node = self.start_coordinator(1)
+            self.assertEqual(self.rouse("put", "h/notes", "(2)", "--key", "second")["outcome"], "committed")
+            self.assertEqual(os.fstat(before.fileno()).st_nlink, 0)
+        kill(node)
+        self.start_coordinator(1)
+        self.assertEqual(self.tuples("h/notes"), [[1], [2]])
+
+    def test_out_of_memory_it_ends_and_does_not_linger(self):
+        node = self.start_alone(ROUSE_JAVA_OPTS="-Xmx64m")
+        self.write_site({"rules/notes.rules": "bag h/notes\n" + "# padding\n" * 4_000_000})
+        self.run_rouse("apply", "site")
+
+        self.assertNotEqual(node.process.wait(PATIENCE_S), 0)
+        self.assertIn("OutOfMemoryError", node.text())
+        self.start_coordinator(1)
+        self.assertEqual(self.tuples("h/notes"), [[1]])

@@ -1,0 +1,211 @@
+package org.rouse.gateway.scheduler;
+
+import static java.util.Objects.requireNonNull;
+import static org.rouse.gateway.scheduler.Contact.LONG_AGO;
+import static org.rouse.gateway.scheduler.Contact.NEVER;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rouse.gateway.cell.OutgoingFrame;
+import org.rouse.gateway.cell.Part;
+import org.rouse.gateway.cell.Peer;
+import org.rouse.wire.Downlink.Ack;
+
+/**
+ * How far each of one device's outcomes has got. {@link Telling} says when the copies go.
+ *
+ * <pre>
+ * blind --told often enough--> a release is gone, and a commit waits --its acknowledgement is overdue--> polled for
+ * any --the device shows that it is still locked--> blind, and told in full
+ * </pre>
+ */
+final class OwedOutcomes {
+    private static final long SOON_POLL_US = 200_000;
+
+    private static final class Told {
+        boolean blind = true;
+        boolean inFull;
+        boolean prompt;
+        long firstUs = NEVER;
+        long pollUs = NEVER;
+    }
+
+    /** What new outcomes ask of the radio, from least to most. */
+    enum News {
+        NONE,
+        /** Copies, for a device that may be listening. */
+        COPIES,
+        /** The same, where nothing is known of its listening. */
+        COPIES_ON_CHANCE,
+        /** A sleeper must be called. */
+        CALL
+    }
+
+    /** What the outcomes that are being told blindly have among them, as of the last {@link #survey}. */
+    boolean any;
+
+    boolean moves;
+    boolean forSafety;
+    boolean unwanted;
+    boolean inCrowd;
+    boolean movesCrowd;
+    long movesSinceUs;
+
+    /** When an acknowledgement is overdue. */
+    long pollsUs = NEVER;
+
+    /** When the first copy of the newest outcome went. */
+    long firstToldUs = LONG_AGO;
+
+    private final Contact contact;
+    private final Peer peer;
+    private final Map<Part, Told> outcomes = new LinkedHashMap<>(2);
+
+    OwedOutcomes(Contact contact) {
+        this.contact = contact;
+        this.peer = contact.peer;
+    }
+
+    /** Catches up with the books. */
+    News takeNews(long nowUs) {
+        News most = News.NONE;
+        for (Part part : peer.parts()) {
+            if (part.isOutcome() && !outcomes.containsKey(part)) {
+                Told told = new Told();
+                outcomes.put(part, told);
+                if (part.moves() && part.isOfCrowd() && !contact.briefer.isInCrowd()) {
+                    // They have no group, and blind calls by name would take far longer than their acknowledgements.
+                    told.blind = false;
+                    told.prompt = true;
+                    told.pollUs = nowUs;
+                } else {
+                    News news = isLikelyDone(part) ? News.COPIES_ON_CHANCE : part.hasVoted() ? News.CALL : News.COPIES;
+                    most = news.compareTo(most) > 0 ? news : most;
+                }
+            }
+        }
+        forgetThoseGone();
+        return most;
+    }
+
+    boolean haveAllGoneOut() {
+        return outcomes.values().stream().allMatch(told -> told.firstUs != NEVER);
+    }
+
+    boolean isAckAwaited() {
+        return outcomes.values().stream().anyMatch(told -> told.prompt);
+    }
+
+    boolean isBlind(Part part) {
+        Told told = outcomes.get(part);
+        return told != null && told.blind;
+    }
+
+    boolean has(Part part) {
+        return outcomes.containsKey(part);
+    }
+
+    /** How an outcome went into a frame. */
+    enum Packed {
+        NO_ROOM,
+        IN_FULL,
+        SHORT
+    }
+
+    /** A short outcome can say "logged" too. */
+    Packed pack(OutgoingFrame frame, Part part, boolean polls, boolean mayBeAsleep, boolean logs, long nowUs) {
+        Told told = requireNonNull(outcomes.get(part));
+        told.prompt |= !movesCrowd && (isAwaited(part) || (mayBeAsleep && confirms(part)));
+        Ack ack = polls ? Ack.NOW : !told.prompt ? Ack.LAZY : part.isSafety() && part.moves() ? Ack.SOON : Ack.NOW;
+        boolean isShort = ack == Ack.LAZY && !told.inFull && frame.addShortOutcome(peer, part, logs);
+        if (!isShort && !frame.addOutcome(peer, part, ack)) {
+            return Packed.NO_ROOM;
+        }
+        told.firstUs = Math.min(told.firstUs, nowUs);
+        firstToldUs = Math.max(firstToldUs, told.firstUs);
+        return isShort ? Packed.SHORT : Packed.IN_FULL;
+    }
+
+    /** A frame shows this part still locked. True if it left the device after the outcome should have come. */
+    boolean isLacking(@Nullable Part part, long nowUs) {
+        Told told = part == null ? null : outcomes.get(part);
+        long crossingUs = 2 * (contact.leadUs() + contact.hops() * contact.channel.queueUs())
+                + contact.channel.timing().hopUs(0)
+                + Contact.MARGIN_US;
+        if (told == null || (told.blind && (told.firstUs == NEVER || nowUs < told.firstUs + crossingUs))) {
+            return false;
+        }
+        told.blind = true;
+        told.inFull = true;
+        told.firstUs = NEVER;
+        told.pollUs = NEVER;
+        return true;
+    }
+
+    void survey() {
+        any = false;
+        moves = false;
+        forSafety = false;
+        unwanted = false;
+        inCrowd = false;
+        movesCrowd = false;
+        pollsUs = NEVER;
+        for (Part part : peer.parts()) {
+            Told told = outcomes.get(part);
+            if (told != null && told.blind) {
+                any = true;
+                movesSinceUs = !moves && part.moves() ? part.knownUs() : movesSinceUs;
+                moves |= part.moves();
+                forSafety |= part.moves() && part.isSafety() && !part.isOfCrowd();
+                unwanted |= part.isUnwantedReady();
+                inCrowd |= part.isOfCrowd();
+                movesCrowd |= part.moves() && part.isOfCrowd() && contact.briefer.isInCrowd();
+            } else if (told != null) {
+                pollsUs = Math.min(pollsUs, told.pollUs);
+            }
+        }
+    }
+
+    /** Ends the blind copies. */
+    void settle() {
+        if (!any && !peer.silence().isSilent()) {
+            return;
+        }
+        for (Part part : new ArrayList<>(peer.parts())) {
+            Told told = outcomes.get(part);
+            if (told != null && told.blind) {
+                told.blind = false;
+                long waitsUs = told.prompt ? SOON_POLL_US : contact.brief().ackMs() * 1_000L + SOON_POLL_US;
+                long fromUs = told.firstUs != NEVER ? told.firstUs : isLikelyDone(part) ? part.knownUs() : LONG_AGO;
+                told.pollUs = fromUs + waitsUs;
+            }
+            if (told != null && (!told.prompt || peer.silence().isSilent())) {
+                peer.released(part);
+            }
+        }
+        forgetThoseGone();
+        survey();
+    }
+
+    private void forgetThoseGone() {
+        if (!outcomes.isEmpty()) {
+            outcomes.keySet().removeIf(part -> peer.part(part.number()) != part);
+        }
+    }
+
+    /** A call would find the device unlocked and draw a vote. If it does lack the commit, it listens, or soon asks. */
+    private boolean isLikelyDone(Part part) {
+        return part.isInherited() && peer.hearsCalls() && !isAwaited(part) && !Contact.isWide(part.effort());
+    }
+
+    /** A sleeper asks only after seconds, so it confirms its outcome, unless the channel has no room for that. */
+    private boolean confirms(Part part) {
+        return peer.hearsCalls() && !part.isOfCrowd() && !contact.channel.isBacklogged();
+    }
+
+    private static boolean isAwaited(Part part) {
+        return part.stage() == Part.Stage.COMMITTING && (part.effort().getAwaited() || part.isSafety());
+    }
+}

@@ -1,0 +1,95 @@
+package org.rouse.shard.home;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.rouse.rules.Line;
+import org.rouse.rules.RuleText;
+import org.rouse.shard.proto.Advance;
+
+/** Writes a round's requests to its branches, and sends each as soon as it may leave. A step of -1 binds no lines. */
+final class RoundRequests {
+    private static final long LEAST_VOTE_AGE_US = 300_000;
+
+    private final HomeTransaction transaction;
+    private final Script script;
+    private final int round;
+    private final RoundValues values;
+    private final BooleanSupplier asksLast;
+    private final LongSupplier oldestVoteUs;
+
+    RoundRequests(
+            HomeTransaction transaction,
+            Script script,
+            int round,
+            RoundValues values,
+            BooleanSupplier asksLast,
+            LongSupplier oldestVoteUs) {
+        this.transaction = transaction;
+        this.script = script;
+        this.round = round;
+        this.values = values;
+        this.asksLast = asksLast;
+        this.oldestVoteUs = oldestVoteUs;
+    }
+
+    void ask(Share share, int step, Advance.Goal goal) {
+        share.ask(advance(share, step, goal).build(), step, lines(step));
+        sendIfItMay(share, step);
+    }
+
+    void askTwo(Share share, int firstStep, Advance.Goal firstGoal, int step, Advance.Goal goal) {
+        Advance first = advance(share, firstStep, firstGoal).build();
+        share.firstStep = firstStep;
+        share.ask(
+                advance(share, step, goal)
+                        .setRequest(first.getRequest() + 1)
+                        .setFirst(first)
+                        .build(),
+                step,
+                lines(step));
+        sendIfItMay(share, firstStep);
+    }
+
+    /** Another shard's devices lock only for a transaction that the home's log knows of. */
+    private void sendIfItMay(Share share, int step) {
+        if (step >= 0 || !share.progress.getHasDevices() || transaction.isInTheLog()) {
+            share.send();
+        }
+    }
+
+    private List<Line> lines(int step) {
+        return step < 0 ? List.of() : script.steps().get(step).lines();
+    }
+
+    private Advance.Builder advance(Share share, int step, Advance.Goal goal) {
+        Advance.Builder request = Advance.newBuilder()
+                .setTxn(transaction.id)
+                .setRound(round)
+                .setRequest(share.request.getRequest() + 1)
+                .setGoal(goal)
+                .setRankUs(transaction.rank().atUs())
+                .setUrgency(transaction.work.urgency())
+                .setWidth(script.width())
+                .setStaged(script.staged())
+                .setFollowUp(transaction.work.cause().getDecision().hasFollows())
+                .setToken(share.token())
+                .setCause(transaction.work.causeOn(script.lines()))
+                .setOnReadings(transaction.work.owner().isOnReadings())
+                .setLast(asksLast.getAsBoolean())
+                .setForClient(!transaction.work.isRule())
+                .setLeftUs(transaction.leftUs())
+                .setOldestVoteUs(Math.max(LEAST_VOTE_AGE_US, oldestVoteUs.getAsLong() - share.tripUs()));
+        if (step >= 0) {
+            request.addAllBindings(values.toBindWith(goal))
+                    .setSkip(transaction.skip(step))
+                    .addAllExact(script.exact())
+                    .addAllSent(script.sent());
+            request.setLines(share.isHome() ? "" : RuleText.print(lines(step)));
+        } else if (share.outdated) {
+            request.addAllBindings(values.bound());
+            share.outdated = false;
+        }
+        return request;
+    }
+}

@@ -1,0 +1,95 @@
+package org.rouse.shard.home;
+
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.TxnId;
+import org.rouse.shard.proto.Conclusion;
+import org.rouse.shard.proto.PeerMessage;
+import org.rouse.shard.proto.Progress;
+
+/** The home's view of all the branches of one round, in the order in which it first turned to their shards. */
+final class Shares {
+    private final Home home;
+    private final TxnId txn;
+    private final int round;
+    private final Map<String, Share> byBuilding = new LinkedHashMap<>();
+
+    Shares(Home home, TxnId txn, int round) {
+        this.home = home;
+        this.txn = txn;
+        this.round = round;
+    }
+
+    Collection<Share> all() {
+        return byBuilding.values();
+    }
+
+    @Nullable
+    Share get(String building) {
+        return byBuilding.get(building);
+    }
+
+    Share open(String building) {
+        return byBuilding.computeIfAbsent(building, first -> new Share(home, building));
+    }
+
+    boolean isAnyAwaited() {
+        for (Share share : all()) {
+            if (share.awaited) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * What to blame if the deadline falls now. A device that has not voted comes before anything else. A request that is
+     * merely on its way is no worse than what stopped the round before.
+     */
+    Progress waitingFor(Progress lastObstacle) {
+        Progress blamed = home.participant.waitingFor(txn);
+        for (Share share : all()) {
+            if (share.awaited && !share.isHome() && (blamed == null || blamed.getReason() != Reason.UNREACHABLE)) {
+                blamed = share.progress.getReason() != Reason.NO_REASON
+                        ? share.progress
+                        : round > 1 && !share.isOverdue() ? lastObstacle : Round.silence(share.building);
+            }
+        }
+        return blamed != null
+                ? blamed
+                : Progress.newBuilder()
+                        .setReason(Reason.DEADLINE)
+                        .setDetail("it was waiting for other transactions")
+                        .build();
+    }
+
+    void abort() {
+        for (Share share : all()) {
+            Conclusion abort =
+                    Conclusion.newBuilder().setTxn(txn).setRound(round).build();
+            if (share.isHome()) {
+                home.participant.conclude(abort);
+            } else {
+                home.tenure
+                        .log()
+                        .afterCommit(() -> home.peers.send(
+                                share.building, PeerMessage.newBuilder().setConclusion(abort)));
+            }
+        }
+    }
+
+    /** Other shards hear of a commit through {@link Deliveries}. */
+    void commitOwn() {
+        Share own = get(home.tenure.building());
+        if (own != null) {
+            home.participant.conclude(Conclusion.newBuilder()
+                    .setTxn(txn)
+                    .setToken(own.token())
+                    .setCommit(true)
+                    .build());
+        }
+    }
+}

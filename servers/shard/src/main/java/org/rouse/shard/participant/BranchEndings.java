@@ -1,0 +1,111 @@
+package org.rouse.shard.participant;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Progress;
+import org.rouse.shard.proto.Resolved;
+
+/** Commits and aborts branches, frees what they held, and carries each ending on to the branches that are chained to it. */
+final class BranchEndings {
+    private final Tenure tenure;
+    private final BagClaims claims;
+    private final Admission admission;
+    private final ChainLimits chains;
+    private final Promises promises;
+    private final Searches searches;
+    private final WideRounds wideRounds;
+    private final PartEndings parts;
+    private final Listener listener;
+
+    interface Listener {
+        void over(Branch branch);
+
+        /** A branch before it has ended. */
+        void mayGoOn(Branch successor);
+
+        /** A branch falls with one whose effects it has seen. */
+        void lost(Progress why);
+    }
+
+    BranchEndings(
+            Tenure tenure,
+            BagClaims claims,
+            Admission admission,
+            ChainLimits chains,
+            Promises promises,
+            Searches searches,
+            WideRounds wideRounds,
+            PartEndings parts,
+            Listener listener) {
+        this.tenure = tenure;
+        this.claims = claims;
+        this.admission = admission;
+        this.chains = chains;
+        this.promises = promises;
+        this.searches = searches;
+        this.wideRounds = wideRounds;
+        this.parts = parts;
+        this.listener = listener;
+    }
+
+    /** The home committed its predecessors first, though the word of that may have been lost. */
+    void commit(Branch branch) {
+        while (!branch.predecessors.isEmpty()) {
+            commit(branch.predecessors.iterator().next());
+        }
+        chains.committed(branch);
+        resolve(branch, true);
+        promises.leave(branch.txn);
+        for (Branch successor : List.copyOf(branch.successors)) {
+            successor.predecessors.remove(branch);
+            successor.restsOn.remove(branch);
+            listener.mayGoOn(successor);
+        }
+    }
+
+    void abort(Branch first) {
+        chains.broken(first);
+        ArrayDeque<Branch> doomed = new ArrayDeque<>(List.of(first));
+        while (!doomed.isEmpty()) {
+            Branch branch = doomed.remove();
+            wideRounds.aborted(branch);
+            resolve(branch, false);
+            branch.predecessors.forEach(predecessor -> predecessor.successors.remove(branch));
+            for (Branch successor : branch.successors) {
+                successor.predecessors.remove(branch);
+                if (!successor.restsOn.contains(branch)) {
+                    tenure.agenda().soon(() -> listener.mayGoOn(successor));
+                } else if (successor.end == null) {
+                    successor.end = successor.lost(successor.working().getBag(), "a transaction before it let go");
+                    listener.lost(successor.end);
+                    doomed.add(successor);
+                }
+            }
+        }
+    }
+
+    private void resolve(Branch branch, boolean commit) {
+        listener.over(branch);
+        admission.leave(branch);
+        branch.end = branch.end != null ? branch.end : branch.lost("", "it is over");
+        if (branch.prepared) {
+            tenure.log()
+                    .record(Fact.newBuilder()
+                            .setResolved(Resolved.newBuilder()
+                                    .setTxn(branch.txn)
+                                    .setCommit(commit)
+                                    .setSteadyUs(tenure.steadyUs())));
+        }
+        for (BagClaim claim : branch.claims.values()) {
+            claims.remove(claim);
+            searches.resolved(claim, commit);
+            admission.freed(claim.bag);
+            if (claim.sealed && (claim.writes || branch.prepared)) {
+                tenure.wakeups().signal(claim.bag);
+            }
+            parts.end(claim, commit);
+        }
+    }
+}

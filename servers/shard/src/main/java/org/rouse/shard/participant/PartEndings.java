@@ -1,0 +1,58 @@
+package org.rouse.shard.participant;
+
+import org.rouse.shard.battery.Spender;
+import org.rouse.shard.leading.Tenure;
+
+/** What the end of a branch means for each of its devices: an outcome to tell, and a cost to the battery's ration. */
+final class PartEndings {
+    /** A part that has gone unanswered for so long has met an outage, and most likely never reached its device. */
+    private static final long UNANSWERED_US = 1_000_000;
+
+    private final Tenure tenure;
+    private final BagClaims claims;
+    private final DeviceOrders orders;
+    private final Reach reach;
+    private final SharedVotes sharing;
+
+    PartEndings(Tenure tenure, BagClaims claims, DeviceOrders orders, Reach reach, SharedVotes sharing) {
+        this.tenure = tenure;
+        this.claims = claims;
+        this.orders = orders;
+        this.reach = reach;
+        this.sharing = sharing;
+    }
+
+    void end(BagClaim claim, boolean commit) {
+        NumberedPart part = claim.part;
+        if (part == null) {
+            return;
+        }
+        if (part.wasAsked()) {
+            charge(claim, part, commit);
+        }
+        if (commit && claim.writes) {
+            claims.remove(part);
+            if (claim.branch.prepared) {
+                orders.commitAsHomeHas(part.device, part.number, DeviceOrders.effort(claim.branch));
+            } else {
+                orders.commit(part.device, part.number, DeviceOrders.effort(claim.branch));
+            }
+        } else {
+            sharing.leave(claim, !commit);
+        }
+    }
+
+    /** A reader that has joined another's vote has cost the sensor nothing, and an outage is not the rule's waste. */
+    private void charge(BagClaim claim, NumberedPart part, boolean commit) {
+        if (!part.hasAnswered()) {
+            reach.unanswered(part);
+        }
+        Spender spender = Spender.of(claim.branch.request);
+        if (commit) {
+            tenure.rations().committed(part.device, spender, claim.branch.txn, claim.paid);
+        } else if (claim.paid && (part.hasAnswered() || tenure.steadyUs() - part.firstAskedUs < UNANSWERED_US)) {
+            long tookUs = tenure.steadyUs() - part.firstAskedUs;
+            tenure.rations().failed(part.device, spender, claim.branch.txn, tookUs, part.listening(claim.branch));
+        }
+    }
+}

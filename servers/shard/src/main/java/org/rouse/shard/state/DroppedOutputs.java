@@ -1,0 +1,57 @@
+package org.rouse.shard.state;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.PointSpec;
+import org.rouse.tuples.Entry;
+import org.rouse.tuples.Tuple;
+import org.rouse.tuples.Value;
+
+/**
+ * An output stays where it is when the site loses its row. The shard remembers where, so that putting the row back moves
+ * nothing: otherwise the rollback of a slip would stop a running fan.
+ */
+final class DroppedOutputs {
+    private DroppedOutputs() {}
+
+    /** Call it while the bags are still those of the old plan. A log of version 0.1.0 must lead to the state that it led to then. */
+    static void note(ShardState state, Plan old, Plan next) {
+        for (DeviceSpec before : old.devices().values()) {
+            DeviceSpec after = next.devices().get(before.getName());
+            if (before.getSettings() != 0
+                    && (after == null || !after.getPointsList().equals(before.getPointsList()))) {
+                DeviceState device = state.device(before.getName());
+                Stream<Tuple> commands = state.shelves.entries(before.getName()).stream()
+                        .map(Entry::tuple)
+                        .filter(tuple -> old.role(before.getName(), tuple) == PointSpec.Role.ACTUATOR);
+                Map<List<?>, Tuple> newest = new LinkedHashMap<>();
+                Stream.concat(device.leftStanding.stream(), commands)
+                        .forEach(tuple ->
+                                newest.put(List.of(tuple.get(0), tuple.get(1).getClass()), tuple));
+                device.leftStanding = List.copyOf(newest.values());
+            }
+        }
+    }
+
+    /** Null unless the point is an actuator that has been dropped, and still takes that kind of value. */
+    static @Nullable Tuple standing(DeviceState device, PointSpec point) {
+        return device.leftStanding.stream()
+                .filter(tuple -> point.getRole() == PointSpec.Role.ACTUATOR
+                        && tuple.get(0).equals(Value.of(point.getName()))
+                        && isOfType(tuple.get(1), point))
+                .findAny()
+                .orElse(null);
+    }
+
+    private static boolean isOfType(Value value, PointSpec point) {
+        return switch (point.getType()) {
+            case NUMBER -> value instanceof Value.Decimal;
+            case STRING -> value instanceof Value.Text;
+            default -> value instanceof Value.Bool;
+        };
+    }
+}

@@ -1,0 +1,28 @@
+package org.rouse.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.messages.proto.Outcome.COMMITTED;
+
+import org.junit.jupiter.api.Test;
+
+class FeedGapTest {
+    @Test
+    void whenForBeginsAgainOnceChangesHaveBeenPassedOver() {
+        TestCampus campus = new TestCampus(
+                "rule r; when for 60s; rd a/count (\"n\", 0); rd b/co2 (\"v\", > 10); do; put a/store (1); end");
+        campus.gateway("b").sample("b/co2", 11);
+        campus.pass(30_000);
+
+        campus.cutOff.add("a");
+        for (int change = 0; change < 2_500; change++) {
+            campus.gateway("b").sample("b/co2", change % 2 * 11L);
+            campus.pass(2);
+        }
+        campus.cutOff.clear();
+
+        campus.pass(59_000);
+        assertThat(campus.outcomes("r")).isEmpty();
+        campus.pass(3_000);
+        assertThat(campus.outcomes("r")).containsExactly(COMMITTED);
+    }
+}
