@@ -28,6 +28,7 @@
     <module>servers/node</module>
     <module>tools/client</module>
     <module>tools/mqtt</module>
+    <module>testbench/known-bugs</module>
     <module>testbench/scenario</module>
     <module>testbench/record</module>
     <module>testbench/hardware</module>
@@ -207,6 +208,12 @@
         <groupId>org.rouse</groupId>
         <artifactId>rouse-mqtt</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.rouse.testbench</groupId>
+        <artifactId>rouse-known-bugs</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>org.rouse.testbench</groupId>

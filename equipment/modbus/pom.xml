@@ -12,6 +12,10 @@
   <description>Modbus TCP equipment that takes part in transactions, hosted by a gateway</description>
   <dependencies>
     <dependency>
+      <groupId>org.rouse.testbench</groupId>
+      <artifactId>rouse-known-bugs</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.rouse</groupId>
       <artifactId>rouse-device</artifactId>
     </dependency>

@@ -12,6 +12,10 @@
   <description>Event loops and mutual TLS on real sockets</description>
   <dependencies>
     <dependency>
+      <groupId>org.rouse.testbench</groupId>
+      <artifactId>rouse-known-bugs</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.rouse</groupId>
       <artifactId>rouse-wire</artifactId>
     </dependency>

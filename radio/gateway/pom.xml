@@ -12,6 +12,10 @@
   <description>The gateway and its radio schedulers</description>
   <dependencies>
     <dependency>
+      <groupId>org.rouse.testbench</groupId>
+      <artifactId>rouse-known-bugs</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.rouse</groupId>
       <artifactId>rouse-wire</artifactId>
     </dependency>

@@ -12,6 +12,10 @@
   <description>A coordinator node and the catalog</description>
   <dependencies>
     <dependency>
+      <groupId>org.rouse.testbench</groupId>
+      <artifactId>rouse-known-bugs</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.rouse</groupId>
       <artifactId>rouse-shard</artifactId>
     </dependency>

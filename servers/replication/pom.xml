@@ -12,6 +12,10 @@
   <description>Raft groups on a synced log</description>
   <dependencies>
     <dependency>
+      <groupId>org.rouse.testbench</groupId>
+      <artifactId>rouse-known-bugs</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.rouse</groupId>
       <artifactId>rouse-platform</artifactId>
     </dependency>

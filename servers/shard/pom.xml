@@ -12,6 +12,10 @@
   <description>One building: its bags, rules and transactions</description>
   <dependencies>
     <dependency>
+      <groupId>org.rouse.testbench</groupId>
+      <artifactId>rouse-known-bugs</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.rouse</groupId>
       <artifactId>rouse-messages</artifactId>
     </dependency>

@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>org.rouse.testbench</groupId>
+      <artifactId>rouse-known-bugs</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.rouse.testbench</groupId>
       <artifactId>rouse-scenario</artifactId>
     </dependency>
     <dependency>

@@ -12,6 +12,10 @@
   <description>The bridge to an MQTT broker</description>
   <dependencies>
     <dependency>
+      <groupId>org.rouse.testbench</groupId>
+      <artifactId>rouse-known-bugs</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.rouse</groupId>
       <artifactId>rouse-client</artifactId>
     </dependency>

@@ -12,6 +12,10 @@
   <description>Loading and checking a site folder</description>
   <dependencies>
     <dependency>
+      <groupId>org.rouse.testbench</groupId>
+      <artifactId>rouse-known-bugs</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.rouse</groupId>
       <artifactId>rouse-rules</artifactId>
     </dependency>
