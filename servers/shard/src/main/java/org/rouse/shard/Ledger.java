@@ -38,7 +38,7 @@ final class Ledger implements ShardState.Listener {
     private final Indexer indexer;
     private ShardState state = new ShardState();
     private volatile KeyBook keys = new KeyBook();
-    private int version = Release.FIRST_ROLLING_VERSION;
+    private volatile int version = Release.FIRST_ROLLING_VERSION;
     private long steadyUs;
     private long wallUs;
     private long appliedUs;
@@ -85,13 +85,15 @@ final class Ledger implements ShardState.Listener {
         return justStarted && wallUs != 0 ? Math.max(0, loop.wallUs() - wallUs - (loop.nowUs() - appliedUs)) : 0;
     }
 
-    /** Marks an entry with the cluster version, having made sure that it holds nothing newer. */
-    LogEntry stamped(LogEntry entry) {
-        int now = Math.max(version, host.clusterVersion());
-        host.release().requireWritable(now, entry);
-        return entry.getFormat() == now
-                ? entry
-                : entry.toBuilder().setFormat(now).build();
+    /** Any thread may ask. */
+    int clusterVersion() {
+        return Math.max(version, host.clusterVersion());
+    }
+
+    /** Makes sure that the entry holds nothing newer than the cluster version that it is marked with. */
+    byte[] encode(LogEntry entry) {
+        host.release().requireWritable(entry.getFormat(), entry);
+        return entry.toByteArray();
     }
 
     void apply(LogEntry entry) {

@@ -209,9 +209,8 @@ public final class Shard implements Replica.Machine {
     /** The entry is encoded here because the leader's loop, where it has its own, is by far the busier. */
     private void propose(long term, LogEntry entry) {
         if (term == leadingTerm) {
-            LogEntry stamped = ledger.stamped(entry);
-            proposed.add(stamped);
-            requireNonNull(replica).propose(term, stamped.toByteArray());
+            proposed.add(entry);
+            requireNonNull(replica).propose(term, ledger.encode(entry));
         }
     }
 
@@ -221,8 +220,8 @@ public final class Shard implements Replica.Machine {
             requireNonNull(replica)
                     .propose(
                             term,
-                            ledger.stamped(order.entry(building, term, steadyUs, loop.wallUs()))
-                                    .toByteArray());
+                            ledger.encode(
+                                    order.entry(building, ledger.clusterVersion(), term, steadyUs, loop.wallUs())));
         } else {
             order.reply().accept(runner.notLeading());
         }

@@ -2,6 +2,7 @@ package org.rouse.shard;
 
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.rouse.messages.Release;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.FromGateway;
 import org.rouse.messages.proto.ShardReply;
@@ -64,6 +65,7 @@ final class ShardLeader {
     private final Explainer explainer;
     private final Inspector inspector;
     private final Mender mender;
+    private final Release release;
     private final Replies replies = new Replies();
     private volatile boolean serving;
 
@@ -79,8 +81,18 @@ final class ShardLeader {
             Ledger ledger,
             RandomGenerator random) {
         this.transport = transport;
+        release = host.release();
         tenure = new Tenure(
-                building, term, loop, steadyUs, state, host.heap(), log, this::bagChanged, this::stagesChanged);
+                building,
+                term,
+                loop,
+                steadyUs,
+                state,
+                host.heap(),
+                log,
+                ledger::clusterVersion,
+                this::bagChanged,
+                this::stagesChanged);
         peers = new ShardSender(tenure, transport, host::members, this::fromShard);
         cells = new Cells(tenure, transport, random);
         participant = new Participant(tenure, peers, cells);
@@ -149,15 +161,22 @@ final class ShardLeader {
             if (plan.getVersion() <= tenure.plan().source().getVersion()) {
                 return;
             }
-            if (participant
-                    .sweeps()
-                    .vacate(Renames.between(tenure.plan().source(), plan).keySet())) {
+            if (canLog(plan)
+                    && participant
+                            .sweeps()
+                            .vacate(Renames.between(tenure.plan().source(), plan)
+                                    .keySet())) {
                 tenure.log().record(Fact.newBuilder().setInstalled(plan));
                 followPlan();
             } else {
                 tenure.agenda().after(TICK_US, () -> install(plan));
             }
         });
+    }
+
+    /** The catalog may have heard of a new cluster version before this leader. */
+    private boolean canLog(BuildingPlan plan) {
+        return release.isReadableAt(tenure.log().latestVersion(), plan);
     }
 
     void fromGateway(String gateway, FromGateway message) {

@@ -350,9 +350,10 @@ final class Round {
                 && shares.all().stream().noneMatch(other -> other.holds && other != share);
     }
 
-    /** Values that go to actuators have to come home between two requests. */
+    /** Values that go to actuators have to come home between two requests, and a leader of version 2 would miss the first. */
     private boolean takesTwoAtOnce(String building, int secondStep) {
         return !isHome(building)
+                && tenure.clusterVersion() >= 3
                 && script.sent().isEmpty()
                 && secondStep < script.steps().size()
                 && script.steps().get(secondStep).building().equals(building);

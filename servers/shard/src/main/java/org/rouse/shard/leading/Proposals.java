@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.rouse.messages.Release;
+import java.util.function.IntSupplier;
 import org.rouse.platform.Loop;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
@@ -18,9 +18,6 @@ import org.rouse.shard.state.ShardState;
  * <p>Entries are proposed on a beat that all shards share, so that one message to each node and one sync serve them all.
  */
 public final class Proposals {
-    /** An entry's format is the cluster version. The shard lowers it while the cluster is being upgraded. */
-    public static final int FORMAT = Release.NEWEST_VERSION;
-
     private static final long BEAT_US = 4_000;
     private static final long LAZY_US = 10 * BEAT_US;
     private static final long LONGEST_SILENCE_US = 1_000_000;
@@ -29,9 +26,11 @@ public final class Proposals {
 
     private final Tenure tenure;
     private final Consumer<LogEntry> proposer;
+    private final IntSupplier clusterVersion;
     private final ShardState.Listener listener;
     private final ArrayDeque<Batch> proposed = new ArrayDeque<>();
     private Batch open = new Batch();
+    private int version;
     private int uncommittedFacts;
     private long proposedUs;
 
@@ -42,10 +41,23 @@ public final class Proposals {
         Loop.Timer timer = () -> {};
     }
 
-    Proposals(Tenure tenure, Consumer<LogEntry> proposer, ShardState.Listener listener) {
+    Proposals(Tenure tenure, Consumer<LogEntry> proposer, IntSupplier clusterVersion, ShardState.Listener listener) {
         this.tenure = tenure;
         this.proposer = proposer;
+        this.clusterVersion = clusterVersion;
         this.listener = listener;
+        version = clusterVersion.getAsInt();
+    }
+
+    /** Raises the next entry's version to the cluster's, unless it already has facts. */
+    public int latestVersion() {
+        followClusterVersion();
+        return version;
+    }
+
+    /** That of the next entry. It rises only between entries, so the leader applies each fact as its followers will. */
+    int version() {
+        return version;
     }
 
     public void record(Fact.Builder fact) {
@@ -71,6 +83,7 @@ public final class Proposals {
      * time of the last entry, so timers would lose the whole of a silence if it came to lead.
      */
     public void keepTime() {
+        followClusterVersion();
         if (proposed.isEmpty() && tenure.steadyUs() - proposedUs >= LONGEST_SILENCE_US) {
             proposeWithin(LAZY_US);
         }
@@ -121,7 +134,13 @@ public final class Proposals {
     private void add(Fact fact) {
         open.entry.addFacts(fact);
         uncommittedFacts++;
-        tenure.state().apply(fact, listener);
+        tenure.state().apply(fact, version, listener);
+    }
+
+    private void followClusterVersion() {
+        if (open.entry.getFactsCount() == 0) {
+            version = Math.max(version, clusterVersion.getAsInt());
+        }
     }
 
     /** Events that are already queued on the loop get into the same entry. The wall clock only lines the beats up. */
@@ -145,9 +164,10 @@ public final class Proposals {
             proposed.add(batch);
             proposedUs = tenure.steadyUs();
             batch.entry
-                    .setFormat(FORMAT)
+                    .setFormat(version)
                     .setSteadyUs(tenure.steadyUs())
                     .setWallUs(tenure.loop().wallUs());
+            followClusterVersion();
             proposer.accept(batch.entry.build());
         }
     }

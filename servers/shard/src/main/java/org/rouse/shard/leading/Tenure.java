@@ -1,6 +1,7 @@
 package org.rouse.shard.leading;
 
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.ActionLog;
 import org.rouse.messages.proto.Pause;
@@ -45,6 +46,7 @@ public final class Tenure {
             ShardState state,
             Heap heap,
             Consumer<LogEntry> proposer,
+            IntSupplier clusterVersion,
             Consumer<String> onChange,
             Consumer<TxnId> onStages) {
         this.building = building;
@@ -64,7 +66,7 @@ public final class Tenure {
         this.trace = new Trace(building, loop);
         this.agenda = new LeaderTasks(loop, this::mayStart);
         this.indexer = new Indexer(state::shelves, agenda::after, wakeups::signal);
-        this.log = new Proposals(this, proposer, new ShardState.Listener() {
+        this.log = new Proposals(this, proposer, clusterVersion, new ShardState.Listener() {
             @Override
             public void bagChanged(String bag) {
                 onChange.accept(bag);
@@ -90,6 +92,11 @@ public final class Tenure {
     /** The term of the Raft group. */
     public long logTerm() {
         return logTerm;
+    }
+
+    /** What is recorded or sent now may use whatever this cluster version brought. */
+    public int clusterVersion() {
+        return log.version();
     }
 
     public BackupGate gate() {

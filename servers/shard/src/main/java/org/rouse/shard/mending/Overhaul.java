@@ -12,7 +12,6 @@ import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.Unit;
 import org.rouse.shard.clients.Replies;
-import org.rouse.shard.leading.Proposals;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.Mending;
@@ -75,13 +74,13 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply) {
                 : pagesLoaded != 0 && pagesLoaded != order.getLoad().getPages();
     }
 
-    public LogEntry entry(String building, long logTerm, long steadyUs, long wallUs) {
+    public LogEntry entry(String building, int clusterVersion, long logTerm, long steadyUs, long wallUs) {
         Mend.Builder logged = order.toBuilder();
         if (order.hasPause()) {
             logged.getPauseBuilder().setEpoch(Epoch.at(wallUs)).setSinceWallUs(wallUs);
         }
         return LogEntry.newBuilder()
-                .setFormat(Proposals.FORMAT)
+                .setFormat(clusterVersion)
                 .setSteadyUs(steadyUs)
                 .setWallUs(wallUs)
                 .addFacts(Fact.newBuilder()

@@ -179,7 +179,7 @@ final class DeviceFacts {
         if (state.plan.role(op.getBag(), Protos.tuple(op.getEntry().getTuple())) == PointSpec.Role.ACTUATOR) {
             DeviceState device = state.device(op.getBag());
             device.holds = device.holds.after(op, steadyUs);
-            if (state.appliesFirstFormat) {
+            if (state.factVersion < 2) {
                 // Nothing in such a log dates a hold or tells of its end, so one that ran out long ago would begin
                 // again.
                 device.holds = device.holds.dated(op.getEntry().getId(), steadyUs);

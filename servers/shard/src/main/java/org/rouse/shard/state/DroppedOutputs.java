@@ -18,7 +18,7 @@ import org.rouse.tuples.Value;
 final class DroppedOutputs {
     private DroppedOutputs() {}
 
-    /** Call it while the bags are still those of the old plan. A log of version 0.1.0 must lead to the state that it led to then. */
+    /** Call it while the bags are still those of the old plan. */
     static void note(ShardState state, Plan old, Plan next) {
         for (DeviceSpec before : old.devices().values()) {
             DeviceSpec after = next.devices().get(before.getName());

@@ -13,7 +13,9 @@ final class Installation {
 
     static void install(ShardState state, Plan plan) {
         Plan old = Renames.carryOut(state, state.plan, plan);
-        DroppedOutputs.note(state, old, plan);
+        if (state.factVersion >= 3) {
+            DroppedOutputs.note(state, old, plan);
+        }
         state.adopt(plan);
         state.shelves.weighAgain();
 

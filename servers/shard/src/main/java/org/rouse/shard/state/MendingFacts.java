@@ -39,7 +39,9 @@ final class MendingFacts {
             for (String device : state.plan.devices().keySet()) {
                 fence(state, device, epoch.leastIncarnation());
             }
-            restartTimers(state, mending.getSteadyUs());
+            if (state.factVersion >= 3) {
+                restartTimers(state, mending.getSteadyUs());
+            }
         }
         // The leader starts afresh after each order, and must not give out its ids again.
         long termOffset = Math.max(epoch.termOffset() + 1, epoch.leastTerm() - mending.getLogTerm());

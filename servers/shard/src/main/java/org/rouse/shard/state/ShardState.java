@@ -58,8 +58,8 @@ public final class ShardState {
     Epoch epoch = Epoch.FIRST;
     long committed;
     long aborted;
-    /** Whether release 0.1.0 logged the fact that is being applied. */
-    boolean appliesFirstFormat;
+    /** The cluster version of the fact that is being applied. It must have the effect that it has in that version's release. */
+    int factVersion = Release.NEWEST_VERSION;
 
     @Nullable
     List<DeviceState> roll;
@@ -80,7 +80,7 @@ public final class ShardState {
 
     /** For a fact from a log entry of this format. */
     public void apply(Fact fact, int format, Listener listener) {
-        appliesFirstFormat = format < Release.FIRST_ROLLING_VERSION;
+        factVersion = format;
         switch (fact.getKindCase()) {
             case TOOK_OVER -> {
                 TransactionFacts.abortUndecided(this, fact.getTookOver(), listener);
