@@ -9,6 +9,7 @@ import static org.rouse.device.Rig.put;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.rouse.wire.Brief;
 import org.rouse.wire.Downlink;
@@ -65,6 +66,49 @@ class ListeningTest {
         rig.forgetHistory();
         rig.board.runMs(20_000);
         assertThat(rig.all(Uplink.Vote.class)).isNotEmpty();
+    }
+
+    @Test
+    void whateverItHearsAndWheneverADeviceWithUnfinishedBusinessSpeaksAgain() {
+        for (int seed = 0; seed < 400; seed++) {
+            Random random = new Random(seed);
+            Rig one = Rig.joined();
+            boolean unlogged = false;
+            boolean locked = false;
+            int number = 0;
+            for (int step = random.nextInt(8); step >= 0; step--) {
+                int choice = random.nextInt(6);
+                if (choice == 0) {
+                    one.sense(Rig.PPM, 1_001 + step);
+                    unlogged = true;
+                } else if (choice <= 2 && !locked) {
+                    Hints hints = new Hints(false, 1 + random.nextInt(3), 24 * random.nextInt(2));
+                    Downlink prepare =
+                            new Downlink.Prepare(Rig.ME, ++number, 1, 0, List.of(Rig.put(Rig.DAMPER, 5)), hints);
+                    locked = random.nextBoolean();
+                    one.tell(locked ? new Downlink[] {prepare} : new Downlink[] {prepare, Rig.release(number)});
+                } else if (choice <= 2) {
+                    one.tell(Rig.release(number));
+                    locked = false;
+                } else if (choice == 3) {
+                    one.tell(new Downlink.Rest(Rig.ME));
+                } else if (choice == 4) {
+                    one.board.firmware().wakeCall();
+                } else {
+                    one.tell(Rig.brief(false, false));
+                }
+                one.board.runMs(List.of(0, 30, 2_000, 20_000).get(random.nextInt(4)));
+            }
+            one.board.runMs(30_000);
+            one.forgetHistory();
+            one.board.runMs(15_000);
+            assertThat(one.all(Uplink.Sample.class).isEmpty())
+                    .as("seed %d reports", seed)
+                    .isEqualTo(!unlogged);
+            assertThat(one.all(Uplink.Vote.class).isEmpty())
+                    .as("seed %d asks", seed)
+                    .isEqualTo(!locked);
+        }
     }
 
     @Test

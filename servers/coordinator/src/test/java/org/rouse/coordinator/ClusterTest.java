@@ -403,6 +403,26 @@ class ClusterTest {
     }
 
     @Test
+    void aStarvedLeaderHandsOverToANodeThatIsOnlyResting() {
+        TestCluster cluster = withSpareLoops();
+        int rested = leader(cluster, "b1");
+        cluster.spareLoop(rested).starved = true;
+        cluster.spareLoop(rested).lagUs = 30_000;
+        cluster.runUntil(() -> leader(cluster, "b1") != rested, 2);
+        cluster.spareLoop(rested).starved = false;
+        cluster.spareLoop(rested).lagUs = 0;
+        cluster.clock.advance(6 * SECOND_US);
+
+        int starved = leader(cluster, "b1");
+        int lagging = 6 - rested - starved;
+        cluster.spareLoop(lagging).lagUs = 7_000;
+        cluster.clock.advance(SECOND_US);
+        cluster.spareLoop(starved).starved = true;
+        cluster.spareLoop(starved).lagUs = 30_000;
+        cluster.runUntil(() -> leader(cluster, "b1") != starved, 3);
+    }
+
+    @Test
     void aLeaderWhoseOwnLoopIsFarBehindOrHeldUpForSecondsKeepsOffice() {
         TestCluster cluster = withSpareLoops();
         int first = leader(cluster, "b1");

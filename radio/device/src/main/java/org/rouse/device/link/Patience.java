@@ -210,8 +210,14 @@ final class Patience {
             speakUp();
         } else if (retryUs <= board.uptimeUs() && !outbox.isBusy()) {
             repeat();
-        } else if (retryUs == NEVER && state == State.WAITING && hasLocks() && !outbox.isBusy()) {
-            // However it came to wait, it must ask again: its outcome may be lost.
+        } else {
+            keepATimer();
+        }
+    }
+
+    /** However it came to wait, it must speak again: its report or its outcome may be lost. */
+    private void keepATimer() {
+        if (retryUs == NEVER && state != State.IDLE && !outbox.isBusy()) {
             retryUs = board.uptimeUs() + jittered(QUIET_LOCKED_US);
         }
     }
@@ -321,6 +327,7 @@ final class Patience {
             listenForOutcome();
         }
         unprompted &= outbox.hasCopiesLeft();
+        keepATimer();
     }
 
     private void awaitOutcome() {

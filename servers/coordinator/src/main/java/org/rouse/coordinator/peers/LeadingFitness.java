@@ -146,11 +146,9 @@ final class LeadingFitness {
         return nowUs - ownWorkUs < LoopWatch.SPAN_US;
     }
 
-    /** Half of the others must be fit, so trouble that goes round the nodes cannot leave one to lead everything. */
+    /** Half of the others must keep up. One that only rests does, and its rest ends early once most nodes are resting. */
     private boolean isResting(boolean starved, Collection<Heartbeat> others, long nowUs) {
-        long fit = others.stream()
-                .filter(beat -> !beat.getLagging() && !beat.getSlow())
-                .count();
+        long fit = others.stream().filter(beat -> !beat.getLagging()).count();
         if (starved && fit > 0 && 2 * fit >= others.size()) {
             if (nowUs >= restEndsUs) {
                 restUs = nowUs - restEndsUs < restUs ? Math.min(2 * restUs, LONGEST_REST_US) : FIRST_REST_US;
