@@ -156,6 +156,7 @@ final class Ledger implements ShardState.Listener {
         state = StateImages.restore(
                 parse(BuildingPlan.parser(), chunks.get(1)), parse(StateImage.parser(), chunks.get(2)));
         keys = KeyBook.restore(chunks.subList(3, chunks.size()));
+        keys.forgetOld(steadyUs);
         recent.restartAt(state.committed() + state.aborted(), state.epoch().number());
     }
 

@@ -48,11 +48,18 @@ final class TestCampus implements ShardHost {
     /** Nodes whose messages are lost, both ways. */
     final Set<String> cutOff = new HashSet<>();
 
+    /** Buildings that hear nothing from other shards. */
+    final Set<String> deaf = new HashSet<>();
+
     private final Map<String, Transport.Receiver> mailboxes = new HashMap<>();
     private final Map<String, TestLog> logs = new HashMap<>();
     private final Map<String, TestGateway> gateways = new HashMap<>();
     Heap heap = Heap.of(Long.MAX_VALUE);
     long betweenShardsUs = 300;
+
+    /** Of each device, from the next install on. Zero sets no limit. */
+    double allowanceUa;
+
     private final int crowd;
     private int keys;
     private int version;
@@ -166,7 +173,10 @@ final class TestCampus implements ShardHost {
             public void send(String to, String mailbox, byte[] message) {
                 clock.after(mailbox.startsWith("shard/") ? betweenShardsUs : 300, () -> {
                     Receiver receiver = mailboxes.get(to + " " + mailbox);
-                    if (receiver != null && !cutOff.contains(node) && !cutOff.contains(to)) {
+                    boolean lost = cutOff.contains(node)
+                            || cutOff.contains(to)
+                            || (deaf.contains(to) && mailbox.startsWith("shard/"));
+                    if (receiver != null && !lost) {
                         receiver.receive(node, message);
                     }
                 });
@@ -257,13 +267,14 @@ final class TestCampus implements ShardHost {
         return plan.build();
     }
 
-    private static void device(BuildingPlan.Builder plan, String name, PointSpec.Builder point) {
+    private void device(BuildingPlan.Builder plan, String name, PointSpec.Builder point) {
         plan.addDevices(DeviceSpec.newBuilder()
                 .setName(plan.getBuilding() + "/" + name)
                 .setCell(plan.getCells(0).getGateway())
                 .setAddress(plan.getDevicesCount() + 1)
                 .setWakePeriodMs(5_000)
                 .setOnDemand(true)
+                .setAllowanceUa(allowanceUa)
                 .addPoints(point.setName("v")));
     }
 }

@@ -78,6 +78,33 @@ class MatchesTest {
     }
 
     @Test
+    void aSwapByTheRulesOwnActionsIsNoNewMatch() {
+        Story dose = new Story("""
+                rule dose
+                when
+                  rd a/tokens ("n", < 10)
+                do
+                  get a/tokens ("n", ?n)
+                  put a/tokens ("n", ?n + 1)
+                end
+                """);
+        Entry count = dose.fresh(tuple("n", 0));
+        dose.txn(500).put(TOKENS, count).commit();
+        for (int doses = 1; doses <= 2; doses++) {
+            dose.passes(Check.ONCE_A_MATCH);
+            Entry next = dose.fresh(tuple("n", doses));
+            dose.txn(1000 * doses)
+                    .rule("dose")
+                    .rd(TOKENS, count, "(\"n\", < 10)")
+                    .get(TOKENS, count)
+                    .put(TOKENS, next)
+                    .commit();
+            count = next;
+        }
+        dose.breaks(Check.ONCE_A_MATCH, "twice");
+    }
+
+    @Test
     void aNoneMatchFiresAgainOnlyAfterSomethingBrokeIt() {
         Story empty = new Story("rule empty\nwhen\n none b/notes (\"note\", _)\ndo\n put a/tokens (\"x\", 1)\nend\n");
         for (int ms : List.of(0, 5000)) {

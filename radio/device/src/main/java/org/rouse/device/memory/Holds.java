@@ -8,12 +8,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.rouse.wire.DevicePool;
 import org.rouse.wire.Op;
 
 /** The holds on a device's outputs, at most one for each point, level and owner. They are no part of the bag. */
 public final class Holds {
-    /** An owner, a time and what is left of it. */
-    private static final int TERMS_BYTES = 12;
 
     /** Ids grow with the numbers of parts, so within a level the newest is last. */
     private static final Comparator<Change.Holding> LOWEST_FIRST =
@@ -24,7 +23,7 @@ public final class Holds {
 
     /** The room that a hold of this op takes. */
     public static int bytesFor(Op.Hold op) {
-        return Stored.bytesFor(op.value()) + TERMS_BYTES;
+        return DevicePool.holdBytes(op.value());
     }
 
     void add(Change.Holding hold) {

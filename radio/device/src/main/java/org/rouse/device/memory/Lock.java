@@ -5,6 +5,7 @@ import org.rouse.device.DevicePoint;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Cover;
+import org.rouse.wire.DevicePool;
 import org.rouse.wire.LoneCommand;
 import org.rouse.wire.Op;
 import org.rouse.wire.OpCodec;
@@ -44,11 +45,9 @@ public record Lock(long number, List<Op> ops, Basis basis, long sample, boolean 
         }
     }
 
-    private static final int OVERHEAD_BYTES = 20;
-
     /** The room for holding these ops and for applying them. */
     public static int bytesFor(List<Op> ops) {
-        int bytes = OVERHEAD_BYTES + OpCodec.sizeOf(ops);
+        int bytes = DevicePool.LOCK_BYTES + OpCodec.sizeOf(ops);
         for (Op op : ops) {
             bytes += op instanceof Op.Put put ? Stored.bytesFor(put.value()) : 0;
             bytes += op instanceof Op.Hold hold ? Holds.bytesFor(hold) : 0;

@@ -1,13 +1,14 @@
 package org.rouse.device.memory;
 
 import org.rouse.wire.Cover;
+import org.rouse.wire.DevicePool;
 
 /**
  * How a device's 8 KiB of RAM are shared out. Sizes are those of packed records, as a port to a small chip would keep them.
  * A lock counts the tuples that it will put, so applying it never needs more room.
  */
 public final class Room {
-    public static final int TUPLES_A_POINT = 64;
+    public static final int TUPLES_A_POINT = DevicePool.TUPLES_A_POINT;
     public static final int LOCKS = 64;
     /** Locked and finished numbers from the floor up. */
     public static final int NUMBERS = 128;
@@ -17,7 +18,7 @@ public final class Room {
 
     // Tuples, holds and locks share one pool. Events fill it least far, so that there is room left to take them.
     public static final int POOL_FOR_EVENTS_BYTES = 3200;
-    public static final int POOL_FOR_LOCKS_BYTES = 3968;
+    public static final int POOL_FOR_LOCKS_BYTES = DevicePool.FOR_LOCKS_BYTES;
     public static final int POOL_FOR_READINGS_BYTES = 4096;
     /** A part this small that puts nothing may lock a device that is otherwise unlocked, however full. */
     public static final int SMALL_PART_BYTES = 128;

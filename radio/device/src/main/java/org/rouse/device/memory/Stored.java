@@ -1,7 +1,7 @@
 package org.rouse.device.memory;
 
 import org.rouse.tuples.Value;
-import org.rouse.wire.ValueCodec;
+import org.rouse.wire.DevicePool;
 
 /**
  * A tuple of one point.
@@ -9,17 +9,13 @@ import org.rouse.wire.ValueCodec;
  * @param atMs when an event occurred, in powered time; zero for other tuples
  */
 public record Stored(long id, Value value, long atMs) {
-    /** An id, a point and a length. */
-    private static final int OVERHEAD_BYTES = 11;
-
-    private static final int TIME_BYTES = 5;
 
     /** What a tuple with this value takes in RAM, apart from an event's time. */
     public static int bytesFor(Value value) {
-        return OVERHEAD_BYTES + ValueCodec.sizeOf(value);
+        return DevicePool.tupleBytes(value);
     }
 
     int bytes() {
-        return bytesFor(value) + (atMs == 0 ? 0 : TIME_BYTES);
+        return bytesFor(value) + (atMs == 0 ? 0 : DevicePool.EVENT_TIME_BYTES);
     }
 }

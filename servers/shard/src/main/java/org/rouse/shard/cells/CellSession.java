@@ -12,12 +12,14 @@ import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.FromGateway;
 import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Offer;
 import org.rouse.messages.proto.RadioPath;
 import org.rouse.messages.proto.Roster;
 import org.rouse.messages.proto.ShardBatch;
 import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.ShardStatus;
 import org.rouse.messages.proto.ToGateway;
+import org.rouse.messages.proto.Vote;
 import org.rouse.platform.Transport;
 import org.rouse.shard.leading.Tenure;
 
@@ -175,7 +177,10 @@ final class CellSession {
                         item.getRadioVersion(),
                         tenure.loop().wallUs());
             } else if (device != null && (!item.hasSample() || ration.allowsSample(heardUs))) {
-                listener.heard(device, transit.aged(item));
+                GatewayItem meant = isForThisLeader(message) ? item : withoutVerdict(item);
+                if (meant != null) {
+                    listener.heard(device, transit.aged(meant));
+                }
             }
         }
         if (current == sending && outbox.isEmpty() && heardUs - current.sentUs > HEARTBEAT_US) {
@@ -191,6 +196,23 @@ final class CellSession {
             }
             outbox.add(item);
         }
+    }
+
+    private boolean isForThisLeader(FromGateway message) {
+        return sending != null && message.getSession() == sending.id;
+    }
+
+    /**
+     * A gateway judges a prepare even before the log has its number, and the next leader may give that number to another part.
+     * So of another session's batch only what devices said themselves counts. This session asks again for the rest.
+     */
+    private static @Nullable GatewayItem withoutVerdict(GatewayItem item) {
+        if (item.getOffer().getKind() == Offer.Kind.COVERS) {
+            return item.toBuilder()
+                    .setOffer(item.getOffer().toBuilder().setKind(Offer.Kind.READY))
+                    .build();
+        }
+        return item.getVote().getAnswer() == Vote.Answer.REFUSED ? null : item;
     }
 
     /** A batch of another session may echo another leader's clock. */

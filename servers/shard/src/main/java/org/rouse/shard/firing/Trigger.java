@@ -83,9 +83,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
                 .toList();
         taken = bagsOf(rule, Line.Verb.GET);
         wantedEmpty = bagsOf(rule, Line.Verb.NONE);
-        for (Op op : tenure.state().takenAbroad().by(rule.name())) {
-            gone.add(new Effect.Take(op.getBag(), Protos.entry(op.getEntry())));
-        }
+        noteGone(tenure.state().takenAbroad().by(rule.name()));
         bags = rule.lines().stream()
                 .map(Line::bag)
                 .filter(Objects::nonNull)
@@ -251,19 +249,24 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     @Override
     public void ended(HomeTransaction transaction, @Nullable Decision decision) {
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
-            for (Op op : decision.getOpsList()) {
-                if (op.getVerb() == Verb.GET
-                        && taken.contains(op.getBag())
-                        && !tenure.plan().owns(op.getBag())) {
-                    gone.add(new Effect.Take(op.getBag(), Protos.entry(op.getEntry())));
-                }
-            }
+            noteGone(decision.getOpsList());
             firings.committed(decision, pace.committed(transaction.reachedDevices()));
         } else if (decision != null) {
             choice.aborted(decision);
             pace.aborted(decision, transaction.reachedDevices());
         }
         firings.review(this);
+    }
+
+    /** Only in the bags that {@code when} takes from. The actions may have swapped another's tuple for one that still fits. */
+    private void noteGone(List<Op> committed) {
+        for (Op op : committed) {
+            if (op.getVerb() == Verb.GET
+                    && taken.contains(op.getBag())
+                    && !tenure.plan().owns(op.getBag())) {
+                gone.add(new Effect.Take(op.getBag(), Protos.entry(op.getEntry())));
+            }
+        }
     }
 
     /** A rule that takes a token beside a reading follows the reading. One that takes events or requests serves each. */

@@ -28,7 +28,7 @@ import org.rouse.shard.state.Ops;
  * </pre>
  *
  * <p>It commits only when every other shard's branch is prepared, its own is still ready, and every vote that vouches
- * for the room is fresh enough. Any other news ends it. Letting go needs no record, since only this leader
+ * for the room is fresh enough, and no event has expired. Any other news ends it. Letting go needs no record, since only this leader
  * could have committed the round.
  */
 final class Round {
@@ -296,7 +296,9 @@ final class Round {
     private boolean askAgainForOldVotes() {
         boolean asked = false;
         for (Share share : shares.all()) {
-            if (share.outdated || (share.progress.getSenses() && share.voteAgeUs() > oldestVoteUs())) {
+            // One that is between two late steps renews its votes with the last of them.
+            boolean renews = share.request.getGoalValue() >= Advance.Goal.VOTE_VALUE && share.progress.getSenses();
+            if (share.outdated || (renews && share.voteAgeUs() > oldestVoteUs())) {
                 requests.ask(share, -1, share.request.getGoal());
                 asked = true;
             }
@@ -317,7 +319,17 @@ final class Round {
         List<Op> ops = new ArrayList<>();
         List<Delivery> deliveries = new ArrayList<>();
         for (Share share : shares.all()) {
-            if (share.isHome()) {
+            if (share.mayHaveAnExpiredEvent()) {
+                stop(
+                        Progress.newBuilder()
+                                .setStatus(Progress.Status.FAILED)
+                                .setReason(Reason.NOK)
+                                .setBag(share.progress.getExpiringBag())
+                                .setDetail("the event expired before the decision")
+                                .build(),
+                        -1);
+                return;
+            } else if (share.isHome()) {
                 List<Op> own = home.participant.readyOps(transaction.id);
                 if (own == null) {
                     // The branch has just stopped, or one of its readers has had to ask afresh.

@@ -80,6 +80,9 @@ final class RoundRequests {
                 .setForClient(!transaction.work.isRule())
                 .setLeftUs(transaction.leftUs())
                 .setOldestVoteUs(Math.max(LEAST_VOTE_AGE_US, oldestVoteUs.getAsLong() - share.tripUs()));
+        if (!share.isHome()) {
+            request.addAllWatched(script.watchedIn(share.building));
+        }
         if (step >= 0) {
             request.addAllBindings(values.toBindWith(goal))
                     .setSkip(transaction.skip(step))

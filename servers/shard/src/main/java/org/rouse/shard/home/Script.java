@@ -130,6 +130,17 @@ record Script(
         return (int) steps.stream().filter(Step::when).count();
     }
 
+    /** The bags that {@code when} reads in the building. */
+    List<String> watchedIn(String building) {
+        return steps.stream()
+                .filter(step -> step.when && step.building.equals(building))
+                .flatMap(step -> step.lines.stream())
+                .map(Line::bag)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+    }
+
     Script allEarly() {
         return new Script(lines, steps, steps.size(), false, exact, sent, width, staged, homeBags, otherBuildings);
     }

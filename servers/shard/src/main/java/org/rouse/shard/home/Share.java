@@ -70,9 +70,18 @@ final class Share {
         return tripUs;
     }
 
-    /** At most. The request arrived after it left, so this needs no two clocks to agree. */
     long voteAgeUs() {
-        return home.tenure.steadyUs() - requestedUs - progress.getTookUs() + progress.getVoteAgeUs();
+        return answerAgeUs() + progress.getVoteAgeUs();
+    }
+
+    /** Its shard would say so, but may not be heard in time. */
+    boolean mayHaveAnExpiredEvent() {
+        return progress.hasEventsLastUs() && answerAgeUs() >= progress.getEventsLastUs();
+    }
+
+    /** At most. The request arrived after it left, so this needs no two clocks to agree. */
+    private long answerAgeUs() {
+        return home.tenure.steadyUs() - requestedUs - progress.getTookUs();
     }
 
     /** Whether this speaks of the first of two requests that are outstanding together. */

@@ -106,7 +106,8 @@ final class BagClaim {
     }
 
     /**
-     * A commit applies all of a part. So what stands after {@code then} is put to the vote only in a part that will be released.
+     * A commit applies all of a part. So what stands after {@code then} is put to the vote only in a part that will be released,
+     * and {@link OwedRoom} sees to it that there is room for it.
      * This is a copy, since a command may later take a newer value, and a prepare must never change under its number.
      */
     List<Effect> toVoteOn() {
@@ -143,6 +144,21 @@ final class BagClaim {
         }
         for (Effect earlier : effects) {
             if (conflict(earlier, later)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether it puts the tuple that a later effect finds, or removes one that a later {@code none} would find. */
+    boolean makesPossible(Effect later) {
+        for (Effect earlier : effects) {
+            boolean replaces = earlier instanceof Effect.Put put && put.replaces();
+            if (later instanceof Effect.Absent
+                    ? replaces || conflict(earlier, later)
+                    : (later instanceof Effect.Read || later instanceof Effect.Take)
+                            && earlier instanceof Effect.Put
+                            && conflict(earlier, later)) {
                 return true;
             }
         }

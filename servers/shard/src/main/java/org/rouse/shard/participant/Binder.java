@@ -36,6 +36,7 @@ final class Binder {
     private final Backlogs backlogs;
     private final Promises promises;
     private final Searches searches;
+    private final OwedRoom owedRoom;
 
     /** What came of trying to bind. */
     sealed interface Result {}
@@ -51,6 +52,7 @@ final class Binder {
         this.reach = reach;
         this.backlogs = backlogs;
         this.promises = promises;
+        owedRoom = new OwedRoom(tenure, claims);
     }
 
     Result bind(Branch branch) {
@@ -159,6 +161,16 @@ final class Binder {
                     kept,
                     "an earlier commit has a part here that waits for its then");
         }
+        for (DeviceSpec device : devices.values()) {
+            if (!branch.request.getFollowUp() && owedRoom.isOverdrawn(device, effects)) {
+                boolean mayPass = claims.on(device.getName()).stream().anyMatch(claim -> claim.branch != branch);
+                return branch.stop(
+                        mayPass ? Progress.Status.UNMET : Progress.Status.FAILED,
+                        Reason.NOK,
+                        device.getName(),
+                        "the device is full, counting what stands after then");
+            }
+        }
         String behind = backlogs.firstBehind(branch, effects);
         if (behind != null) {
             return branch.stop(
@@ -173,8 +185,8 @@ final class Binder {
 
     private @Nullable Progress objection(Branch branch, @Nullable DeviceSpec device, Effect.Put put) {
         if (device == null) {
-            boolean full =
-                    requireNonNull(tenure.state().shelves().bag(put.bag())).size() >= MOST_TUPLES_IN_A_BAG;
+            boolean full = !branch.request.getFollowUp()
+                    && requireNonNull(tenure.state().shelves().bag(put.bag())).size() >= MOST_TUPLES_IN_A_BAG;
             return full ? nok(branch, put.bag(), "the bag is full at " + MOST_TUPLES_IN_A_BAG + " tuples") : null;
         }
         String flaw = DeviceLines.flaw(device, put.entry().tuple());
@@ -193,10 +205,10 @@ final class Binder {
                 : refusal(branch, device, claim.entry().tuple());
     }
 
-    /** What an earlier commit has promised is never refused. */
+    /** What an earlier commit has promised is never refused or held back. */
     private @Nullable Progress rationed(Branch branch, DeviceSpec device) {
         Rations.Ruling ruling = tenure.rations().rule(device, Spender.of(branch.request), branch.txn);
-        if (ruling.waitUs() == 0 || (ruling.refuses() && branch.request.getFollowUp())) {
+        if (ruling.waitUs() == 0 || branch.request.getFollowUp()) {
             return null;
         }
         boolean hopeless = ruling.refuses() || ruling.waitUs() >= branch.request.getLeftUs();

@@ -18,12 +18,14 @@ import org.rouse.messages.proto.Urgency;
 import org.rouse.platform.Loop;
 import org.rouse.rules.Line;
 import org.rouse.rules.matching.Effect;
+import org.rouse.shard.leading.Proposals;
 import org.rouse.shard.leading.Rank;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.Ops;
+import org.rouse.shard.state.ShardState;
 import org.rouse.tuples.Value;
 
 /** One round of one transaction, at this shard. */
@@ -69,7 +71,8 @@ final class Branch {
     /** Whether the log has been given its ops with the numbers that they have now. */
     boolean promised;
 
-    int unloggedPromises;
+    /** How many facts that its next answer would rest on are not committed: its promises, and the aborts of those before it. */
+    int unloggedFacts;
 
     /** It has had its turn at long searches, and keeps it for its later lines. */
     boolean searchesLong;
@@ -144,6 +147,12 @@ final class Branch {
         return done;
     }
 
+    /** It must not say that it is prepared until all that has been recorded so far is committed. */
+    void awaitLog(Proposals log) {
+        unloggedFacts++;
+        log.afterCommit(() -> unloggedFacts--);
+    }
+
     boolean wantsVotes() {
         return request.getGoalValue() >= Advance.Goal.VOTE_VALUE;
     }
@@ -156,11 +165,27 @@ final class Branch {
         for (Branch earlier : predecessors) {
             if (!earlier.promised
                     || earlier.end != null
-                    || !earlier.txn.getHome().equals(txn.getHome())) {
+                    || !earlier.txn.getHome().equals(txn.getHome())
+                    || owesItsMatchTo(earlier)) {
                 return false;
             }
         }
         return true;
+    }
+
+    /**
+     * If so, the feed does not have its match yet. Its home would mark as fired the match that its copies still show, see that end,
+     * and fire again for this one.
+     */
+    private boolean owesItsMatchTo(Branch earlier) {
+        for (String bag : request.getWatchedList()) {
+            BagClaim own = claims.get(bag);
+            BagClaim other = earlier.claims.get(bag);
+            if (own != null && other != null && own.effects.stream().anyMatch(other::makesPossible)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean hasHeardAllDevices() {
@@ -181,6 +206,22 @@ final class Branch {
             }
         }
         return ageUs;
+    }
+
+    /** Tells the home which of the events that it reads or takes will expire first, and when. */
+    void noteFirstExpiry(Progress.Builder done, ShardState state, long nowUs) {
+        for (BagClaim claim : claims.values()) {
+            Map<Long, Long> expiries =
+                    claim.device == null ? Map.of() : state.device(claim.bag).expiries();
+            for (Effect effect : expiries.isEmpty() ? List.<Effect>of() : claim.effects) {
+                Long atUs = effect instanceof Effect.Absent
+                        ? null
+                        : expiries.get(DeviceLines.entry(effect).id());
+                if (atUs != null && (!done.hasEventsLastUs() || atUs - nowUs < done.getEventsLastUs())) {
+                    done.setEventsLastUs(atUs - nowUs).setExpiringBag(claim.bag);
+                }
+            }
+        }
     }
 
     Progress lost(String bag, String detail) {

@@ -76,6 +76,11 @@ final class BranchEndings {
             for (Branch successor : branch.successors) {
                 successor.predecessors.remove(branch);
                 if (!successor.restsOn.contains(branch)) {
+                    if (successor.prepared) {
+                        // Until the log has this abort, the next leader would take the successor's commit for this
+                        // one's too.
+                        successor.awaitLog(tenure.log());
+                    }
                     tenure.agenda().soon(() -> listener.mayGoOn(successor));
                 } else if (successor.end == null) {
                     successor.end = successor.lost(successor.working().getBag(), "a transaction before it let go");

@@ -180,7 +180,7 @@ public final class Participant {
             } else {
                 admission.admit(branch);
             }
-        } else if (branch.reachedGoal && branch.unloggedPromises == 0) {
+        } else if (branch.reachedGoal && branch.unloggedFacts == 0) {
             reportDone(branch);
         } else {
             tell(branch.working());
@@ -309,8 +309,7 @@ public final class Participant {
             branch.prepared = true;
             branch.promised = true;
             tenure.log().record(Fact.newBuilder().setPrepared(branch.promise()));
-            branch.unloggedPromises++;
-            tenure.log().afterCommit(() -> branch.unloggedPromises--);
+            branch.awaitLog(tenure.log());
         }
         branch.reachedGoal = true;
         reportDone(branch);
@@ -322,7 +321,8 @@ public final class Participant {
     private void reportDone(Branch branch) {
         Progress.Builder done = branch.done(tenure.steadyUs())
                 .setFeedCursor(tenure.state().shelves().feed().cursor());
-        if (branch.prepared && branch.unloggedPromises == 0) {
+        branch.noteFirstExpiry(done, tenure.state(), tenure.steadyUs());
+        if (branch.prepared && branch.unloggedFacts == 0) {
             tell(done.addAllOps(branch.ops()).build());
         } else if (branch.prepared) {
             done.addAllOps(branch.ops());

@@ -30,6 +30,9 @@ public final class KeyBook {
     private int used;
     private long keptBytes;
 
+    /** Older answers are forgotten, though their pages may stay. Replicas cut their pages at different places. */
+    private long oldestUs = Long.MIN_VALUE;
+
     private static final class Page {
         byte[] array;
         ByteBuffer bytes;
@@ -59,17 +62,25 @@ public final class KeyBook {
         return keptBytes;
     }
 
+    /** The key's newest answer, unless that is forgotten. */
     public synchronized @Nullable Decided find(String key) {
         int hash = (int) Hashes.of(key);
+        Decided newest = null;
+        long newestPlace = 0;
         for (int slot = hash & (places.length - 1); places[slot] != 0; slot = (slot + 1) & (places.length - 1)) {
-            if (hashes[slot] == hash && isLive(places[slot])) {
-                Decided decided = read(places[slot]);
+            long place = places[slot];
+            if (hashes[slot] == hash
+                    && place > newestPlace
+                    && isLive(place)
+                    && page(place).bytes.getLong((int) place) >= oldestUs) {
+                Decided decided = read(place);
                 if (decided.getDecision().getKey().equals(key)) {
-                    return decided;
+                    newest = decided;
+                    newestPlace = place;
                 }
             }
         }
-        return null;
+        return newest;
     }
 
     public synchronized void add(Decided decided, long steadyUs) {
@@ -87,7 +98,8 @@ public final class KeyBook {
     }
 
     public synchronized void forgetOld(long steadyUs) {
-        while (!pages.isEmpty() && pages.get(0).newestUs < steadyUs - KEPT_US) {
+        oldestUs = steadyUs - KEPT_US;
+        while (!pages.isEmpty() && pages.get(0).newestUs < oldestUs) {
             keptBytes -= pages.remove(0).bytes.position();
             firstPage++;
         }
@@ -162,8 +174,12 @@ public final class KeyBook {
         return place >>> 32 >= firstPage;
     }
 
+    private Page page(long place) {
+        return pages.get((int) ((place >>> 32) - firstPage));
+    }
+
     private Decided read(long place) {
-        Page page = pages.get((int) ((place >>> 32) - firstPage));
+        Page page = page(place);
         int offset = (int) place;
         try {
             return Decided.parser()

@@ -142,7 +142,7 @@ final class OnceAMatch {
         }
         return (device != null && role == Point.Role.SENSOR)
                 ? readingLeft(device, op, pattern)
-                : tupleLeft(bag, op, pattern, pinned.isEmpty());
+                : tupleLeft(bag, op, pattern, !hasRivals(bag, line, pattern));
     }
 
     private boolean readingLeft(DeviceHistory device, RecordedOp op, Pattern pattern) {
@@ -155,9 +155,16 @@ final class OnceAMatch {
                         .anyMatch(tuple -> !pattern.fits(tuple));
     }
 
+    /** Whether the bag ever held a tuple that meets the line, and would have given the actions other values. */
+    private boolean hasRivals(BagHistory bag, Line.Seek line, Pattern pattern) {
+        Pattern loose = Binding.pattern(line, Map.of());
+        return !Binding.signature(rule).isEmpty()
+                && bag.lives().stream().anyMatch(life -> loose.fits(life.tuple()) && !pattern.fits(life.tuple()));
+    }
+
     /**
-     * Follows the tuple through commits that swap it for one that still fits. Where its values matter, a swap can hand
-     * the match to another tuple that is now the oldest, so any swap counts.
+     * Follows the tuple through commits that swap it for one that still fits. A swap can hand the match to a rival that is
+     * now the oldest, so where there is one, any swap counts.
      */
     private boolean tupleLeft(BagHistory bag, RecordedOp op, Pattern pattern, boolean anyWillDo) {
         Life life = bag.life(op);

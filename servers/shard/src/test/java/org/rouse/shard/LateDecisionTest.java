@@ -1,0 +1,55 @@
+package org.rouse.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.messages.proto.Outcome.COMMITTED;
+import static org.rouse.shard.TestCampus.decision;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.ShardReply;
+
+/** Time passes between a round's votes and its decision. */
+class LateDecisionTest {
+    private final TestCampus campus = new TestCampus();
+
+    @ParameterizedTest
+    @CsvSource({"get, 600, COMMITTED", "get, 720, ABORTED", "rd, 720, ABORTED"})
+    void anEventsShardNeedNotBeHeardForItsExpiryToCount(String verb, long laterMs, Outcome outcome) {
+        campus.gateway("b").sample("b/reader", 7);
+        campus.pass(59_200);
+        campus.gateway("a").mute.add("a/lamp");
+        List<ShardReply> reply =
+                campus.submit("put a/store (1); " + verb + " b/reader (\"v\", ?id); put a/lamp (\"v\", ?id)");
+        campus.pass(100);
+        campus.deaf.add("a");
+        campus.pass(laterMs);
+        campus.gateway("a").mute.clear();
+        campus.pass(100);
+
+        assertThat(decision(reply).getOutcome()).isEqualTo(outcome);
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aVoteThatGrowsOldBetweenTwoLateStepsAtHomeIsRenewed() {
+        List<ShardReply> reply = lateStepsAroundASlowShard();
+        campus.pass(2_000);
+        campus.log("b").stalled = false;
+        campus.pass(500);
+
+        assertThat(decision(reply).getOutcome()).isEqualTo(COMMITTED);
+        assertThat(campus.gateway("a").told).filteredOn("prepare a/co2"::equals).hasSize(2);
+    }
+
+    private List<ShardReply> lateStepsAroundASlowShard() {
+        campus.gateway("a").sample("a/co2", 1500);
+        campus.pass(2_000);
+        campus.log("b").stalled = true;
+        return campus.submit(
+                "rd a/co2 (\"v\", > 1000); get a/count (\"n\", ?n); put b/store (?n); put a/count (\"n\", ?n + 1)");
+    }
+}

@@ -1,0 +1,97 @@
+package org.rouse.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.messages.proto.Outcome.ABORTED;
+import static org.rouse.messages.proto.Outcome.COMMITTED;
+import static org.rouse.shard.TestCampus.decision;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.Sample;
+import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.Vote;
+
+/** What a commit promises a device after {@code then} has to be possible when its turn comes. */
+class OwedRoomTest {
+    private static final String PUT = "put a/slot (\"v\", 1)\n";
+
+    private final TestCampus campus = new TestCampus();
+
+    /** A stage is over only on a device that has been heard since it joined. */
+    @BeforeEach
+    void hearTheDevices() {
+        for (String device : List.of("a/fan", "a/lamp", "a/slot")) {
+            campus.gateway("a")
+                    .send(
+                            device,
+                            GatewayItem.newBuilder()
+                                    .setSample(Sample.newBuilder().setNumber(1).setKind(Sample.Kind.FIT)));
+        }
+    }
+
+    @Test
+    void aLaterStageNeedsRoomThoughTheFirstWritesToTheSameDevice() {
+        fillSlotTo(63);
+
+        assertThat(outcome(PUT + "then\n" + PUT)).isEqualTo(ABORTED);
+        assertThat(outcome("get a/slot (\"v\", 0)\n" + PUT + "then\n" + PUT)).isEqualTo(COMMITTED);
+        assertThat(campus.tuples("a/slot")).hasSize(64);
+    }
+
+    @Test
+    void nobodyTakesTheRoomThatIsOwedHoweverLongTheStageBeforeLasts() {
+        fillSlotTo(62);
+        campus.gateway("a").asleep.add("a/fan");
+        assertThat(outcome("put a/fan (\"v\", 1)\nthen\n" + PUT)).isEqualTo(COMMITTED);
+        campus.pass(30_000);
+
+        assertThat(outcome(PUT)).isEqualTo(COMMITTED);
+        assertThat(outcome(PUT)).isEqualTo(ABORTED);
+        campus.gateway("a").asleep.clear();
+        campus.pass(1_000);
+        assertThat(campus.tuples("a/slot")).hasSize(64);
+    }
+
+    @Test
+    void aFollowUpThatHasOftenFailedIsNotHeldBackForTheBattery() {
+        campus.allowanceUa = 0.05;
+        campus.install();
+        TestGateway gateway = campus.gateway("a");
+        campus.pass(500);
+        gateway.asleep.add("a/fan");
+        assertThat(outcome("put a/fan (\"v\", 1)\nthen\nput a/lamp (\"v\", 1)")).isEqualTo(COMMITTED);
+        gateway.mute.add("a/lamp");
+        gateway.asleep.clear();
+        for (int number = 2; number < 8; number++) {
+            campus.pass(900);
+            gateway.vote("a/lamp", Vote.newBuilder().setNumber(number).setAnswer(Vote.Answer.REFUSED));
+        }
+        campus.pass(10);
+        gateway.mute.clear();
+        campus.pass(5_000);
+
+        assertThat(campus.decisions)
+                .filteredOn(Decision::hasFollows)
+                .extracting(Decision::getReason)
+                .filteredOn(Reason.NOK::equals)
+                .hasSize(6);
+        assertThat(campus.tuples("a/lamp")).containsExactly("(\"v\", 1)");
+    }
+
+    private void fillSlotTo(int tuples) {
+        for (int held = 1; held < tuples; held++) {
+            assertThat(outcome(PUT)).isEqualTo(COMMITTED);
+        }
+    }
+
+    private Outcome outcome(String lines) {
+        List<ShardReply> reply = campus.submit(lines);
+        campus.pass(300);
+        return decision(reply).getOutcome();
+    }
+}
