@@ -7,7 +7,8 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from campus import ROUSE, Program, free_port, until
+from campus import ROUSE, Program, until
+from ports import free_port
 
 
 class ClusterCase(unittest.TestCase):

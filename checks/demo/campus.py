@@ -4,7 +4,6 @@ import json
 import os
 import re
 import shutil
-import socket
 import subprocess
 import tempfile
 import time
@@ -19,12 +18,6 @@ PATIENCE_S = 120
 
 class NeverCame(AssertionError):
     pass
-
-
-def free_port(kind=socket.SOCK_STREAM):
-    with socket.socket(type=kind) as free:
-        free.bind(("127.0.0.1", 0))
-        return free.getsockname()[1]
 
 
 def until(what, probe):

@@ -1,12 +1,30 @@
-/* Preloaded into a node: its next sync fails, once, after a file named "fail-next-sync" has appeared in its folder. */
+/* Preloaded into a node. While its folder has a file "hang-syncs", each sync of the log waits, and makes a file "sync-hangs".
+ * While it has "fail-syncs", each fails. Syncs of other files are left alone. */
 #include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-int fdatasync(int file) {
-    if (unlink("fail-next-sync") == 0) {
-        errno = EIO;
-        return -1;
-    }
-    return syscall(SYS_fdatasync, file);
+static int is_log(int file) {
+    char link[64], path[4096] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/log-");
 }
+
+static int sync_unless_told(long call, int file) {
+    while (is_log(file)) {
+        if (access("fail-syncs", F_OK) == 0) {
+            errno = EIO;
+            return -1;
+        }
+        if (access("hang-syncs", F_OK) != 0) break;
+        close(creat("sync-hangs", 0600));
+        usleep(10000);
+    }
+    return syscall(call, file);
+}
+
+int fsync(int file) { return sync_unless_told(SYS_fsync, file); }
+int fdatasync(int file) { return sync_unless_told(SYS_fdatasync, file); }

@@ -14,7 +14,8 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from campus import MOSQUITTO, ROOT, ROUSE, DemoCase, Program, free_port, until
+from campus import MOSQUITTO, ROOT, ROUSE, DemoCase, Program, until
+from ports import free_port
 
 PAGES = [ROOT / "README.md", *ROOT.glob("docs/*.md"), ROOT / "examples/hospital/README.md"]
 

@@ -11,7 +11,8 @@ import unittest
 from pathlib import Path
 
 from archive import unpack
-from campus import MOSQUITTO, Program, free_port, until
+from campus import MOSQUITTO, Program, until
+from ports import free_port
 
 LAMPS = [f"b1/lamp-{number}" for number in range(12)]
 SITE = {

@@ -6,7 +6,8 @@ import signal
 import subprocess
 
 from by_hand import ClusterCase, kill, type_in
-from campus import ROOT, free_port, until
+from campus import ROOT, until
+from ports import free_port
 
 EXAMPLE = ROOT / "examples/wired-fan"
 DEBIANS_PYTHON = "/usr/bin/python3"

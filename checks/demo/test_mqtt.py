@@ -7,7 +7,8 @@ import re
 import signal
 import subprocess
 
-from campus import MOSQUITTO, DemoCase, Program, free_port
+from campus import MOSQUITTO, DemoCase, Program
+from ports import free_port
 
 FAN = "b01/c01/lab-2/fan"
 

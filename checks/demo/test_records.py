@@ -16,7 +16,8 @@ import urllib.request
 from pathlib import Path
 
 from browser import LOOPBACK
-from campus import ROUSE, Program, free_port, until
+from campus import ROUSE, Program, until
+from ports import free_port
 
 SITE = {
     "gateways.csv": "gateway,backup\nb1/gw,\n",

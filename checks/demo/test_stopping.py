@@ -30,17 +30,22 @@ class StoppingTest(ClusterCase):
         library = self.folder / "failing_sync.so"
         subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("failing_sync.c")], check=True)
         node = self.start_alone(LD_PRELOAD=str(library))
-        until("a history file", lambda: list(self.folder.glob("data/1/history-*")))
 
-        (self.folder / "fail-next-sync").touch()
-        self.assertNotIn("committed", self.run_rouse("put", "h/notes", "(2)", "--key", "second", "--patience", "2").stdout)
+        (self.folder / "hang-syncs").touch()
+        until("a sync of the log to hang", (self.folder / "sync-hangs").exists)
+        second = ("put", "h/notes", "(2)", "--key", "second")
+        self.assertNotIn("committed", self.run_rouse(*second, "--patience", "2").stdout)
+        waiting = self.start("put", self.launcher, *second, "--patience", "5")
+        (self.folder / "fail-syncs").touch()
         self.assertEqual(node.process.wait(PATIENCE_S), 70)
+        self.assertEqual(waiting.process.wait(PATIENCE_S), 1)
+        self.assertNotIn("committed", waiting.text())
         self.assertIn("Input/output error", node.text())
 
         doubted = max(self.folder.glob("data/1/log-*"))
         with doubted.open() as before:
             node = self.start_coordinator(1)
-            self.assertEqual(self.rouse("put", "h/notes", "(2)", "--key", "second")["outcome"], "committed")
+            self.assertEqual(self.rouse(*second)["outcome"], "committed")
             self.assertEqual(os.fstat(before.fileno()).st_nlink, 0)
         kill(node)
         self.start_coordinator(1)
