@@ -1,7 +1,6 @@
 package org.rouse.tether;
 
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.rouse.platform.Loop;
 import org.rouse.wire.HardwareId;
 
@@ -21,8 +20,8 @@ public final class CellLink {
         this.peer = peer;
     }
 
-    public void stayAttached(Supplier<Datagram.Body> greeting) {
-        send(greeting.get());
+    public void stayAttached(Runnable greeting) {
+        greeting.run();
         loop.after(ATTACH_PERIOD_US, () -> stayAttached(greeting));
     }
 

@@ -11,6 +11,9 @@ import org.rouse.wire.WakeAddress;
  * @param radio the same of the gateway's name, or the device's own hardware id
  */
 public record Datagram(long cell, long radio, Body body) {
+    /** In place of a time, to or from an end that dates no frames. */
+    public static final long UNDATED = Long.MIN_VALUE;
+
     public sealed interface Body {}
 
     /** To the cell: this gateway's radio is here, and its clock shows this. */
@@ -37,7 +40,7 @@ public record Datagram(long cell, long radio, Body body) {
     /** From a gateway to the cell, and from the cell to a device. */
     public record Call(long ticket, List<WakeAddress> addresses) implements Body {}
 
-    /** From the cell. {@code atUs} is the newest {@link Attach}'s clock plus the time since it came, and 0 for a device. */
+    /** From the cell. {@code atUs} is the newest {@link Attach}'s clock plus the time since it came, or undated if that is. */
     public record Arrived(Frame frame, int hops, long atUs) implements Body {}
 
     /** From the cell. {@code tookUs} is by the radio's clock, and 0 for a device. */

@@ -23,6 +23,8 @@ public final class DatagramCodec {
     private static final byte SENT = 6;
     private static final byte ATTACHED = 7;
     private static final byte FIT = 8;
+    private static final byte DATED_ATTACH = 16;
+    private static final byte DATED_ARRIVED = 17;
     private static final byte DEVICE = 1;
     private static final byte GROUP = 2;
     private static final byte CELL = 3;
@@ -38,8 +40,10 @@ public final class DatagramCodec {
         }
         ByteBuffer out = ByteBuffer.allocate(MOST_BYTES_BUT_ADDRESSEES + addressees * Long.BYTES);
         out.put(VERSION).putLong(datagram.cell()).putLong(datagram.radio());
-        if (body instanceof Datagram.Attach attach) {
-            out.put(ATTACH).putLong(attach.clockUs());
+        if (body instanceof Datagram.Attach attach && attach.clockUs() == Datagram.UNDATED) {
+            out.put(ATTACH);
+        } else if (body instanceof Datagram.Attach attach) {
+            out.put(DATED_ATTACH).putLong(attach.clockUs());
         } else if (body instanceof Datagram.Fit fit) {
             out.put(FIT).putLong(fit.deviceName());
         } else if (body instanceof Datagram.Attached attached) {
@@ -53,8 +57,10 @@ public final class DatagramCodec {
             out.put(CALL).putLong(call.ticket()).put((byte)
                     checkedCallSize(call.addresses().size()));
             call.addresses().forEach(address -> putAddress(out, address));
+        } else if (body instanceof Datagram.Arrived arrived && arrived.atUs() == Datagram.UNDATED) {
+            putFrame(out.put(ARRIVED), arrived.frame()).put((byte) arrived.hops());
         } else if (body instanceof Datagram.Arrived arrived) {
-            putFrame(out.put(ARRIVED), arrived.frame())
+            putFrame(out.put(DATED_ARRIVED), arrived.frame())
                     .put((byte) arrived.hops())
                     .putLong(arrived.atUs());
         } else if (body instanceof Datagram.Sent sent) {
@@ -83,13 +89,15 @@ public final class DatagramCodec {
 
     private static Datagram.Body body(ByteBuffer in) {
         return switch (in.get()) {
-            case ATTACH -> new Datagram.Attach(in.getLong());
+            case ATTACH -> new Datagram.Attach(Datagram.UNDATED);
+            case DATED_ATTACH -> new Datagram.Attach(in.getLong());
             case FIT -> new Datagram.Fit(in.getLong());
             case ATTACHED -> new Datagram.Attached(in.get());
             case SEND_DOWN -> new Datagram.SendDown(in.getLong(), frame(in), addressees(in));
             case SEND_UP -> new Datagram.SendUp(in.getLong(), frame(in));
             case CALL -> new Datagram.Call(in.getLong(), addresses(in));
-            case ARRIVED -> new Datagram.Arrived(frame(in), Byte.toUnsignedInt(in.get()), in.getLong());
+            case ARRIVED -> new Datagram.Arrived(frame(in), Byte.toUnsignedInt(in.get()), Datagram.UNDATED);
+            case DATED_ARRIVED -> new Datagram.Arrived(frame(in), Byte.toUnsignedInt(in.get()), in.getLong());
             case SENT -> new Datagram.Sent(in.getLong(), in.get() != 0, in.get() != 0, in.getLong());
             default -> throw new IllegalArgumentException("unknown kind of datagram");
         };

@@ -19,6 +19,7 @@ public final class RemoteRadio implements GatewayRadio {
     private final Loop loop;
     private final CellLink link;
     private @Nullable Listener listener;
+    private boolean driverDatesFrames;
     private int payloadLimitBytes = Frame.LEAST_PAYLOAD_LIMIT_BYTES;
 
     public RemoteRadio(Loop loop, String cell, String gateway, DatagramSink hub) {
@@ -36,9 +37,17 @@ public final class RemoteRadio implements GatewayRadio {
     @Override
     public void listen(Listener newListener) {
         if (listener == null) {
-            link.stayAttached(() -> new Datagram.Attach(loop.nowUs()));
+            link.stayAttached(this::greet);
         }
         listener = newListener;
+    }
+
+    /** A driver that dates no frames knows only the plain greeting. */
+    private void greet() {
+        if (!driverDatesFrames) {
+            link.send(new Datagram.Attach(Datagram.UNDATED));
+        }
+        link.send(new Datagram.Attach(loop.nowUs()));
     }
 
     @Override
@@ -61,7 +70,9 @@ public final class RemoteRadio implements GatewayRadio {
             return false;
         }
         if (body instanceof Datagram.Arrived arrived) {
-            if (loop.nowUs() - arrived.atUs() <= LONGEST_WAIT_US) {
+            boolean dated = arrived.atUs() != Datagram.UNDATED;
+            driverDatesFrames |= dated;
+            if (!dated || loop.nowUs() - arrived.atUs() <= LONGEST_WAIT_US) {
                 listener.received(arrived.frame(), arrived.hops());
             }
         } else if (body instanceof Datagram.Attached attached) {

@@ -84,6 +84,25 @@ class RemoteRadiosTest {
     }
 
     @Test
+    void aDriverThatKnowsOnlyThePlainGreetingServesAGatewayWithFramesOfTheFirstKind() {
+        List<byte[]> told = new ArrayList<>();
+        int kind = 1 + 2 * Long.BYTES;
+        RemoteRadio served = new RemoteRadio(rig.clock, "gw", "gw", bytes -> {
+            if (bytes[kind] <= 8) {
+                hub.receive(bytes, told::add);
+            }
+        });
+        Ear its = new Ear(rig.clock);
+        served.listen(its);
+        rig.probe(0).onCall = board -> board.send(frame(1));
+        served.wake(1, List.of(WakeAddress.CELL));
+        rig.clock.advance(100_000);
+
+        assertThat(told).allMatch(bytes -> bytes[kind] <= 8).allMatch(served::receive);
+        assertThat(its.frames).hasSize(1);
+    }
+
+    @Test
     void aContendedCellTellsItsPayloadLimitAndTakesNoLargerFrame() {
         ProbedCell contended = new ProbedCell(Settings.Radio.DEFAULT.contended(0), new Link(1, 0));
         hub.host(contended.cell, List.of("backup"));

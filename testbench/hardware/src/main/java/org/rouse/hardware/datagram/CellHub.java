@@ -99,6 +99,7 @@ public final class CellHub {
 
     private final class GatewayGuest extends Guest implements GatewayRadio.Listener {
         private final GatewayRadio radio;
+        private boolean dates;
         private long clockAheadUs;
 
         GatewayGuest(Address address, GatewayRadio radio) {
@@ -117,7 +118,8 @@ public final class CellHub {
                 return true;
             }
             if (body instanceof Datagram.Attach attach) {
-                clockAheadUs = attach.clockUs() - loop.nowUs();
+                dates = attach.clockUs() != Datagram.UNDATED;
+                clockAheadUs = dates ? attach.clockUs() - loop.nowUs() : 0;
                 return true;
             }
             return false;
@@ -125,7 +127,7 @@ public final class CellHub {
 
         @Override
         public void received(Frame frame, int hops) {
-            tell(new Datagram.Arrived(frame, hops, loop.nowUs() + clockAheadUs));
+            tell(new Datagram.Arrived(frame, hops, dates ? loop.nowUs() + clockAheadUs : Datagram.UNDATED));
         }
 
         @Override
@@ -171,7 +173,7 @@ public final class CellHub {
 
         @Override
         public void frameArrives(Frame frame) {
-            tell(new Datagram.Arrived(frame, 0, 0));
+            tell(new Datagram.Arrived(frame, 0, Datagram.UNDATED));
         }
 
         @Override

@@ -39,8 +39,8 @@ public final class RemoteDevice {
         this.link = new CellLink(loop, cell, setup.provisioning().hardwareId(), hub);
         this.rack = new DeviceRack(agenda, format, bench);
         this.station = rack.install(setup, this::send);
-        loop.execute(() -> link.stayAttached(
-                () -> new Datagram.Fit(HardwareId.of(setup.provisioning().name()))));
+        loop.execute(() -> link.stayAttached(() ->
+                link.send(new Datagram.Fit(HardwareId.of(setup.provisioning().name())))));
     }
 
     /** A rack of this one device. */
