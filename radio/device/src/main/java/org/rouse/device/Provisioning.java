@@ -24,6 +24,10 @@ public record Provisioning(
     }
 
     public Nameplate nameplate() {
+        return installed().withRevision(Nameplate.TAKES_NEWER_VALUES, points.size());
+    }
+
+    private Nameplate installed() {
         List<Nameplate.Rating> ratings = points.stream()
                 .map(point -> new Nameplate.Rating(
                         point.name(),
@@ -41,7 +45,7 @@ public record Provisioning(
 
     /** A digest of all that gives the indexes and the address in flash their meaning: the points, their order and the keys. */
     public int flashDigest() {
-        Nameplate nameplate = nameplate();
+        Nameplate nameplate = installed();
         CRC32 crc = new CRC32();
         crc.update(ByteBuffer.allocate(Integer.BYTES).putInt(nameplate.points()).array());
         crc.update(nameplate.order().toByteArray());

@@ -6,10 +6,13 @@ import static org.rouse.messages.proto.Outcome.COMMITTED;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.Protos;
+import org.rouse.messages.Release;
 import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.ShardReply;
+import org.rouse.tuples.Nameplate;
 
 /** A sensor's value changes while the actuators that it goes to take over 2 s to vote. */
 class NewerValueTest {
@@ -94,9 +97,31 @@ class NewerValueTest {
                 .containsExactly("11", "1", "11", "1");
     }
 
+    @ParameterizedTest
+    @CsvSource({"a, 0, 3", "b, 0, 3", "a, 1, 0", "b, 1, 0"})
+    void withOldFirmwareOrAnOldGatewayTheNewerValueIsPutToTheVote(String building, int revision, int gatewayVersion) {
+        begin(building, PUT.replace("a/", building + "/"), revision, gatewayVersion);
+        finish(building, 12);
+
+        assertThat(campus.tuples(building + "/fan")).containsExactly("(\"v\", 12)");
+        assertThat(campus.gateway(building).items)
+                .filteredOn(item -> item.getPrepare().getOpsCount() > 0
+                        && item.getPrepare().getOps(0).hasValue())
+                .map(item ->
+                        Protos.value(item.getPrepare().getOps(0).getValue()).toString())
+                .contains("12");
+    }
+
     private void begin(String building, String actions) {
+        begin(building, actions, Nameplate.TAKES_NEWER_VALUES, Release.NEWEST_VERSION);
+    }
+
+    private void begin(String building, String actions, int revision, int gatewayVersion) {
         campus = new TestCampus("rule follow\nwhen\n rd a/co2 (\"v\", ?x > 0)\ndo\n" + actions + "put " + building
                 + "/lamp (\"v\", 1)\nend");
+        campus.gateway(building).newestVersion = gatewayVersion;
+        campus.gateway(building).boot(building + "/fan", revision);
+        campus.pass(200);
         campus.gateway(building).mute.add(building + "/lamp");
         campus.gateway("a").sample("a/co2", 11);
         campus.pass(200);

@@ -1,6 +1,7 @@
 package org.rouse.shard;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.rouse.messages.Protos;
+import org.rouse.messages.Release;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.FromGateway;
@@ -20,6 +22,8 @@ import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.ToGateway;
 import org.rouse.messages.proto.Vote;
 import org.rouse.platform.Transport;
+import org.rouse.shard.state.Fittings;
+import org.rouse.tuples.Nameplate;
 import org.rouse.tuples.Value;
 
 /** Stands in for one building's gateway and all its devices, which say ok unless a test holds them up. */
@@ -46,6 +50,7 @@ final class TestGateway {
     /** How long each of its messages takes to reach the leader. */
     long delayMs;
 
+    int newestVersion = Release.NEWEST_VERSION;
     int rosters;
     int rostersToLose;
 
@@ -89,6 +94,20 @@ final class TestGateway {
                         send(device.getName(), GatewayItem.newBuilder().setJoin(7)));
     }
 
+    /** The device says that its firmware is of this revision. */
+    void boot(String device, int revision) {
+        DeviceSpec spec = spec(device);
+        Nameplate nameplate = new Nameplate(Fittings.pointsDigest(spec), spec.getSettings(), BigInteger.ZERO)
+                .withRevision(revision, spec.getPointsCount());
+        send(
+                device,
+                GatewayItem.newBuilder()
+                        .setSample(Sample.newBuilder()
+                                .setNumber(samples.merge(device, 1L, Long::sum))
+                                .setKind(Sample.Kind.BOOT)
+                                .setValue(Protos.data(nameplate.toValue()))));
+    }
+
     void sample(String device, long... values) {
         for (long value : values) {
             send(
@@ -121,11 +140,15 @@ final class TestGateway {
         send(device, GatewayItem.newBuilder().setVote(vote));
     }
 
-    void send(String device, GatewayItem.Builder... items) {
-        DeviceSpec spec = plan.getDevicesList().stream()
+    private DeviceSpec spec(String device) {
+        return plan.getDevicesList().stream()
                 .filter(each -> each.getName().equals(device))
                 .findAny()
                 .orElseThrow();
+    }
+
+    void send(String device, GatewayItem.Builder... items) {
+        DeviceSpec spec = spec(device);
         send(Stream.of(items)
                 .map(item -> item.setDevice(spec.getAddress()).setIncarnation(1).build())
                 .toList());
@@ -140,6 +163,8 @@ final class TestGateway {
         FromGateway.Builder message = FromGateway.newBuilder()
                 .setCell(transport.self())
                 .setBoot(boot)
+                .setRelease("a test")
+                .setNewestVersion(newestVersion)
                 .setSession(session)
                 .setUnknownSession(unknownSession)
                 .setBatch(++batch)

@@ -7,6 +7,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +18,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param points a digest of its points that does not depend on their order
  * @param settings a digest of what else it was installed with, never zero
- * @param order which permutation of the points, sorted by name, the device has
+ * @param order which permutation of the points, sorted by name, the device has, plus its firmware's revision times the
+ *     number of permutations
  */
 public record Nameplate(int points, int settings, BigInteger order) {
+    /** From this revision on, firmware applies the value in a commit even if its prepare had another. */
+    public static final int TAKES_NEWER_VALUES = 1;
+
     private static final int SETTINGS_BITS = 16;
     private static final int SETTINGS_MASK = (1 << SETTINGS_BITS) - 1;
 
@@ -84,6 +89,22 @@ public record Nameplate(int points, int settings, BigInteger order) {
         long digests = (long) settings << Integer.SIZE | Integer.toUnsignedLong(points);
         return Value.of(
                 new BigDecimal(order.shiftLeft(Integer.SIZE + SETTINGS_BITS).or(BigInteger.valueOf(digests))));
+    }
+
+    /** A reader that knows nothing of revisions still finds the same order. */
+    public Nameplate withRevision(int revision, int pointCount) {
+        return new Nameplate(
+                points, settings, order.add(permutations(pointCount).multiply(BigInteger.valueOf(revision))));
+    }
+
+    public boolean hasRevision(int least, int pointCount) {
+        return order.divide(permutations(pointCount)).compareTo(BigInteger.valueOf(least)) >= 0;
+    }
+
+    private static BigInteger permutations(int count) {
+        return IntStream.rangeClosed(1, count)
+                .mapToObj(BigInteger::valueOf)
+                .reduce(BigInteger.ONE, BigInteger::multiply);
     }
 
     /** For each of the device's indexes, the place in {@code names} of its point. They are the names of its points. */

@@ -284,7 +284,7 @@ public final class Session {
                 .setShardsUnheard(cell.shardsUnheard())
                 .setChannelPercent(cell.channelPercent());
         if (id == 0 || batchesSent == 0) {
-            message.setRelease(Release.CURRENT.name());
+            message.setRelease(Release.CURRENT.name()).setNewestVersion(Release.NEWEST_VERSION);
         }
         if (id != 0) {
             message.setSession(id).setBatch(++batchesSent).addAllItems(outgoing);

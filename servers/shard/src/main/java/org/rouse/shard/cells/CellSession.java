@@ -154,7 +154,7 @@ final class CellSession {
         if (!ration.allowsBatch(message.getItemsCount(), tenure.steadyUs())) {
             return;
         }
-        versions.gatewayRuns(gateway, message.getRelease());
+        versions.gatewayRuns(gateway, message.getRelease(), message.getNewestVersion());
         if (!serving.hear(spec, gateway, message)) {
             tell(gateway, ToGateway.newBuilder().setStandby(true));
             return;

@@ -17,15 +17,22 @@ final class CellVersions {
     private static final int MOST_RELEASE_CHARS = 40;
 
     private final Map<String, String> releases = new HashMap<>();
+    private final Map<String, Integer> newestVersions = new HashMap<>();
     private final Map<Integer, Integer> radioVersions = new HashMap<>();
     private final Map<Integer, Long> foreignSinceUs = new LinkedHashMap<>();
     /** Counted again after a change, and not for each status. */
     private final Map<Integer, Integer> devicesByVersion = new HashMap<>(2);
 
-    void gatewayRuns(String gateway, String release) {
+    void gatewayRuns(String gateway, String release, int newestVersion) {
         if (!release.isEmpty() && release.length() <= MOST_RELEASE_CHARS) {
             releases.put(gateway, release);
+            newestVersions.put(gateway, newestVersion);
         }
+    }
+
+    /** False for a gateway that has not been heard. */
+    boolean knows(String gateway, int clusterVersion) {
+        return newestVersions.getOrDefault(gateway, 0) >= clusterVersion;
     }
 
     void deviceSpeaks(int address, int version, long wallUs) {
@@ -45,6 +52,7 @@ final class CellVersions {
 
     void keepOnly(CellSpec cell, Set<Integer> addresses) {
         releases.keySet().retainAll(List.of(cell.getGateway(), cell.getBackup()));
+        newestVersions.keySet().retainAll(releases.keySet());
         radioVersions.keySet().retainAll(addresses);
         devicesByVersion.clear();
         foreignSinceUs.keySet().retainAll(addresses);

@@ -202,7 +202,19 @@ final class Round {
     }
 
     private void adopt(List<Binding> pinned) {
-        if (values.adopt(pinned)) {
+        if (!values.adopt(pinned)) {
+            return;
+        }
+        if (takes != null && tenure.clusterVersion() < 3) {
+            // A leader of version 2 would keep the values that its commands were bound with.
+            stop(
+                    Progress.newBuilder()
+                            .setStatus(Progress.Status.LOST)
+                            .setReason(Reason.NOK)
+                            .setDetail("a reading changed before the decision")
+                            .build(),
+                    -1);
+        } else {
             shares.all().forEach(share -> share.outdated = share.holds && takes != null);
         }
     }

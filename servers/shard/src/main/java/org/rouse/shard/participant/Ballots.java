@@ -255,8 +255,14 @@ final class Ballots {
         }
     }
 
-    private static boolean mayRepin(BagClaim claim) {
-        return !claim.branch.toldPins && claim.branch.commands.canFollow(claim.branch);
+    private boolean mayRepin(BagClaim claim) {
+        return tenure.clusterVersion() >= 3
+                && !claim.branch.toldPins
+                && claim.branch.commands.canFollow(claim.branch, this::takesNewerValues);
+    }
+
+    boolean takesNewerValues(DeviceSpec device) {
+        return SentCommands.takesNewerValues(device, tenure, cells);
     }
 
     private void drift(NumberedPart part) {

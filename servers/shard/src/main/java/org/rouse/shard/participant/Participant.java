@@ -253,7 +253,8 @@ public final class Participant {
     }
 
     private void revalue(Branch branch) {
-        String refuses = branch.commands.revalue(branch, Bindings.read(branch.request.getBindingsList()), claims);
+        String refuses = branch.commands.revalue(
+                branch, Bindings.read(branch.request.getBindingsList()), claims, ballots::takesNewerValues);
         if (refuses != null) {
             stop(branch, branch.outpaced(refuses));
         } else {

@@ -7,11 +7,16 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.rules.Line;
 import org.rouse.rules.matching.Effect;
+import org.rouse.shard.cells.Cells;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.state.Fittings;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.Nameplate;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Cover;
@@ -21,11 +26,17 @@ import org.rouse.wire.Cover;
  * votes stand, and the commit brings the new value.
  *
  * <p>That is safe for a part that is one command to an actuator: the device would have said ok to any value in its range.
- * The part's prepare never changes, so a gateway can always tell that the commit's value is news.
+ * The part's prepare never changes, so a gateway can always tell that the commit's value is news. A gateway or firmware
+ * of release 0.2.0 would drop that news, and so its device is asked afresh.
  */
 final class SentCommands {
     private final List<Line.Put> lines = new ArrayList<>(0);
     private Map<String, Value> bindings = Map.of();
+
+    static boolean takesNewerValues(DeviceSpec device, Tenure tenure, Cells cells) {
+        return cells.gatewaysKnow(device, 3)
+                && Fittings.hasRevision(tenure.state(), device, Nameplate.TAKES_NEWER_VALUES);
+    }
 
     /** These lines have been bound so. */
     void bound(List<Line> step, List<String> sent, Map<String, Value> boundWith) {
@@ -42,22 +53,22 @@ final class SentCommands {
     }
 
     /** Whether they are of a kind that can take newer values. */
-    boolean canFollow(Branch branch) {
+    boolean canFollow(Branch branch, Predicate<DeviceSpec> able) {
         return lines.stream().allMatch(line -> {
             BagClaim claim = requireNonNull(branch.claims.get(line.bag()));
-            return withValue(claim, requireNonNull(tuple(line, bindings))) != null;
+            return withValue(claim, requireNonNull(tuple(line, bindings)), able) != null;
         });
     }
 
     /** Gives the commands the values that follow from these. If one cannot take its own, none changes, and this is its bag. */
     @Nullable
-    String revalue(Branch branch, Map<String, Value> newer, BagClaims claims) {
+    String revalue(Branch branch, Map<String, Value> newer, BagClaims claims, Predicate<DeviceSpec> able) {
         Map<BagClaim, Effect> changes = new LinkedHashMap<>();
         for (Line.Put line : lines) {
             Tuple tuple = tuple(line, newer);
             if (tuple == null || !tuple.equals(tuple(line, bindings))) {
                 BagClaim claim = requireNonNull(branch.claims.get(line.bag()));
-                Effect changed = tuple == null || isSeenByOthers(claim, claims) ? null : withValue(claim, tuple);
+                Effect changed = tuple == null || isSeenByOthers(claim, claims) ? null : withValue(claim, tuple, able);
                 if (changed == null) {
                     return claim.bag;
                 }
@@ -70,10 +81,11 @@ final class SentCommands {
         return null;
     }
 
-    private static @Nullable Effect withValue(BagClaim claim, Tuple tuple) {
+    private static @Nullable Effect withValue(BagClaim claim, Tuple tuple, Predicate<DeviceSpec> able) {
         DeviceSpec device = requireNonNull(claim.device);
         Effect command = claim.effects.get(0);
         if (claim.effects.size() > 1
+                || !able.test(device)
                 || !tuple.get(0).equals(DeviceLines.entry(command).tuple().get(0))
                 || !Cover.isSmall(tuple.get(1))
                 || DeviceLines.refusal(device, tuple) != null) {

@@ -44,6 +44,14 @@ public final class Fittings {
         }
     }
 
+    /** Whether the device has said that its firmware is of this revision, or a later one. */
+    public static boolean hasRevision(ShardState state, DeviceSpec spec, int least) {
+        Fitting fitting = state.device(spec.getName()).fitting;
+        return fitting.hasNameplate()
+                && !fitting.getOtherPoints()
+                && Nameplate.of(Protos.value(fitting.getNameplate())).hasRevision(least, spec.getPointsCount());
+    }
+
     /** What the nameplate of a device with these points says of them. */
     public static int pointsDigest(DeviceSpec spec) {
         return Nameplate.of(spec.getPointsList().stream().map(Fittings::rating).toList(), 0)
