@@ -11,6 +11,9 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.SiteRevision;
 import org.rouse.coordinator.TokenGrant;
 import org.rouse.coordinator.mending.BackupReader;
@@ -30,16 +33,21 @@ import org.rouse.site.SiteFiles;
 import org.rouse.tuples.Value;
 import org.rouse.verification.Verifier;
 
-/** What 0.1.0 stored opens whole. {@code src/test/releases/README.md} says what the data holds. */
+/** What each release stored opens whole. {@code src/test/releases/README.md} says what the data holds. */
 @SuppressWarnings("NullAway.Init")
+@ParameterizedClass
+@ValueSource(strings = {"0.1.0", "0.2.0"})
 class ReleasedDataTest {
     private static final String QUOTED_NOTE = "(\"a \\\"quoted\\\" text\", -2.5, true)";
+
+    @Parameter
+    String release;
 
     private StoredCampus stored;
 
     @BeforeEach
     void unpack(@TempDir Path folder) throws IOException {
-        stored = StoredCampus.of("0.1.0", folder);
+        stored = StoredCampus.of(release, folder);
     }
 
     @Test
@@ -112,13 +120,17 @@ class ReleasedDataTest {
     }
 
     @Test
-    void aHoldFromBeforeOwnersOutlastsANewOneOfItsPriority() throws IOException {
+    void aClientsHoldIsReplacedByItsOwnersNextUnlessItIsFromBeforeOwners() throws IOException {
         startCoordinators();
         stored.startRadio();
 
         assertCommits("b2", Urgency.MANUAL, "hold b2/hall/valve (\"open\", 70) for 200ms");
 
-        assertThat(stored.moves("b2/hall/valve")).containsExactly("(\"open\", 40)", "(\"open\", 70)", "(\"open\", 40)");
+        assertThat(stored.moves("b2/hall/valve"))
+                .containsExactly(
+                        "(\"open\", 40)",
+                        "(\"open\", 70)",
+                        release.equals("0.1.0") ? "(\"open\", 40)" : "(\"open\", 0)");
     }
 
     @Test
