@@ -82,6 +82,11 @@ final class GroupMember implements Member {
     }
 
     @Override
+    public boolean isUnderWay(long term) {
+        return term == term() && leader() != null;
+    }
+
+    @Override
     public List<String> members() {
         return List.copyOf(roles.raft().voters());
     }

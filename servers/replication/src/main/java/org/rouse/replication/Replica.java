@@ -17,6 +17,11 @@ public interface Replica {
     @Nullable
     String leader();
 
+    /** Whether this member knows the leader of that term to lead still, so that the term's entries are no replay of an old log. */
+    default boolean isUnderWay(long term) {
+        return true;
+    }
+
     /** The state that a group replicates. */
     interface Machine {
         /** Applies an entry that is on a majority of disks. Entries up to the last snapshot are not repeated. */

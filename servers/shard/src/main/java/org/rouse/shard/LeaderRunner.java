@@ -15,6 +15,7 @@ import org.rouse.shard.cells.Cells;
 import org.rouse.shard.clients.Replies;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.proto.PeerBatch;
+import org.rouse.shard.proto.TookOver;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,11 +78,11 @@ final class LeaderRunner {
         return leading != null && leading.isServing();
     }
 
-    void open(Supplier<ShardLeader> elected, long outageUs) {
+    void open(Supplier<ShardLeader> elected, TookOver.Builder tookOver) {
         in.execute(() -> {
             ShardLeader opened = elected.get();
             leader = opened;
-            opened.takeOver(outageUs);
+            opened.takeOver(tookOver);
         });
     }
 

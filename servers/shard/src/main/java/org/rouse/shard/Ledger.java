@@ -25,13 +25,7 @@ import org.rouse.shard.state.StateImages;
 
 /** What is committed, as every replica keeps it. The leader reads its keys and recent decisions from another loop. */
 final class Ledger implements ShardState.Listener {
-    /** Entries that arrive over a shorter time than this may all be a replay of the log. */
-    private static final long LONGEST_REPLAY_US = 5_000_000;
-
-    private static final long NEW_ENTRY_US = 1_000_000;
-
     private final String building;
-    private final Loop loop;
     private final ShardHost host;
     private final RecentDecisions recent;
     private final VisibilityReports visibility;
@@ -41,21 +35,15 @@ final class Ledger implements ShardState.Listener {
     private volatile int version = Release.FIRST_ROLLING_VERSION;
     private long steadyUs;
     private long wallUs;
-    private long appliedUs;
-
-    /** It has applied an entry that was new, so it has itself counted the time since the last. */
-    private boolean hasKeptUp;
-
-    private long firstAppliedUs = Long.MAX_VALUE;
+    private final SteadyClock clock;
 
     Ledger(String building, Loop loop, ShardHost host) {
         this.building = building;
-        this.loop = loop;
         this.host = host;
         recent = new RecentDecisions(loop);
         indexer = new Indexer(() -> state.shelves(), loop::after, bag -> {});
         visibility = new VisibilityReports(host);
-        appliedUs = loop.nowUs();
+        clock = new SteadyClock(loop);
     }
 
     ShardState state() {
@@ -74,15 +62,8 @@ final class Ledger implements ShardState.Listener {
         return recent;
     }
 
-    /** The last entry's time and what this replica has counted since, which cannot be more than has really passed. */
-    long steadyUs() {
-        return steadyUs + loop.nowUs() - appliedUs;
-    }
-
-    /** Only a replica that has just started trusts its wall clock about how long the shard was down. */
-    long outageUs() {
-        boolean justStarted = !hasKeptUp && appliedUs - LONGEST_REPLAY_US < firstAppliedUs;
-        return justStarted && wallUs != 0 ? Math.max(0, loop.wallUs() - wallUs - (loop.nowUs() - appliedUs)) : 0;
+    SteadyClock clock() {
+        return clock;
     }
 
     /** Any thread may ask. */
@@ -98,6 +79,7 @@ final class Ledger implements ShardState.Listener {
 
     void apply(LogEntry entry) {
         reach(entry.getFormat(), entry.getSteadyUs(), entry.getWallUs());
+        clock.follow(entry);
         recent.trim(building, host.heap().outcomes());
         for (Fact fact : entry.getFactsList()) {
             visibility.note(fact, state);
@@ -152,6 +134,7 @@ final class Ledger implements ShardState.Listener {
     void restore(List<byte[]> chunks) {
         SnapshotHeader header = parse(SnapshotHeader.parser(), chunks.get(0));
         reach(header.getFormat(), header.getSteadyUs(), header.getWallUs());
+        clock.restore(header);
 
         state = StateImages.restore(
                 parse(BuildingPlan.parser(), chunks.get(1)), parse(StateImage.parser(), chunks.get(2)));
@@ -165,9 +148,6 @@ final class Ledger implements ShardState.Listener {
         version = Math.max(version, format);
         steadyUs = newSteadyUs;
         wallUs = newWallUs;
-        hasKeptUp |= Math.abs(loop.wallUs() - newWallUs) < NEW_ENTRY_US;
-        appliedUs = loop.nowUs();
-        firstAppliedUs = Math.min(firstAppliedUs, appliedUs);
     }
 
     static <T> T parse(Parser<T> parser, byte[] bytes) {

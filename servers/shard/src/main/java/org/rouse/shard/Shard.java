@@ -129,6 +129,9 @@ public final class Shard implements Replica.Machine {
         Epoch before = ledger.state().epoch();
         LogEntry own = proposed.poll();
         ledger.apply(own != null ? own : Ledger.parse(LogEntry.parser(), entry));
+        if (replica != null && replica.isUnderWay(term)) {
+            ledger.clock().keepUp();
+        }
         if (leadingTerm != 0) {
             host.beforeTelling();
         }
@@ -160,11 +163,11 @@ public final class Shard implements Replica.Machine {
     public void startedLeading(long term) {
         leadingTerm = term;
         if (overridden) {
-            propose(Overhaul.afterOverride(), term, ledger.steadyUs());
+            propose(Overhaul.afterOverride(), term, ledger.clock().nowUs());
             return;
         }
         Capture committed = new Capture(ledger.state());
-        long steadyOffsetUs = ledger.steadyUs() - loop.nowUs();
+        long steadyOffsetUs = ledger.clock().nowUs() - loop.nowUs();
         Consumer<LogEntry> log = entry -> runner.handBack(() -> propose(term, entry));
         Loop own = runner.loop();
         runner.open(
@@ -179,7 +182,7 @@ public final class Shard implements Replica.Machine {
                         own.nowUs() + steadyOffsetUs,
                         ledger,
                         random),
-                ledger.outageUs());
+                ledger.clock().takeOver(ledger.clusterVersion()));
     }
 
     @Override

@@ -113,13 +113,11 @@ final class ShardLeader {
     }
 
     /** Clients are served once the aborts of the last leader's transactions are in the key book. */
-    void takeOver(long outageUs) {
+    void takeOver(TookOver.Builder tookOver) {
         tenure.agenda().run(() -> {
             tenure.log()
                     .record(Fact.newBuilder()
-                            .setTookOver(TookOver.newBuilder()
-                                    .setWallUs(tenure.loop().wallUs())
-                                    .setOutageUs(outageUs)));
+                            .setTookOver(tookOver.setWallUs(tenure.loop().wallUs())));
             tenure.log().afterCommit(() -> serving = true);
             participant.inherit();
             // The matches that the last leader left are seen before the clock, or anything else, can end them.

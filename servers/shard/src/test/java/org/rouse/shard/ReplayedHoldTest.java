@@ -2,6 +2,7 @@ package org.rouse.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.rouse.messages.Protos;
 import org.rouse.messages.Release;
@@ -11,11 +12,14 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
+import org.rouse.shard.proto.Sampled;
+import org.rouse.shard.proto.TookOver;
 import org.rouse.shard.state.ActuatorHolds;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
@@ -31,11 +35,23 @@ class ReplayedHoldTest {
     }
 
     @Test
+    void version2CountsItFromItsProposalAndAgesItByAnOutage() {
+        Fact.Builder outage =
+                Fact.newBuilder().setTookOver(TookOver.newBuilder().setOutageUs(2 * MINUTE_US));
+        Fact.Builder ranOut = Fact.newBuilder()
+                .setSampled(Sampled.newBuilder()
+                        .setDevice("a/fan")
+                        .setSample(Sample.newBuilder().setNumber(1).setValue(Protos.data(Value.of(7)))));
+
+        assertThat(endsUs(2, outage.build(), ranOut.build())).isEqualTo(33 * MINUTE_US);
+    }
+
+    @Test
     void aNewerOneWaitsToBeDated() {
         assertThat(endsUs(Release.NEWEST_VERSION)).isEqualTo(130 * MINUTE_US);
     }
 
-    private static long endsUs(int format) {
+    private static long endsUs(int format, Fact... later) {
         BuildingPlan.Builder plan = BuildingPlan.newBuilder()
                 .setBuilding("a")
                 .setVersion(1)
@@ -58,6 +74,7 @@ class ReplayedHoldTest {
                 .addFacts(Fact.newBuilder().setInstalled(plan))
                 .addFacts(Fact.newBuilder()
                         .setDecided(Decided.newBuilder().setDecision(held).setSteadyUs(5 * MINUTE_US)))
+                .addAllFacts(List.of(later))
                 .build());
 
         return ActuatorHolds.endsUs(ledger.state().device("a/fan").holds().get(0), 100 * MINUTE_US);

@@ -86,8 +86,10 @@ public final class Feeds {
         long cursor = tenure.state().followedTo(building);
         if (feed.getWhole()) {
             // Changes that are merely late or lost on their way will be sent again, and must not be passed over.
-            boolean skips =
-                    feed.getCursor() > cursor && feed.getChangesList().stream().anyMatch(BagChange::getFollowsGap);
+            // A leader of version 2 does not say which they are.
+            boolean skips = feed.getCursor() > cursor
+                    && (tenure.clusterVersion() < 3
+                            || feed.getChangesList().stream().anyMatch(BagChange::getFollowsGap));
             if (skips && cursor > 0) {
                 firings.lostTrackOf(building);
             }

@@ -15,8 +15,6 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Owners;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Decided;
-import org.rouse.shard.proto.Fact;
-import org.rouse.shard.proto.HoldDated;
 import org.rouse.shard.proto.Holding;
 import org.rouse.shard.state.ActuatorHolds;
 import org.rouse.shard.state.DeviceState;
@@ -24,8 +22,9 @@ import org.rouse.shard.state.Ops;
 import org.rouse.tuples.Value;
 
 /**
- * Starts each long hold's time once it is committed, and releases it when that is up. Its device has mostly ended it and said so
- * already, but one that lost power, or was late to get the hold, has not. The release is an ordinary transaction, and is tried until it commits or the hold is replaced.
+ * Starts the time of a long hold that came with a snapshot, and releases each when it is up. The device has mostly ended it and said
+ * so already, but one that lost power has not. The release is an ordinary transaction, and is tried until it commits or the hold
+ * is replaced.
  */
 public final class HoldEndings {
     private static final long LOOK_EVERY_US = 500_000;
@@ -34,7 +33,6 @@ public final class HoldEndings {
     private final Tenure tenure;
     private final Home home;
     private final Map<Op, Ending> endings = new HashMap<>();
-    private final Set<Op> dating = new HashSet<>();
     private long lookedUs;
 
     public HoldEndings(Tenure tenure, Home home) {
@@ -51,8 +49,8 @@ public final class HoldEndings {
         Set<Op> due = new HashSet<>();
         for (DeviceState device : tenure.state().roll()) {
             for (Holding hold : device.holds()) {
-                if (hold.getUndated()) {
-                    date(hold);
+                if (hold.getUndated() && device.hasTaken(hold)) {
+                    tenure.log().recordLazily(ActuatorHolds.start(hold, nowUs));
                 } else if (!ActuatorHolds.isBrief(hold) && ActuatorHolds.endsUs(hold, nowUs) <= nowUs) {
                     due.add(hold.getOp());
                     endings.computeIfAbsent(hold.getOp(), op -> new Ending(op, ActuatorHolds.point(hold)))
@@ -61,22 +59,6 @@ public final class HoldEndings {
             }
         }
         endings.keySet().retainAll(due);
-    }
-
-    private void date(Holding hold) {
-        Op op = hold.getOp();
-        if (dating.add(op)) {
-            tenure.log().afterCommit(() -> {
-                dating.remove(op);
-                if (tenure.plan().devices().containsKey(op.getBag())) {
-                    HoldDated.Builder dated = HoldDated.newBuilder()
-                            .setDevice(op.getBag())
-                            .setId(ActuatorHolds.id(hold))
-                            .setSteadyUs(tenure.steadyUs());
-                    tenure.log().recordLazily(Fact.newBuilder().setHoldDated(dated));
-                }
-            });
-        }
     }
 
     private final class Ending implements Work.Owner {

@@ -26,9 +26,11 @@ import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Expired;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Holding;
 import org.rouse.shard.proto.Joined;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Sampled;
+import org.rouse.shard.state.ActuatorHolds;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
@@ -232,7 +234,6 @@ public final class Devices implements Cells.Listener {
                         .setSampled(Sampled.newBuilder()
                                 .setDevice(name)
                                 .setSample(sample)
-                                .setFeedsBoot(sample.getKind() == Sample.Kind.BOOT)
                                 .setTakenSteadyUs(takenUs)));
         tenure.trace()
                 .sampled(name, DeviceTupleIds.sampled(state.incarnation(), sample.getNumber()), tenure.wallUs(takenUs));
@@ -294,6 +295,11 @@ public final class Devices implements Cells.Listener {
                             .setApplied(PartId.newBuilder()
                                     .setDevice(device.getName())
                                     .setNumber(part.getNumber())));
+            for (Holding hold : tenure.state().device(device.getName()).holds()) {
+                if (hold.getUndated() && hold.getOp().getNumber() == part.getNumber()) {
+                    tenure.log().recordLazily(ActuatorHolds.start(hold, tenure.steadyUs()));
+                }
+            }
             tenure.trace().acted(device.getName(), part.getNumber(), deliveredAfterUs);
             onApplied.accept(part.getTxn());
         }

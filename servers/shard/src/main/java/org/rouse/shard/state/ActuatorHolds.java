@@ -6,6 +6,8 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Verb;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.HoldDated;
 import org.rouse.shard.proto.Holding;
 import org.rouse.tuples.HoldTerms;
 
@@ -14,7 +16,7 @@ import org.rouse.tuples.HoldTerms;
  * A long one stays until its device says that it has run out or a commit releases it, since a device that has lost power cannot
  * tell when its time is up.
  *
- * <p>No hold may end early. So a long one's time starts only once it is known to be committed, and runs on the steady clock alone.
+ * <p>No hold may end early. So a long one's time starts only once its device is known to have it, and runs on the steady clock alone.
  */
 public record ActuatorHolds(List<Holding> all) {
     static final ActuatorHolds NONE = new ActuatorHolds(List.of());
@@ -45,6 +47,15 @@ public record ActuatorHolds(List<Holding> all) {
         return hold.getOp().getEntry().getTuple().getFields(0).getText();
     }
 
+    /** The fact that starts a long hold's time. */
+    public static Fact.Builder start(Holding hold, long nowUs) {
+        return Fact.newBuilder()
+                .setHoldDated(HoldDated.newBuilder()
+                        .setDevice(hold.getOp().getBag())
+                        .setId(id(hold))
+                        .setSteadyUs(nowUs));
+    }
+
     /** After a committed hold or release. */
     ActuatorHolds after(Op claim, long steadyUs) {
         List<Holding> next = new ArrayList<>(all);
@@ -63,6 +74,13 @@ public record ActuatorHolds(List<Holding> all) {
     ActuatorHolds interrupted(Predicate<Long> isPending) {
         return without(hold -> isBrief(hold) && !isPending.test(hold.getOp().getNumber()))
                 .with(hold -> hold.toBuilder().setInterrupted(!isBrief(hold)).build());
+    }
+
+    /** After time that the steady clock has missed, as entries before version 3 count it. */
+    ActuatorHolds olderBy(long missedUs) {
+        return with(hold -> hold.toBuilder()
+                .setSinceSteadyUs(hold.getSinceSteadyUs() - missedUs)
+                .build());
     }
 
     ActuatorHolds dated(long id, long steadyUs) {

@@ -50,7 +50,7 @@ public final class BuildingImages {
                             .setId(device == null ? storeIds.getAsLong() : DeviceTupleIds.put(device.nextNumber++, 0));
                 }
                 TransactionFacts.commit(
-                        later, part.getStage().getTxn(), null, List.of(now.build()), part.getUrgency(), 0);
+                        later, part.getStage().getTxn(), null, List.of(now.build()), part.getUrgency(), 0, true);
             }
         }
         return of(later);

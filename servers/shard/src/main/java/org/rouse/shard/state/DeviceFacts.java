@@ -18,6 +18,7 @@ import org.rouse.shard.proto.Joined;
 import org.rouse.shard.proto.Numbered;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Sampled;
+import org.rouse.shard.proto.TookOver;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
@@ -73,22 +74,25 @@ final class DeviceFacts {
         DeviceState device = state.device(sampled.getDevice());
         Sample sample = sampled.getSample();
         device.loggedSample = sample.getNumber();
-        // A device that has had power all along has timed its events itself, so no wall clock need be trusted.
-        long unseenUs = device.outageUs;
-        device.outageUs = 0;
-        if (unseenUs > 0 && (sample.hasAfterPreviousMs() || sample.getKind() == Sample.Kind.BOOT)) {
+        // A device that has had power all along has timed its events itself. Of one that has not, nobody knows their
+        // age.
+        boolean lostCount =
+                device.outageUs > 0 && (sample.hasAfterPreviousMs() || sample.getKind() == Sample.Kind.BOOT);
+        device.sampledUs = sampled.getTakenSteadyUs();
+        if (state.factVersion < 3) {
+            long unseenUs = lostCount ? device.outageUs : 0;
             device.expiries.replaceAll((id, atUs) -> atUs - unseenUs);
+            device.sampledUs -= sample.hasAfterPreviousMs() ? unseenUs : 0;
+            device.outageUs = 0;
+        } else if (!sample.hasAfterPreviousMs() && (lostCount || device.expiries.isEmpty())) {
+            device.outageUs = 0;
         }
-        device.sampledUs = sampled.getTakenSteadyUs() - (sample.hasAfterPreviousMs() ? unseenUs : 0);
         state.staged.sweep(sampled.getDevice());
         if (sample.getKind() == Sample.Kind.BOOT) {
             interruptHolds(state, sampled.getDevice());
         }
         if (sample.getKind() == Sample.Kind.BOOT && observes(state, sampled.getDevice())) {
-            state.shelves.noteGap(sampled.getDevice());
-            if (sampled.getFeedsBoot()) {
-                state.shelves.feedGap(sampled.getDevice());
-            }
+            state.shelves.noteGap(sampled.getDevice(), state.factVersion);
         }
         switch (sample.getKind()) {
             case READING -> read(state, sampled.getDevice(), device, sample);
@@ -97,6 +101,9 @@ final class DeviceFacts {
             case OVERFLOW -> device.overflows++;
             case NO_READING -> loseReading(state, sampled.getDevice(), device, sample);
             case UNRECOGNIZED -> {}
+        }
+        if (lostCount && state.factVersion >= 3) {
+            device.expiries.replaceAll((id, atUs) -> 0L);
         }
     }
 
@@ -116,7 +123,7 @@ final class DeviceFacts {
                         .filter(other -> !other.equals(point.getName()))
                         .toList();
             }
-        } else if (point.getRole() == PointSpec.Role.ACTUATOR) {
+        } else if (point.getRole() == PointSpec.Role.ACTUATOR && state.factVersion >= 3) {
             device.holds = device.holds.without(hold -> ActuatorHolds.isTimed(hold)
                     && Value.of(ActuatorHolds.id(hold)).equals(entry.tuple().get(1)));
             state.shelves.touch(name);
@@ -179,9 +186,7 @@ final class DeviceFacts {
         if (state.plan.role(op.getBag(), Protos.tuple(op.getEntry().getTuple())) == PointSpec.Role.ACTUATOR) {
             DeviceState device = state.device(op.getBag());
             device.holds = device.holds.after(op, steadyUs);
-            if (state.factVersion < 2) {
-                // Nothing in such a log dates a hold or tells of its end, so one that ran out long ago would begin
-                // again.
+            if (state.factVersion < 3) {
                 device.holds = device.holds.dated(op.getEntry().getId(), steadyUs);
             }
             state.shelves.touch(op.getBag());
@@ -224,9 +229,13 @@ final class DeviceFacts {
         List.copyOf(state.device(name).pending.keySet()).forEach(number -> settle(state, name, number));
     }
 
-    static void noteOutage(ShardState state, long byUs) {
-        if (byUs > 0) {
-            state.devices.values().forEach(device -> device.outageUs += byUs);
+    static void noteOutage(ShardState state, TookOver tookOver) {
+        long byUs = tookOver.getOutageUs();
+        if (byUs > 0 || tookOver.getAfterOutage()) {
+            for (DeviceState device : state.devices.values()) {
+                device.outageUs += Math.max(1, byUs);
+                device.holds = state.factVersion < 3 ? device.holds.olderBy(byUs) : device.holds;
+            }
         }
     }
 }

@@ -29,7 +29,9 @@ public final class DeviceState {
     Sample.Kind condition = Sample.Kind.FIT;
     long diagnosedUs;
     long overflows;
+    /** Above zero if the steady clock has missed some time that its events may not have been aged by. */
     long outageUs;
+
     long nextNumber = 1;
     /** Its tuple in the bag {@code health}, kept at hand once {@link #knowsShown}. It is in no snapshot. */
     @Nullable
@@ -94,7 +96,7 @@ public final class DeviceState {
         nextNumber = image.getNextNumber();
         holds = new ActuatorHolds(image.getHoldingsList());
         for (Op hold : image.getHoldsList()) {
-            holds = holds.after(hold, 0);
+            holds = holds.after(hold, 0).dated(hold.getEntry().getId(), 0);
         }
         fitting = image.getFitting();
         leftStanding = image.getLeftStandingList().stream().map(Protos::tuple).toList();
@@ -213,6 +215,11 @@ public final class DeviceState {
         return steadyUs < ActuatorHolds.endsUs(hold, steadyUs)
                 || hold.getInterrupted()
                 || pending.containsKey(hold.getOp().getNumber());
+    }
+
+    /** Whether the device has shown that it took the hold, from its part or with a snapshot. */
+    public boolean hasTaken(Holding hold) {
+        return loggedSample > 0 && !pending.containsKey(hold.getOp().getNumber());
     }
 
     public Fitting fitting() {

@@ -84,7 +84,7 @@ public final class ShardState {
         switch (fact.getKindCase()) {
             case TOOK_OVER -> {
                 TransactionFacts.abortUndecided(this, fact.getTookOver(), listener);
-                DeviceFacts.noteOutage(this, fact.getTookOver().getOutageUs());
+                DeviceFacts.noteOutage(this, fact.getTookOver());
             }
             case INSTALLED -> Installation.install(this, new Plan(fact.getInstalled(), plan.rules()));
             case SERVED -> cells.put(fact.getServed().getCell(), fact.getServed());
@@ -247,7 +247,7 @@ public final class ShardState {
                     shelves.reset(change.getBag());
                 }
                 if (change.getFollowsGap()) {
-                    shelves.noteGap(change.getBag());
+                    shelves.noteGap(change.getBag(), factVersion);
                 }
                 change.getRemovedList().forEach(id -> shelves.remove(change.getBag(), id));
                 for (EntryData entry : change.getAddedList()) {

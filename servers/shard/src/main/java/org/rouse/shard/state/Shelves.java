@@ -2,6 +2,7 @@ package org.rouse.shard.state;
 
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,6 +30,9 @@ public final class Shelves implements Bags {
     Set<String> exported = Set.of();
     private Set<String> changed = new LinkedHashSet<>();
     private final Map<String, Integer> gaps = new HashMap<>();
+    /** Before version 3 a gap goes with the bag's next change. One of its own would move cursors that other shards have logged. */
+    private final Set<String> untoldGaps = new HashSet<>();
+
     private final Set<String> indexing = new LinkedHashSet<>();
 
     @Override
@@ -118,7 +122,7 @@ public final class Shelves implements Bags {
             grow(entry.tuple().heapBytes());
             changed.add(name);
             if (exported.contains(name)) {
-                feed.add(name, BagChange.newBuilder().addAdded(Protos.data(entry)));
+                export(name, BagChange.newBuilder().addAdded(Protos.data(entry)));
             }
         }
     }
@@ -130,7 +134,7 @@ public final class Shelves implements Bags {
             grow(-removed.tuple().heapBytes());
             changed.add(name);
             if (exported.contains(name)) {
-                feed.add(name, BagChange.newBuilder().addRemoved(id));
+                export(name, BagChange.newBuilder().addRemoved(id));
             }
         }
     }
@@ -146,15 +150,13 @@ public final class Shelves implements Bags {
     }
 
     /** The bag's device has had no power for a while, so its room may have changed and changed back. */
-    void noteGap(String name) {
+    void noteGap(String name, int factVersion) {
         gaps.merge(name, 1, Integer::sum);
         changed.add(name);
-    }
-
-    /** Tells the bag's followers of a gap. */
-    void feedGap(String name) {
-        if (exported.contains(name)) {
+        if (exported.contains(name) && factVersion >= 3) {
             feed.add(name, BagChange.newBuilder().setFollowsGap(true));
+        } else if (exported.contains(name)) {
+            untoldGaps.add(name);
         }
     }
 
@@ -177,6 +179,10 @@ public final class Shelves implements Bags {
             changed = new LinkedHashSet<>();
         }
         changed.clear();
+    }
+
+    private void export(String name, BagChange.Builder change) {
+        feed.add(name, change.setFollowsGap(untoldGaps.remove(name)));
     }
 
     private void grow(int bytes) {

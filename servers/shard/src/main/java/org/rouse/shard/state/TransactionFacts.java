@@ -20,6 +20,7 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Names;
+import org.rouse.rules.Owners;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.proto.Begun;
@@ -65,7 +66,10 @@ final class TransactionFacts {
                 decided.getDecision().hasFollows() ? decided.getDecision().getFollows() : null;
         if (decided.getDecision().getOutcome() == Outcome.COMMITTED) {
             state.committed++;
-            commit(state, txn, follows, ops, decided.getUrgency(), decided.getSteadyUs());
+            // The end of a hold is no newer decision, so it leaves alone a renewal that waits after "then".
+            boolean supersedes =
+                    state.factVersion < 3 || !decided.getDecision().getRule().equals(Owners.TIME_IS_UP);
+            commit(state, txn, follows, ops, decided.getUrgency(), decided.getSteadyUs(), supersedes);
             if (ops.stream().anyMatch(op -> op.getStage() > 0)) {
                 state.staged.promise(txn, ops, decided.getUrgency(), decided.getSteadyUs());
             }
@@ -101,7 +105,8 @@ final class TransactionFacts {
                     null,
                     prepared.getOpsList(),
                     prepared.getUrgency(),
-                    resolved.getSteadyUs());
+                    resolved.getSteadyUs(),
+                    true);
             if (prepared.getStaged()) {
                 state.staged.promise(
                         prepared.getTxn(), prepared.getOpsList(), prepared.getUrgency(), resolved.getSteadyUs());
@@ -127,7 +132,13 @@ final class TransactionFacts {
     }
 
     static void commit(
-            ShardState state, TxnId txn, @Nullable Stage follows, List<Op> ops, Urgency urgency, long steadyUs) {
+            ShardState state,
+            TxnId txn,
+            @Nullable Stage follows,
+            List<Op> ops,
+            Urgency urgency,
+            long steadyUs,
+            boolean supersedes) {
         for (Op op : ops) {
             if (!state.plan.owns(op.getBag())
                     || op.getBag().equals(Names.ALARMS)
@@ -147,22 +158,24 @@ final class TransactionFacts {
                 DeviceFacts.claim(state, op, steadyUs);
             }
             if (op.getNumber() > 0 && state.plan.devices().containsKey(op.getBag())) {
-                DeviceFacts.pend(state, op.getBag(), pending(op, txn, urgency, steadyUs));
+                DeviceFacts.pend(state, op.getBag(), pending(state, op, txn, urgency, steadyUs));
             }
-            state.staged.written(op, txn, follows);
+            if (supersedes) {
+                state.staged.written(op, txn, follows);
+            }
         }
         if (follows != null) {
             ops.forEach(op -> state.staged.sweep(op.getBag()));
         }
     }
 
-    private static PendingPart pending(Op op, TxnId txn, Urgency urgency, long steadyUs) {
+    private static PendingPart pending(ShardState state, Op op, TxnId txn, Urgency urgency, long steadyUs) {
         PendingPart.Builder part = PendingPart.newBuilder()
                 .setNumber(op.getNumber())
                 .setTxn(txn)
                 .setSinceSteadyUs(steadyUs)
                 .setUrgency(urgency);
-        boolean commands = op.getVerb() == Verb.PUT || op.getVerb() == Verb.HOLD;
+        boolean commands = op.getVerb() == Verb.PUT || (op.getVerb() == Verb.HOLD && state.factVersion >= 3);
         if (commands && !op.getEntry().getTuple().getFields(1).hasText()) {
             part.setValue(op.getEntry().getTuple().getFields(1));
         }

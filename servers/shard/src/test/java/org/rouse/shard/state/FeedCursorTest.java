@@ -8,11 +8,12 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.ValueData;
+import org.rouse.shard.proto.BagChange;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Feed;
 import org.rouse.shard.proto.Sampled;
 
-/** Other shards log a feed's cursors, so a log that 0.1.0 wrote must give the same ones when it is replayed. */
+/** Other shards log a feed's cursors, so a log that an earlier release wrote must give the same ones when it is replayed. */
 class FeedCursorTest {
     private static final ShardState.Listener NOBODY = new ShardState.Listener() {};
     private static final String SENSOR = "a/co2";
@@ -29,6 +30,9 @@ class FeedCursorTest {
         long before = owner.shelves().feed().cursor();
         sample(Sample.newBuilder().setNumber(1).setKind(Sample.Kind.BOOT));
         assertThat(owner.shelves().feed().cursor()).isEqualTo(before);
+
+        sample(reading(2));
+        assertThat(owner.shelves().feed().after(before)).singleElement().matches(BagChange::getFollowsGap);
     }
 
     @Test
@@ -50,6 +54,7 @@ class FeedCursorTest {
                 Fact.newBuilder()
                         .setSampled(Sampled.newBuilder().setDevice(SENSOR).setSample(sample))
                         .build(),
+                2,
                 NOBODY);
     }
 

@@ -19,6 +19,18 @@ class OutageTest {
     private static final long MINUTE_US = 60_000_000;
 
     private final ShardState state = new ShardState();
+    private int version = 2;
+
+    @Test
+    void anEventExpiresOnceBothClocksHaveMissedSomeOfItsTimeThoughNotTogether() {
+        version = 3;
+        eventAndThenOutage();
+        sample(Sample.newBuilder().setNumber(2).setKind(Sample.Kind.FIT).setAgeMs(0));
+        assertThat(state.device("b/reader").expiries().values()).containsExactly(MINUTE_US);
+
+        sample(Sample.newBuilder().setNumber(3).setKind(Sample.Kind.BOOT).setAgeMs(0));
+        assertThat(state.device("b/reader").expiries().values()).containsExactly(0L);
+    }
 
     @Test
     void anOutageThatOnlyAWallClockTellsOfDoesNotAgeTheEventOfADeviceThatKeptRunning() {
@@ -57,7 +69,11 @@ class OutageTest {
                 .setNumber(1)
                 .setValue(Protos.data(Value.of(7)))
                 .setAgeMs(0));
-        apply(Fact.newBuilder().setTookOver(TookOver.newBuilder().setOutageUs(HOUR_US)));
+        apply(Fact.newBuilder()
+                .setTookOver(
+                        version < 3
+                                ? TookOver.newBuilder().setOutageUs(HOUR_US)
+                                : TookOver.newBuilder().setAfterOutage(true)));
     }
 
     private void sample(Sample.Builder sample) {
@@ -66,6 +82,6 @@ class OutageTest {
     }
 
     private void apply(Fact.Builder fact) {
-        state.apply(fact.build(), new ShardState.Listener() {});
+        state.apply(fact.build(), version, new ShardState.Listener() {});
     }
 }

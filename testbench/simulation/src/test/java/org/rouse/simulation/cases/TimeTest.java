@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rouse.record.Attempt;
+import org.rouse.rules.Priority;
 
 /** Matches, timers and moments of the day, through outages and changes of the clocks. */
 class TimeTest {
@@ -31,6 +32,32 @@ class TimeTest {
         assertThat(played.attempts("smoke")).extracting(Attempt::reason).containsExactly("missed");
         assertThat(played.attempts("call")).extracting(Attempt::reason).containsExactly("missed");
         assertThat(alarms.join()).containsExactlyInAnyOrder("missed smoke", "missed call");
+    }
+
+    @Test
+    void aBadgeExpiresInAPowerCutThatTheCoordinatorsClocksDeny() {
+        Stage stage = badgeBehindAClosedGate().fault("at: 10s, do: kill, target: coordinators, for: 70s");
+        for (int node = 1; node <= 3; node++) {
+            String name = "coordinator-" + node;
+            stage.at(20_000, campus -> campus.jumpWallClock(name, -70_000_000));
+        }
+        Played played = stage.fault("at: 10s, do: kill, target: device a/reader, for: 70s")
+                .request(90_000, "open", Priority.NORMAL, "put a/open (\"v\", 1)")
+                .play(120);
+
+        assertThat(played.valuesIn("a/open")).containsExactly(1L);
+        assertThat(played.moves("a/latch")).isEmpty();
+    }
+
+    @Test
+    void itOutlastsAFailoverAndItsReadersBootWhileSomeCoordinatorKeepsTheTime() {
+        Played played = badgeBehindAClosedGate()
+                .fault("at: 10s, do: kill, target: leader a, for: 5s")
+                .fault("at: 10s, do: kill, target: device a/reader, for: 5s")
+                .request(30_000, "open", Priority.NORMAL, "put a/open (\"v\", 1)")
+                .play(60);
+
+        assertThat(played.moves("a/latch")).containsExactly(7L);
     }
 
     @Test
@@ -76,6 +103,16 @@ class TimeTest {
 
         assertThat(played.attempts("at-630")).extracting(Attempt::reason).containsExactly("missed");
         assertThat(played.moves("a/lamp")).containsExactly(631L);
+    }
+
+    private Stage badgeBehindAClosedGate() {
+        return new Stage(folder)
+                .device("a/reader", "event", "")
+                .actuators("a/latch")
+                .rules("bag a/open")
+                .rules(
+                        "rule admit; when; get a/reader (\"v\", ?id); rd a/open (\"v\", 1); do; put a/latch (\"v\", ?id); end")
+                .sample(5_000, "a/reader", 7, "");
     }
 
     /** A rule for each pair of hour and minute, in Berlin, which puts that time on a lamp. */

@@ -19,10 +19,10 @@ final class HoldStack {
     private final List<Hold> holds = new ArrayList<>();
 
     /**
-     * @param decidedUs when it was committed
+     * @param sinceUs when it first took effect
      * @param appliedUs when the device took it, from its part or from a snapshot
      */
-    record Hold(RecordedOp op, long decidedUs, long appliedUs) {
+    record Hold(RecordedOp op, long sinceUs, long appliedUs) {
         long lastsUs() {
             return requireNonNull(op.claim()).lastsUs();
         }
@@ -54,7 +54,7 @@ final class HoldStack {
     }
 
     /** Takes a hold or a release, and gives the holds that it ends: its owner's, and for a release one that has no owner. */
-    List<Hold> claim(RecordedOp op, long decidedUs, long appliedUs) {
+    List<Hold> claim(RecordedOp op, long sinceUs, long appliedUs) {
         String owner = requireNonNull(op.claim()).owner();
         List<Hold> ended = holds.stream()
                 .filter(hold -> priority(hold.op) == priority(op)
@@ -63,7 +63,7 @@ final class HoldStack {
                 .toList();
         holds.removeAll(ended);
         if (op.verb() == RecordedOp.Verb.HOLD) {
-            holds.add(new Hold(op, decidedUs, appliedUs));
+            holds.add(new Hold(op, sinceUs, appliedUs));
         }
         return ended;
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,14 @@ final class PriorityArray {
     /** How long the shard may take to end a long hold on a device that has lost count of its time. */
     private static final long SHARD_ENDS_WITHIN_US = 30_000_000;
 
+    /** The time in which a part has to be shown as applied. */
+    private static final long HEARD_WITHIN_US = 5_000_000;
+
+    /** A device writes down what is left of a long hold so often. */
+    private static final int NOTES_A_HOLD = 20;
+
+    private static final long LONGEST_UNNOTED_US = 300_000_000;
+
     private final History history;
     private final DeviceHistory device;
     private final String point;
@@ -51,6 +60,11 @@ final class PriorityArray {
     private final HoldStack holds = new HoldStack();
     private final Map<Priority, Set<String>> ownerless = new EnumMap<>(Priority.class);
 
+    private final Map<Long, Long> tookEffectUs = new HashMap<>();
+    /** For each hold, the most of its time that the device's power cuts can have made it miss. */
+    private final Map<Long, Long> uncountedUs = new HashMap<>();
+
+    private long offUs;
     private @Nullable Tuple base;
     private @Nullable Tuple position;
     private @Nullable DeviceLine changed;
@@ -100,13 +114,22 @@ final class PriorityArray {
         for (DeviceLine line : device.lines()) {
             standsRightAt(line.atUs());
             switch (line.event()) {
-                case OFF -> running = false;
+                case OFF -> {
+                    running = false;
+                    offUs = line.atUs();
+                }
                 case WIPE -> {
                     holds.all().clear();
                     base = null;
                 }
                 case BOOT -> {
                     running = true;
+                    for (Hold hold : holds.all()) {
+                        long lostUs = line.atUs()
+                                - Math.max(offUs, hold.appliedUs())
+                                + Math.min(hold.lastsUs() / NOTES_A_HOLD, LONGEST_UNNOTED_US);
+                        uncountedUs.merge(hold.op().id(), lostUs + MARGIN_US, Long::sum);
+                    }
                     bootedUs = line.atUs();
                     changed = line;
                 }
@@ -149,7 +172,7 @@ final class PriorityArray {
     private void claim(DeviceLine line, RecordedOp claim) {
         CommittedPart part = line.txn() == null ? null : history.part(line.txn(), device.name());
         long decidedUs = part == null ? line.atUs() : part.commit().decidedUs();
-        List<Hold> ended = holds.claim(claim, decidedUs, line.atUs());
+        List<Hold> ended = holds.claim(claim, firstInForceUs(claim, line), line.atUs());
         if (part != null && requireNonNull(claim.claim()).owner().isEmpty()) {
             claimWithoutOwner(claim, part.commit().attempt());
         }
@@ -161,6 +184,10 @@ final class PriorityArray {
                     "the shard ended a hold on " + device.name() + " whose time was not up",
                     part.commit().attempt());
         }
+    }
+
+    private long firstInForceUs(RecordedOp claim, DeviceLine line) {
+        return tookEffectUs.computeIfAbsent(claim.id(), any -> line.atUs());
     }
 
     /** In a record from before holds had owners, one release ended the holds of all the rules of its priority. */
@@ -200,8 +227,7 @@ final class PriorityArray {
         if (hold == null || hold.lastsUs() == 0) {
             findings.add(device.name() + " ended a hold that had no time or was not in force", line);
         } else if (!(outlivedABoot(hold) && mayEndAtABoot(hold))
-                && line.atUs()
-                        < (hold.isLong() ? hold.decidedUs() : hold.appliedUs()) + hold.lastsUs() - slackUs(hold)) {
+                && line.atUs() < hold.sinceUs() + hold.lastsUs() - slackUs(hold)) {
             findings.add(device.name() + " ended a timed hold early", line);
         }
     }
@@ -209,12 +235,13 @@ final class PriorityArray {
     private void restore(DeviceLine line) {
         changed = line;
         holds.all().clear();
+        uncountedUs.clear();
         for (CommittedPart part : device.parts().stream()
                 .sorted(comparingLong(CommittedPart::number))
                 .toList()) {
             for (RecordedOp op : part.number() < line.number() ? part.ops() : List.<RecordedOp>of()) {
                 if (op.claim() != null && DeviceHistory.point(op.tuple()).equals(point)) {
-                    holds.claim(op, part.commit().decidedUs(), line.atUs());
+                    holds.claim(op, tookEffectUs.getOrDefault(op.id(), line.atUs()), line.atUs());
                 }
             }
         }
@@ -225,6 +252,7 @@ final class PriorityArray {
                     base = entry.tuple();
                 } else {
                     restored.add(entry.id());
+                    tookEffectUs.putIfAbsent(entry.id(), line.atUs());
                 }
             }
         }
@@ -260,17 +288,25 @@ final class PriorityArray {
         if (atUs > fromUs + (hold.isBrief() && outlivedABoot(hold) ? 0 : hold.lastsUs()) + slackUs(hold)) {
             return true;
         }
-        // Only a wall clock could tell a shard how long it was down, and none may shorten a hold.
-        long dueUs = hold.decidedUs() + hold.lastsUs();
-        dueUs += history.outages().ofShards().totalUs(hold.decidedUs(), dueUs);
-        return hold.isLong()
-                && atUs > dueUs
-                && history.outages().preventing(List.of(device)).longestGapUs(dueUs, atUs)
-                        > SHARD_ENDS_WITHIN_US + 3 * Times.micros(device.spec().wakePeriod());
+        if (!hold.isLong()) {
+            return false;
+        }
+        if (atUs
+                > hold.appliedUs()
+                        + hold.lastsUs()
+                        + uncountedUs.getOrDefault(hold.op().id(), 0L)
+                        + slackUs(hold)) {
+            return true;
+        }
+        // The shard has to hear that the hold is in force, count its time while it has a majority, and then release it.
+        long withinUs = SHARD_ENDS_WITHIN_US + 3 * Times.micros(device.spec().wakePeriod());
+        long heardUs = history.outages().of(device).firstGapUs(hold.sinceUs(), HEARD_WITHIN_US);
+        long dueUs = heardUs + hold.lastsUs() + history.outages().ofShards().totalUs(heardUs, atUs);
+        return atUs > dueUs && history.outages().preventing(List.of(device)).longestGapUs(dueUs, atUs) > withinUs;
     }
 
     private boolean mayBeOver(Hold hold, long atUs) {
-        return atUs >= hold.decidedUs() + hold.lastsUs() - slackUs(hold) - history.slackUs();
+        return atUs >= hold.sinceUs() + hold.lastsUs() - slackUs(hold) - history.slackUs();
     }
 
     /** In a record from before holds had owners, a boot or a wipe ended every timed hold. */

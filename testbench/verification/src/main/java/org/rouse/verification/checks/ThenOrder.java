@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
 import org.rouse.record.RecordedOp;
 import org.rouse.rules.Limits;
+import org.rouse.rules.Owners;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.site.Point;
@@ -156,6 +157,7 @@ final class ThenOrder {
                 .filter(use -> use.op().number() > op.number()
                         && (carried == null || use.op().number() < carried.op.number()))
                 .filter(use -> use.op().writes() && place(use.op()).equals(place(op)))
+                .filter(use -> !Owners.TIME_IS_UP.equals(use.commit().attempt().rule()))
                 .map(use -> write(use.commit(), use.op()))
                 .filter(write -> write.decidedUnder > op.number())
                 .min(comparingLong(write -> write.op.number()))

@@ -51,6 +51,17 @@ public final class Spans {
         return Math.max(longestUs, toUs - freeFromUs);
     }
 
+    /** When the first stretch of this length begins, from a time on, that lies outside this set. */
+    public long firstGapUs(long fromUs, long lengthUs) {
+        long freeFromUs = fromUs;
+        for (Span span : spans) {
+            if (span.fromUs() < freeFromUs + lengthUs) {
+                freeFromUs = Math.max(freeFromUs, span.toUs());
+            }
+        }
+        return freeFromUs;
+    }
+
     /** How much of the time between two times lies in this set. */
     public long totalUs(long fromUs, long toUs) {
         return spans.stream()

@@ -1,0 +1,82 @@
+package org.rouse.simulation.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rouse.record.DeviceLine;
+import org.rouse.rules.Priority;
+
+/** A hold of over a minute lasts its whole time. */
+class LongHoldTest {
+    private static final String HOLD = "hold a/fan (\"v\", 7) for 2m";
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void itsTimeRunsFromWhenItReachesItsDevice() {
+        Played played = new Stage(folder)
+                .actuators("a/fan")
+                .request(6_000, "stop", Priority.SAFETY, HOLD)
+                .fault("at: 5s, do: slow-disk, target: coordinator 2, for: 3s")
+                .fault("at: 5s, do: slow-disk, target: coordinator 3, for: 3s")
+                .fault("at: 6500ms, do: kill, target: gateway a/gw, for: 130s")
+                .play(280);
+
+        assertThat(heldForMs(played)).isBetween(119_900L, 120_100L);
+    }
+
+    @Test
+    void anOutageBetweenItsProposalAndItsCommitTakesNothingFromIt() {
+        Played played = new Stage(folder)
+                .actuators("a/fan")
+                .request(6_000, "stop", Priority.SAFETY, HOLD)
+                .fault("at: 5s, do: slow-disk, target: coordinator 2, for: 3s")
+                .fault("at: 5s, do: slow-disk, target: coordinator 3, for: 3s")
+                .fault("at: 6500ms, do: kill, target: coordinators, for: 130s")
+                .play(280);
+
+        assertThat(heldForMs(played)).isBetween(119_900L, 120_100L);
+    }
+
+    @Test
+    void aLeaderWithAnotherDateThanTheLastDoesNotEndIt() {
+        Played played = new Stage(folder)
+                .actuators("a/fan")
+                .request(3_000, "stop", Priority.SAFETY, HOLD)
+                .at(8_000, campus -> campus.jumpWallClock("coordinator-1", -3_600_000_000L))
+                .fault("at: 10s, do: kill, target: coordinator 2, for: 1s")
+                .fault("at: 14s, do: kill, target: coordinator 1, for: 1s")
+                .play(140);
+
+        assertThat(heldForMs(played)).isBetween(119_900L, 120_100L);
+    }
+
+    @Test
+    void itsEndLeavesAloneARenewalThatWaitsAfterThen() {
+        Played played = new Stage(folder)
+                .actuators("a/fan", "a/damper")
+                .device("a/button", "event", "")
+                .rules("rule boost; when; get a/button (\"v\", ?n); do; put a/damper (\"v\", ?n); then; " + HOLD
+                        + "; end")
+                .sample(1_000, "a/button", 1, "")
+                .fault("at: 30s, do: kill, target: device a/fan, for: 20s")
+                .fault("at: 109s, do: slow-disk, target: coordinator 2, for: 3s")
+                .fault("at: 109s, do: slow-disk, target: coordinator 3, for: 3s")
+                .sample(110_000, "a/button", 2, "")
+                .fault("at: 110500ms, do: kill, target: device a/damper, for: 40s")
+                .play(200);
+
+        assertThat(played.commits("(end of hold)")).hasSize(1);
+        assertThat(played.moves("a/fan")).containsExactly(7L, 0L, 7L);
+    }
+
+    private static long heldForMs(Played played) {
+        List<DeviceLine> moves = played.lines("a/fan", DeviceLine.Event.ACT);
+        assertThat(played.moves("a/fan")).containsExactly(7L, 0L);
+        return (moves.get(1).atUs() - moves.get(0).atUs()) / 1000;
+    }
+}
