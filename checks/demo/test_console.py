@@ -68,17 +68,21 @@ class ConsoleTest(DemoCase):
     def terms(self):
         return [building["term"] for building in self.rouse("status")["buildings"]]
 
+    def under_one_leader(self, check):
+        """A leader takes its timelines with it, and leaders are spread after the start and after a freeze.
+        That excuses a row that never comes, but not a wrong one."""
+        for _ in range(3):
+            terms = self.terms()
+            try:
+                return check(terms)
+            except NeverCame:
+                if self.terms() == terms:
+                    raise
+                self.expect_errors("/v1/timelines/.* (404|503)")
+        self.fail("the leaders keep changing")
+
     def test_a_timeline_has_every_device_of_every_building_with_its_steps_in_order(self):
-        # A leader takes its timelines with it, and leaders are still being spread in the demo's first seconds.
-        # That excuses a row that never comes, but not a wrong one.
-        terms = self.terms()
-        try:
-            self.check_timeline(MARKUP)
-        except NeverCame:
-            if self.terms() == terms:
-                raise
-            self.expect_errors("/v1/timelines/.* (404|503)")
-            self.check_timeline(MARKUP + " under the new leader")
+        self.under_one_leader(lambda terms: self.check_timeline(f"{MARKUP} in terms {terms}"))
 
     def check_timeline(self, key):
         fans = ["b01/c01/lab-2/fan", "b02/c01/lab-2/fan"]
@@ -97,6 +101,9 @@ class ConsoleTest(DemoCase):
         self.picture("timeline")
 
     def test_a_commit_whose_devices_are_all_in_another_building_shows_as_committed(self):
+        self.under_one_leader(lambda _: self.check_far_commit())
+
+    def check_far_commit(self):
         txn = self.rouse("txn", "--wait", 'none b01/c01/lab-2/state ("x")', 'put b02/c01/lab-2/fan ("speed", 47)')["txn"]
         self.browser.open(f"{self.console}#timeline/{txn}")
         self.browser.await_text("#page", r"(?s)^committed .*b02/c01/lab-2/fan")

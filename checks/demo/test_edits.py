@@ -106,10 +106,12 @@ class EditTest(SmallSite):
         self.devices.printed(r'h/fan act \("speed", 60\)')
 
     def test_a_long_hold_outlasts_a_power_cut_and_ends_on_time(self):
+        self.await_commit("h/fan", '("speed", 60)')
         began = time.monotonic()
-        self.rouse("txn", "--wait", 'hold h/fan ("speed", 100) for 61s')
+        self.assertEqual(self.rouse("txn", "--wait", 'hold h/fan ("speed", 100) for 61s')["outcome"], "committed")
+        self.devices.printed(r'h/fan act \("speed", 100\)')
         self.devices.process.send_signal(signal.SIGSTOP)
-        time.sleep(20)
+        time.sleep(20)  # The length of the fault.
         self.restart_devices()
         self.devices.printed(r'h/fan act \("speed", 60\)')
         self.assertGreater(time.monotonic() - began, 61)

@@ -48,9 +48,9 @@ class ModbusTest(ClusterCase):
         subprocess.run([DEBIANS_PYTHON, "-c", "from pymodbus.client import ModbusTcpClient as Client; "
                         f"Client('127.0.0.1', {self.port}).write_register({address}, {word}, slave=1)"], check=True)
 
-    def assert_nothing_moves(self, reason):
+    def assert_nothing_moves(self, *reasons):
         answer = self.rouse("txn", *BOTH)
-        self.assertEqual(answer["reason"], reason)
+        self.assertIn(answer["reason"], reasons)
         self.assertNotRegex(self.devices.text(), r"\b77\b")
         self.assertNotIn("holding 1 425", self.drive.text())
 
@@ -80,6 +80,8 @@ class ModbusTest(ClusterCase):
 
     def test_a_drive_that_times_out_or_answers_with_exceptions_stops_the_whole_transaction(self):
         self.drive.process.send_signal(signal.SIGSTOP)
+        self.assert_nothing_moves("unreachable", "deadline")
+        self.await_health(FAN, "silent")
         self.assert_nothing_moves("unreachable")
         self.drive.process.send_signal(signal.SIGCONT)
         self.await_health(FAN, "ok")

@@ -1,10 +1,12 @@
 package org.rouse.launch.demo;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -13,8 +15,16 @@ class DemoTest {
     @Timeout(300)
     void itShowsTheReadingTheVotesTheCommitAndTheActionsInThatOrder() throws Exception {
         List<String> lines = new CopyOnWriteArrayList<>();
+        Thread watcher = Thread.currentThread();
+        AtomicBoolean seenEnough = new AtomicBoolean();
 
-        Demo.run(Duration.ofSeconds(7), lines::add);
+        assertThatThrownBy(() -> Demo.run(Duration.ofMinutes(2), line -> {
+                    lines.add(line);
+                    if (line.contains("acts: (\"position\", 100)") && !seenEnough.getAndSet(true)) {
+                        watcher.interrupt();
+                    }
+                }))
+                .isInstanceOf(InterruptedException.class);
 
         assertThat(String.join("\n", lines))
                 .containsSubsequence(
