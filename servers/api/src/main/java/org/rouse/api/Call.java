@@ -57,13 +57,16 @@ final class Call {
     }
 
     String path(String name) {
+        Target.requireEncoded(request().path());
         return Objects.requireNonNull(routing.pathParam(name), name);
     }
 
     RequestFields query(List<String> known) {
         try {
             return RequestFields.ofQuery(
-                    new QueryStringDecoder(request().uri(), UTF_8, true, MOST_PARAMETERS, true).parameters(), known);
+                    new QueryStringDecoder(Target.encoded(request().uri()), UTF_8, true, MOST_PARAMETERS, true)
+                            .parameters(),
+                    known);
         } catch (IllegalArgumentException malformed) {
             throw Rejection.invalid("the query is not percent-encoded as it should be");
         }

@@ -1,13 +1,16 @@
 package org.rouse.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
+import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.rouse.api.FakeCoordinator.Asked;
 import org.rouse.client.Transaction;
@@ -163,6 +166,25 @@ class TransactionsTest extends ApiFixture {
                 .isEqualTo(RuleText.parsePattern("(\"ppm\", > 1000)"));
         assertThat(bag.get().size()).isEqualTo(9);
         assertThat(bag.get().entries().get(0).tuple()).contains(EXACT);
+    }
+
+    @Test
+    void aKeyInTheQueryIsUtf8WhetherOrNotItIsPercentEncoded() throws Exception {
+        try (Socket socket = new Socket(server.url().getHost(), server.url().getPort())) {
+            socket.getOutputStream()
+                    .write(("POST /v1/transactions?key=Tür-%E2%82%AC HTTP/1.1\r\nHost: rouse\r\n"
+                                    + "Authorization: Bearer operator-secret\r\nContent-Length: 12\r\n\r\nput b1/x (1)")
+                            .getBytes(UTF_8));
+
+            assertThat(cluster.asked.take().request().getSubmit().getKey()).isEqualTo("Tür-€");
+        }
+    }
+
+    @Test
+    void anAddressThatIsNotUtf8IsRefused() throws Exception {
+        for (String path : List.of("/v1/transactions?key=m%FCller", "/v1/transactions?key=%C1%81", "/v1/bags/b1/%FC")) {
+            assertThat(get(path).get(10, TimeUnit.SECONDS).body()).contains("percent-encoded UTF-8");
+        }
     }
 
     private HttpResponse<String> lookUp(ShardReply.Builder first, ShardReply.Builder second) throws Exception {

@@ -327,6 +327,11 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     }
 
     @Override
+    public long heapBytes() {
+        return resources.heapBytes();
+    }
+
+    @Override
     public Heap heap() {
         return heap;
     }

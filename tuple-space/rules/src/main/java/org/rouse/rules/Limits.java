@@ -10,6 +10,8 @@ public final class Limits {
     public static final int LINES = 2_000;
     /** Characters in the text of a client's lines. */
     public static final int TEXT_CHARS = 256 * 1024;
+    /** Characters that the globs of a client's lines expand to. */
+    public static final int EXPANDED_CHARS = 2 * 1024 * 1024;
     /** Characters in the strings that one transaction reads, takes, puts and looks for, in one building. */
     public static final int TUPLE_CHARS = 1024 * 1024;
 

@@ -1,8 +1,12 @@
 package org.rouse.rules;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,24 +45,60 @@ public record Rule(
     }
 
     /**
+     * The same rule with one name for each variable, and one variable for each name. This is the one to match and to run. Its
+     * text may differ from that of the rule as written, which is the identity of both.
+     */
+    public Rule runnable() {
+        return Variables.apart(this);
+    }
+
+    /**
      * What a firing may do after {@code when}, best first: {@code do}, and then {@code else} once for each {@code if}.
      * An {@code else} reads what {@code do} would have read or taken and checks that the {@code if} is false, so its
      * reason is as valid at the commit as any other line.
      */
     public List<List<Line>> courses() {
         List<List<Line>> courses = new ArrayList<>(List.of(actions));
-        List<Line> guard = new ArrayList<>();
-        for (int index = 0; otherwise != null && index < actions.size(); index++) {
-            Line line = actions.get(index);
-            if (line instanceof Line.If test) {
-                List<Line> course = new ArrayList<>(guard);
-                course.add(new Line.If(test.left(), test.relation().opposite(), test.right()));
-                course.addAll(otherwise);
-                courses.add(course);
-            }
-            guard.add(line.is(Line.Verb.GET) ? ((Line.Seek) line).as(Line.Verb.RD) : line);
-        }
+        guards().forEach(guard -> courses.add(otherwiseAfter(guard)));
         return courses;
+    }
+
+    /** For each {@code if} that may lead to {@code else}, the lines of {@code do} down to and with it. */
+    public List<List<Line>> guards() {
+        List<List<Line>> guards = new ArrayList<>();
+        for (int index = 0; otherwise != null && index < actions.size(); index++) {
+            if (actions.get(index) instanceof Line.If) {
+                guards.add(actions.subList(0, index + 1));
+            }
+        }
+        return guards;
+    }
+
+    /** The same lines with their last {@code if} false. */
+    public static List<Line> failed(List<Line> guard) {
+        List<Line> lines = new ArrayList<>(guard);
+        Line.If test = (Line.If) lines.remove(lines.size() - 1);
+        lines.add(new Line.If(test.left(), test.relation().opposite(), test.right()));
+        return lines;
+    }
+
+    /**
+     * The course of {@code else} for one of the {@link #guards}. What the guard would have taken stays in its bag, so a
+     * {@code none} below that is left out.
+     */
+    public List<Line> otherwiseAfter(List<Line> guard) {
+        List<Line> course = new ArrayList<>();
+        Set<String> takenFrom = new HashSet<>();
+        for (Line line : failed(guard)) {
+            if (line instanceof Line.Seek seek && seek.verb() == Line.Verb.GET) {
+                takenFrom.add(seek.bag());
+                course.add(seek.as(Line.Verb.RD));
+            } else if (!line.is(Line.Verb.NONE) || !takenFrom.contains(line.bag())) {
+                course.add(line);
+            }
+        }
+        course.addAll(requireNonNull(otherwise));
+        return course;
     }
 
     /** The building of its first bag that belongs to one. The parser accepts no rule without one. */

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -127,11 +126,8 @@ final class RuleDraft {
         if (actions.subList(0, lastIf).stream().anyMatch(line -> line instanceof Line.Put || line.is(Line.Verb.DROP))) {
             throw new SyntaxException(number, "in a rule with else, write each if above the first put, set or alarm");
         }
-        // The first if may be the one that is false, and then nothing below it has been read.
         scope.forgetBindings();
-        Stream.concat(when.stream(), actions.stream().takeWhile(line -> !(line instanceof Line.If)))
-                .filter(line -> line instanceof Line.Seek seek && seek.verb().binds())
-                .forEach(line -> scope.bind(line.variables()));
+        scope.bind(Variables.seenByElse(when, actions));
     }
 
     void then(int number, boolean hasWhere) {

@@ -35,7 +35,10 @@ public final class RuleText {
         return only.rule();
     }
 
-    /** A client's lines, of which there is at least one. The glob of a {@code put} or {@code rd all} is left as it is. */
+    /**
+     * A client's lines, of which there is at least one, with one name for each variable as in {@link Rule#runnable}. The glob of a
+     * {@code put} or {@code rd all} is left as it is.
+     */
     public static List<Line> parseLines(String text) {
         requireShort(text);
         int slot = Math.floorMod(text.hashCode(), RECENT.length());
@@ -43,7 +46,7 @@ public final class RuleText {
         if (recent != null && recent.text.equals(text)) {
             return recent.lines;
         }
-        List<Line> lines = Owners.ofClient(parseLines(text, Set.of(), true));
+        List<Line> lines = Owners.ofClient(Variables.apart(parseLines(text, Set.of(), true)));
         if (lines.isEmpty()) {
             throw new SyntaxException(1, "a transaction needs at least one rd, get, put or none");
         }
@@ -53,7 +56,7 @@ public final class RuleText {
         return lines;
     }
 
-    /** Some lines of a transaction whose earlier lines have bound these variables. */
+    /** Some lines of a transaction whose earlier lines have bound these variables. There may be too many of them. */
     public static List<Line> parseLines(String text, Set<String> bound) {
         return parseLines(text, bound, false);
     }
@@ -61,7 +64,7 @@ public final class RuleText {
     private static List<Line> parseLines(String text, Set<String> bound, boolean whole) {
         Stages stages = new Stages();
         Statements statements = new Statements(text);
-        Scope scope = new Scope(List.of());
+        Scope scope = new Scope(List.of(), whole);
         scope.bind(bound);
         List<Line> lines = new ArrayList<>();
         while (statements.hasNext()) {

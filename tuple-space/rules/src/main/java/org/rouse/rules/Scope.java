@@ -12,11 +12,18 @@ import org.jspecify.annotations.Nullable;
 final class Scope {
     private final Set<String> bound = new LinkedHashSet<>();
     private final List<String> loopVariables;
+    private final boolean limited;
     private int lines;
     private @Nullable Line previous;
 
     Scope(List<String> loopVariables) {
+        this(loopVariables, true);
+    }
+
+    /** Unless it is {@code limited}, the number of lines is for the caller to judge. */
+    Scope(List<String> loopVariables, boolean limited) {
         this.loopVariables = loopVariables;
+        this.limited = limited;
     }
 
     void bind(Collection<String> variables) {
@@ -28,7 +35,7 @@ final class Scope {
     }
 
     void admit(Line line, boolean inWhen, int number) {
-        if (++lines == Limits.LINES + 1) {
+        if (++lines == Limits.LINES + 1 && limited) {
             throw new SyntaxException(number, "a transaction has at most " + Limits.LINES + " lines");
         }
         String bag = line.bag();
@@ -44,10 +51,8 @@ final class Scope {
         }
         previous = line;
 
-        if (line instanceof Line.Seek seek) {
-            if (seek.verb().binds()) {
-                bind(seek.variables());
-            }
+        if (line instanceof Line.Seek) {
+            bind(Variables.boundBy(line));
             return;
         }
         for (String variable : line.variables()) {

@@ -8,6 +8,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
 import net.jqwik.api.constraints.StringLength;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class NamesTest {
     @Property(tries = 50_000, seed = "1")
@@ -29,5 +30,15 @@ class NamesTest {
         assertThat(Names.nearest("HOOD", names)).isEqualTo("hood");
         assertThat(Names.nearest("dampr_a", names)).isEqualTo("damper-a");
         assertThat(Names.nearest("valve", names)).isNull();
+    }
+
+    @Test
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aLongRunOfMarksIsNormalisedInLinearTime() {
+        String marks = "\u0301".repeat(1_000_000) + "\u0316".repeat(1_000_000);
+
+        assertThat(Spelling.composed("x" + marks)).hasSize(2_000_001);
+        assertThat(Spelling.folded("x" + marks.replace('\u0316', '\uFF9E'))).hasSize(2_000_001);
+        assertThat(Spelling.composed("u\u0308".repeat(1_000))).isEqualTo("\u00FC".repeat(1_000));
     }
 }

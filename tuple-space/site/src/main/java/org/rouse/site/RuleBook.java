@@ -1,6 +1,8 @@
 package org.rouse.site;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,7 +16,9 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleFile;
+import org.rouse.rules.RuleText;
 import org.rouse.rules.Where;
+import org.rouse.tuples.Tuple;
 
 /** The store bags and rules of all of a site's rules files, expanded and checked against its devices. */
 final class RuleBook {
@@ -24,6 +28,7 @@ final class RuleBook {
     private final Globs globs;
     private final DeadRules dead;
     private final Templates templates;
+    private final SiteWeight weight;
     private final ContestedPoints contested;
     private final HoldOwners owners;
     private final List<StoreBag> bags = new ArrayList<>();
@@ -36,14 +41,16 @@ final class RuleBook {
             SortedMap<String, RuleFile> parsed,
             Inventory inventory,
             DeadRules dead,
+            SiteWeight weight,
             SiteFindings mistakes,
             SiteFindings warnings) {
         this.dead = dead;
+        this.weight = weight;
         this.inventory = inventory;
         this.mistakes = mistakes;
         this.warnings = warnings;
         this.globs = new Globs(inventory, mistakes, warnings);
-        this.templates = new Templates(globs, mistakes);
+        this.templates = new Templates(globs, weight, mistakes);
         this.contested = new ContestedPoints(inventory, warnings);
         this.owners = new HoldOwners(mistakes, warnings);
         parsed.forEach((file, read) -> read.mistakes().forEach(bad -> mistakes.add(file, bad.line(), bad.problem())));
@@ -64,9 +71,10 @@ final class RuleBook {
     }
 
     private void addBags(String file, RuleFile.BagTemplate template) {
+        long heldBytes = template.holds().stream().mapToLong(Tuple::heapBytes).sum();
         templates.expand(file, template.line(), template.loops(), turn -> {
             String name = turn.fill(template.name());
-            templates.spend(template.holds().size());
+            weight.add(template.holds().size(), name.length() + heldBytes);
             if (Names.isBuiltIn(name) || inventory.deviceNames().has(name)) {
                 mistakes.add(
                         file,
@@ -80,12 +88,16 @@ final class RuleBook {
     }
 
     private void addRules(String file, RuleFile.RuleTemplate template) {
-        templates.expand(file, template.line(), template.loops(), turn -> addRule(file, template, turn));
+        int[] lineBytes = template.rule().lines().stream()
+                .mapToInt(line -> RuleText.print(List.of(line)).getBytes(UTF_8).length)
+                .toArray();
+        templates.expand(file, template.line(), template.loops(), turn -> addRule(file, template, lineBytes, turn));
     }
 
-    private void addRule(String file, RuleFile.RuleTemplate template, Templates.Turn turn) {
+    private void addRule(String file, RuleFile.RuleTemplate template, int[] lineBytes, Templates.Turn turn) {
         Rule written = template.rule();
         String name = turn.last().isEmpty() ? written.name() : written.name() + ":" + turn.last();
+        weight.add(0, name.length());
         RuleCheck check = new RuleCheck(file, inventory, mistakes, warnings);
         List<Line> when = new ArrayList<>();
         List<Line> actions = new ArrayList<>();
@@ -95,7 +107,9 @@ final class RuleBook {
         for (int position = 0; position < lines.size() && templates.hasRoom(); position++) {
             int number = template.lineNumbers().get(position);
             for (Line line : expanded(lines.get(position), template.filters().get(position), turn, file, number)) {
-                templates.spend(1);
+                weight.add(
+                        1,
+                        lineBytes[position] + requireNonNullElse(line.bag(), "").length());
                 check.line(line, number, when);
                 contested.line(line, name, written.priority(), file, number);
                 (position < written.when().size() ? when : position < firstOfElse ? actions : otherwise)

@@ -1,6 +1,7 @@
 package org.rouse.site;
 
 import java.time.ZoneId;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -18,16 +19,37 @@ public final class SiteLoader {
 
     /** The same, but the helper parses the rules while this thread reads the tables. */
     public static Site load(SiteFiles files, Executor helper) {
-        return load(files, helper, new SiteFindings(), new SiteFindings());
+        return load(
+                files,
+                helper,
+                new SiteWeight(files, SiteWeight.ANY_HEAP, false),
+                new SiteFindings(),
+                new SiteFindings());
+    }
+
+    /** For a coordinator, to which a site that its heap could not hold is a mistake too. */
+    public static Site loadWithin(SiteFiles files, long heapBytes) {
+        return load(
+                files, Runnable::run, new SiteWeight(files, heapBytes, false), new SiteFindings(), new SiteFindings());
     }
 
     /** For a site that has been in force. What the checks have since come to refuse is only a warning. */
     public static Site loadStored(SiteFiles files) {
         SiteFindings warnings = new SiteFindings();
-        return load(files, Runnable::run, new SiteFindings(warnings), warnings);
+        return load(
+                files,
+                Runnable::run,
+                new SiteWeight(files, SiteWeight.ANY_HEAP, true),
+                new SiteFindings(warnings),
+                warnings);
     }
 
-    private static Site load(SiteFiles given, Executor helper, SiteFindings mistakes, SiteFindings warnings) {
+    private static Site load(
+            SiteFiles given, Executor helper, SiteWeight weight, SiteFindings mistakes, SiteFindings warnings) {
+        String excess = weight.excess();
+        if (excess != null) {
+            throw new SiteMistakes(List.of(new Mistake(SiteFiles.DEVICES, 0, excess)));
+        }
         SiteFiles files = given.tidied(mistakes);
         CompletableFuture<SortedMap<String, RuleFile>> rules =
                 CompletableFuture.supplyAsync(() -> parseRules(files), helper);
@@ -42,6 +64,7 @@ public final class SiteLoader {
                 rules.join(),
                 inventory,
                 new DeadRules(inventory, timeZone != null, mistakes, warnings),
+                weight,
                 mistakes,
                 warnings);
         if (!mistakes.isEmpty()) {

@@ -1,6 +1,7 @@
 package org.rouse.site;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.HashMap;
 import java.util.List;
@@ -11,12 +12,11 @@ import org.rouse.rules.RuleFile;
 
 /** Runs the loops of templates over a site's zones and devices, within a bound on what a site may expand to. */
 final class Templates {
-    private static final long MOST_ITEMS = 5_000_000;
     private static final long MOST_VISITS = 100_000_000;
 
     private final Globs globs;
     private final SiteFindings mistakes;
-    private long items;
+    private final SiteWeight weight;
     private boolean overflowReported;
 
     /** One turn of a template's loops. {@code last} is the value of its last variable, or empty if it has none. */
@@ -26,7 +26,8 @@ final class Templates {
         }
     }
 
-    Templates(Globs globs, SiteFindings mistakes) {
+    Templates(Globs globs, SiteWeight weight, SiteFindings mistakes) {
+        this.weight = weight;
         this.globs = globs;
         this.mistakes = mistakes;
     }
@@ -37,8 +38,7 @@ final class Templates {
         if (!hasRoom()) {
             if (!overflowReported) {
                 overflowReported = true;
-                mistakes.add(
-                        file, line, "the site expands to over " + MOST_ITEMS + " bags and lines; narrow its globs");
+                mistakes.add(file, line, requireNonNullElse(weight.excess(), SiteWeight.tooManyItems()));
             }
         } else if (reached < loops.size()) {
             RuleFile.Loop loop = loops.get(reached);
@@ -54,13 +54,8 @@ final class Templates {
         }
     }
 
-    /** Counts what a turn has made. */
-    void spend(int made) {
-        items += made;
-    }
-
     boolean hasRoom() {
-        return items <= MOST_ITEMS && globs.visits() <= MOST_VISITS;
+        return weight.excess() == null && globs.visits() <= MOST_VISITS;
     }
 
     /** Returns how many loops, at most, had a value at once. */
@@ -68,7 +63,7 @@ final class Templates {
         if (!hasRoom()) {
             return depth;
         }
-        items++;
+        weight.add(1, 0);
         if (depth == loops.size()) {
             each.accept(turn);
             return depth;

@@ -2,6 +2,7 @@ package org.rouse.site;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.IOException;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.rules.Line;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
@@ -241,6 +243,40 @@ class SiteLoaderTest {
             }
         }
         assertThat(loaded).isBetween(30, 1500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "rule big for device d in b1/d*\nwhen\nrd {d} (\"v\", 1)\ndo\nput b1/log (WIDE)\nend\nbag b1/log",
+                "bag {d}-log for device d in b1/d* holds (WIDE)"
+            })
+    void aShortSiteThatStandsForTooManyBytesIsAMistake(String rules) {
+        addSensors(5_000);
+        files.put(RULES, rules.replace("WIDE", ("\"" + "x".repeat(4_000) + "\", ").repeat(31) + "1"));
+
+        assertThat(mistakes()).singleElement().asString().contains("256 MiB of bags and lines");
+    }
+
+    @Test
+    void aCoordinatorRefusesWhatItsHeapCouldNotHold() {
+        addSensors(1_000);
+        files.put(RULES, "bag {d}-log for device d in b1/d* holds (\"" + "x".repeat(4_000) + "\")");
+
+        assertThat(SiteLoader.loadWithin(SiteFiles.of(files), 256 << 20).bags()).hasSize(1_000);
+        assertThatThrownBy(() -> SiteLoader.loadWithin(SiteFiles.of(files), 64 << 20))
+                .hasMessageContaining("heap of 64 MiB");
+    }
+
+    private void addSensors(int count) {
+        StringBuilder devices = new StringBuilder();
+        StringBuilder points = new StringBuilder();
+        for (int index = 0; index < count; index++) {
+            devices.append("b1/d" + index + ",b1/gw,60,no,,\n");
+            points.append("b1/d" + index + ",v,sensor,number,,,,\n");
+        }
+        files.merge("devices.csv", devices.toString(), String::concat);
+        files.merge("points.csv", points.toString(), String::concat);
     }
 
     private void edit(String file, String from, String to) {

@@ -15,6 +15,8 @@ public interface CatalogHost {
 
     Release release();
 
+    long heapBytes();
+
     /** The node's last heartbeat, or null if it is down. */
     @Nullable
     Heartbeat heartbeat(String node);

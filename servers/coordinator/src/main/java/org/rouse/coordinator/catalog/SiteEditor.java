@@ -82,6 +82,7 @@ final class SiteEditor {
         long version = directory.getSiteVersion() + 1;
         boolean onlyUnits = edit.site.getUnitsCount() > 0 && hasFilesInForce(edit);
         boolean stored = hasBeenInForce(edit);
+        long heapBytes = host.heapBytes();
         List<StoredPlan> plans = state.plans();
         List<CellEntry> book = state.book();
         background.execute(() -> {
@@ -90,7 +91,7 @@ final class SiteEditor {
                     plans,
                     () -> onlyUnits
                             ? refitted(edit, directory, plans, book)
-                            : compiled(edit, stored, version, plans, book));
+                            : compiled(edit, stored, heapBytes, version, plans, book));
             loop.execute(() -> {
                 if (!stopped) {
                     next.run();
@@ -115,9 +116,9 @@ final class SiteEditor {
     }
 
     private static Draft compiled(
-            Edit edit, boolean stored, long version, List<StoredPlan> plans, List<CellEntry> book) {
+            Edit edit, boolean stored, long heapBytes, long version, List<StoredPlan> plans, List<CellEntry> book) {
         SiteFiles files = Packing.files(edit.site.getSource());
-        Site site = stored ? SiteLoader.loadStored(files) : SiteLoader.load(files);
+        Site site = stored ? SiteLoader.loadStored(files) : SiteLoader.loadWithin(files, heapBytes);
         checkFitsCluster(site);
         return new Draft(
                 version,

@@ -40,7 +40,7 @@ final class Choice {
         this.tenure = tenure;
         this.rule = rule;
         when = rule.when();
-        program = Program.of(when, rule.courses());
+        program = Program.of(when, rule);
         Alternatives.groups(when).stream()
                 .filter(group -> group.size() > 1)
                 .flatMap(List::stream)
@@ -80,7 +80,7 @@ final class Choice {
                             rule.when(), pinned, tenure.state().shelves()));
             if (!best.equals(when)) {
                 when = best;
-                program = Program.of(when, rule.courses());
+                program = Program.of(when, rule);
             }
         }
         return program;

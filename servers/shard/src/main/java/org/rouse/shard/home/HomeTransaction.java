@@ -57,6 +57,9 @@ public final class HomeTransaction {
 
     private @Nullable Program nextCourse;
 
+    /** What the latest trial found, for the course that it let pass. */
+    private Map<String, Value> found = Map.of();
+
     private List<String> sent = List.of();
     private Rank rank;
     private @Nullable Round round;
@@ -142,10 +145,11 @@ public final class HomeTransaction {
     /** What its match has bound, less what each round of this script binds afresh. */
     Map<String, Value> bindingsFor(Script script) {
         sent = script.sent();
-        if (sent.isEmpty()) {
+        if (sent.isEmpty() && found.isEmpty()) {
             return work.pinned();
         }
-        Map<String, Value> kept = new LinkedHashMap<>(work.pinned());
+        Map<String, Value> kept = new LinkedHashMap<>(found);
+        kept.putAll(work.pinned());
         sent.forEach(kept::remove);
         return kept;
     }
@@ -222,7 +226,7 @@ public final class HomeTransaction {
         bindsAllEarly |=
                 why.getStatus() == Progress.Status.UNMET && (rehearsedInVain || step >= script.firstToRevisitABag());
         rehearsesAll |= step >= script.early();
-        obstacle = why;
+        obstacle = course.trial && !inWhen && why.getStatus() == Progress.Status.UNMET ? obstacle : why;
         if (why.getStatus() == Progress.Status.FAILED) {
             abort(why);
             return;
@@ -230,6 +234,7 @@ public final class HomeTransaction {
         endRound();
         long pollUs = script.homeBags().contains(why.getBag()) ? POLL_DEVICE_US : POLL_OTHER_SHARD_US;
         if (why.getStatus() == Progress.Status.UNREADY && why.getLongSearch()) {
+            nextCourse = course;
             awaitTurnToSearch();
         } else if (why.getStatus() == Progress.Status.UNREADY) {
             meet(script, why);
@@ -243,17 +248,44 @@ public final class HomeTransaction {
             skips.merge(choice, 1, Integer::sum);
             nextCourse = course;
             start();
-        } else if (course.fallback != null && !inWhen) {
-            skips.clear();
-            nextCourse = course.fallback;
-            start();
+        } else if (course.fallback != null && !inWhen && (choices.isEmpty() || !course.trial)) {
+            turnTo(course.fallback);
         } else if (why.getLongSearch()) {
             awaitTurnToSearch();
         } else {
-            await(
-                    requireNonNullElse(work.program().script, script).homeBags(),
-                    script.otherBuildings().isEmpty() ? POLL_DEVICE_US : POLL_OTHER_SHARD_US);
+            awaitTuples(script);
         }
+    }
+
+    boolean isOnTrial() {
+        return course.trial;
+    }
+
+    /** The round has met all the lines of a trial. */
+    void passedTrial(Script script, Map<String, Value> values) {
+        endRound();
+        if (course.sequel != null) {
+            found = course.sequel.trial ? Map.of() : values;
+            turnTo(course.sequel);
+        } else {
+            awaitTuples(script);
+        }
+    }
+
+    private void turnTo(Program other) {
+        skips.clear();
+        backtracks = 0;
+        nextCourse = other;
+        start();
+    }
+
+    private void awaitTuples(Script latest) {
+        Script first = requireNonNullElse(work.program().script, latest);
+        await(
+                first.homeBags(),
+                first.otherBuildings().isEmpty() && latest.otherBuildings().isEmpty()
+                        ? POLL_DEVICE_US
+                        : POLL_OTHER_SHARD_US);
     }
 
     /** {@code vouched} has the values that it commits with, if they may differ from those that it began with. */
@@ -280,6 +312,7 @@ public final class HomeTransaction {
             rank = new Rank(previous.rank.atUs(), id);
         }
         course = wanted;
+        found = wanted == work.program() ? Map.of() : found;
         NameResolver.Result meaning = home.meanings.lookUp(course);
         if (meaning instanceof NameResolver.Invalid invalid) {
             abort(Progress.newBuilder()
@@ -307,7 +340,7 @@ public final class HomeTransaction {
                 nextCourse = course;
                 return;
             }
-            Round started = new Round(home, this, bindsAllEarly ? script.allEarly() : script, ++rounds);
+            Round started = new Round(home, this, bindsAllEarly || course.trial ? script.allEarly() : script, ++rounds);
             round = started;
             started.proceed();
         }

@@ -15,6 +15,7 @@ import org.rouse.rules.Glob;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
+import org.rouse.rules.RuleText;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Describe;
@@ -104,6 +105,10 @@ public final class NameResolver {
     private Result write(Program program, Map<String, Meaning> meanings, long version) {
         List<Line> actions = new ArrayList<>();
         Map<String, Integer> deviceLines = new HashMap<>();
+        Invalid tooLarge = tooLarge(program, meanings);
+        if (tooLarge != null) {
+            return tooLarge;
+        }
         for (Line line : program.actions) {
             Meaning meaning = meanings.get(line.bag());
             if (meaning == null || meaning.getStore()) {
@@ -114,9 +119,6 @@ public final class NameResolver {
                 actions.add(line.on(device));
                 if (deviceLines.merge(device, 1, Integer::sum) > Limits.DEVICE_LINES) {
                     return new Invalid(device, "at most " + Limits.DEVICE_LINES + " lines may name one device");
-                }
-                if (actions.size() > Limits.LINES) {
-                    return new Invalid(meaning.getName(), "a transaction has at most " + Limits.LINES + " lines");
                 }
             }
         }
@@ -130,6 +132,28 @@ public final class NameResolver {
         program.script = script;
         program.siteVersion = version;
         return new Known(script);
+    }
+
+    /** What the actions would come to with their globs expanded. Lines go to another shard as text. */
+    private static @Nullable Invalid tooLarge(Program program, Map<String, Meaning> meanings) {
+        long lines = 0;
+        long copiedChars = 0;
+        String bag = "";
+        for (Line line : program.actions) {
+            Meaning meaning = meanings.get(line.bag());
+            int copies = meaning == null || meaning.getStore() ? 1 : meaning.getDevicesCount();
+            bag = meaning == null ? bag : meaning.getName();
+            lines += copies;
+            copiedChars +=
+                    copies > 1 ? (long) copies * RuleText.print(List.of(line)).length() : 0;
+            if (lines > Limits.LINES) {
+                return new Invalid(bag, "a transaction has at most " + Limits.LINES + " lines");
+            }
+            if (copiedChars > Limits.EXPANDED_CHARS) {
+                return new Invalid(bag, "its globs expand to more than " + Limits.EXPANDED_CHARS + " characters");
+            }
+        }
+        return null;
     }
 
     /** A wrong belief about a bag's kind costs only time. One about a glob or a missing name must be fresh. */

@@ -1,16 +1,25 @@
 package org.rouse.shard.home;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Line;
+import org.rouse.rules.Rule;
 
 /** The lines of a rule or of a client's transaction. It keeps their script for as long as the site stays the same. */
 public final class Program {
     final List<Line> when;
     final List<Line> actions;
 
-    /** What to try at once if these actions cannot be met: the next course of a rule with {@code else}. */
+    /** What to try at once if these actions cannot be met, on the way to a rule's {@code else}. */
     final @Nullable Program fallback;
+
+    /** A trial only finds out whether its lines can be met. It asks no device, and never commits. */
+    final boolean trial;
+
+    /** What to try at once if a trial's lines can be met. Unless that is a trial too, it keeps the values that were found. */
+    final @Nullable Program sequel;
 
     @Nullable
     Script script;
@@ -18,18 +27,47 @@ public final class Program {
     long siteVersion;
 
     public Program(List<Line> when, List<Line> actions) {
-        this(when, actions, null);
+        this(when, actions, null, false, null);
     }
 
-    /** The first of the courses, with the others to fall back on. */
-    public static Program of(List<Line> when, List<List<Line>> courses) {
-        return new Program(
-                when, courses.get(0), courses.size() > 1 ? of(when, courses.subList(1, courses.size())) : null);
+    /**
+     * The rule's {@code do}. If that cannot be met, the lines down to each {@code if} are tried by themselves, since only an {@code if}
+     * that no choice of tuples makes true leads to {@code else}.
+     */
+    public static Program of(List<Line> when, Rule rule) {
+        List<List<Line>> guards = rule.guards();
+        Program trials = null;
+        for (int index = guards.size() - 1; index >= 0; index--) {
+            List<Line> guard = guards.get(index);
+            Program otherwise = new Program(when, rule.otherwiseAfter(guard));
+            if (revisitsABag(guard)) {
+                otherwise = new Program(when, Rule.failed(guard), null, true, otherwise);
+            }
+            trials = new Program(when, guard, otherwise, true, trials);
+        }
+        return new Program(when, rule.actions(), trials, false, null);
     }
 
-    private Program(List<Line> when, List<Line> actions, @Nullable Program fallback) {
-        this.fallback = fallback;
+    private Program(
+            List<Line> when, List<Line> actions, @Nullable Program fallback, boolean trial, @Nullable Program sequel) {
         this.when = when;
         this.actions = actions;
+        this.fallback = fallback;
+        this.trial = trial;
+        this.sequel = sequel;
+    }
+
+    /** An {@code else} takes nothing for its guard, so it could read one tuple twice where the second is missing. */
+    private static boolean revisitsABag(List<Line> guard) {
+        Set<String> takenFrom = new HashSet<>();
+        for (Line line : guard) {
+            if (takenFrom.contains(line.bag())) {
+                return true;
+            }
+            if (line instanceof Line.Seek seek && seek.verb() == Line.Verb.GET) {
+                takenFrom.add(seek.bag());
+            }
+        }
+        return false;
     }
 }

@@ -96,6 +96,8 @@ final class Round {
             return;
         } else if (nextStep < script.early()) {
             bindEarly();
+        } else if (transaction.isOnTrial()) {
+            transaction.passedTrial(script, Bindings.read(values.bound()));
         } else if (nextRehearsal < rehearsalsEnd) {
             bind(nextRehearsal++, Advance.Goal.REHEARSE);
         } else if (takes == null) {

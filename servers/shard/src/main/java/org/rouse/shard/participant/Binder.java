@@ -77,8 +77,17 @@ final class Binder {
             String detail = "its tuples have more than " + Limits.TUPLE_CHARS + " characters; split the transaction";
             return new Stopped(nok(branch, bagNear(branch, branch.unbound.size() - 1), detail));
         }
-        Progress stop = objection(branch, solution.effects());
-        return stop != null ? new Stopped(stop) : new Bound(narrowed(branch, solution.effects()), solution.bindings());
+        Progress stop = objection(branch, needed(solution.effects()));
+        return stop != null
+                ? new Stopped(stop)
+                : new Bound(needed(narrowed(branch, solution.effects())), solution.bindings());
+    }
+
+    /** A none that holds whatever its bag does names no point, and asks nothing of anybody. */
+    private static List<Effect> needed(List<Effect> effects) {
+        List<Effect> needed = new ArrayList<>(effects);
+        needed.removeIf(effect -> effect instanceof Effect.Absent absent && absent.holdsAnyway());
+        return needed;
     }
 
     private Progress paced(Branch branch, Progress stop) {
@@ -86,6 +95,10 @@ final class Binder {
     }
 
     private @Nullable Progress flaw(Branch branch) {
+        if (branch.unbound.size() > Limits.LINES) {
+            return branch.failed(
+                    Reason.INVALID, bagNear(branch, 0), "a transaction has at most " + Limits.LINES + " lines");
+        }
         for (Line line : branch.unbound) {
             String bag = line.bag();
             if (bag == null) {
@@ -302,9 +315,6 @@ final class Binder {
             }
             index += line instanceof Line.If ? 0 : 1;
         }
-        // A none whose bound variable fails its own test holds whatever the bag does.
-        narrowed.removeIf(effect -> effect instanceof Effect.Absent absent
-                && absent.pattern().conditions().isEmpty());
         return narrowed;
     }
 

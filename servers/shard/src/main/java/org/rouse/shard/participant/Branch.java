@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Op;
@@ -26,6 +27,7 @@ import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.ShardState;
+import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Value;
 
 /** One round of one transaction, at this shard. */
@@ -270,11 +272,18 @@ final class Branch {
         return claims.values().stream().flatMap(claim -> claim.effects.stream()).filter(Effect.Take.class::isInstance);
     }
 
+    /** For the decision, which vouches for each pattern. So a {@code none} whose own is too wide goes without. */
     List<Op> ops() {
+        return ops(effect -> effect instanceof Effect.Absent absent && !absent.exact()
+                ? new Effect.Absent(absent.bag(), new Pattern(List.of()))
+                : effect);
+    }
+
+    private List<Op> ops(UnaryOperator<Effect> stated) {
         List<Op> ops = new ArrayList<>();
         claims.values()
-                .forEach(claim -> claim.effects.forEach(effect ->
-                        ops.add(Ops.op(claim.pins() ? NumberedPart.exact(effect) : effect, claim.number(), urgency))));
+                .forEach(claim -> claim.effects.forEach(effect -> ops.add(Ops.op(
+                        claim.pins() ? NumberedPart.exact(effect) : stated.apply(effect), claim.number(), urgency))));
         return ops;
     }
 
@@ -286,7 +295,7 @@ final class Branch {
                 .setRankUs(rank.atUs())
                 .setUrgency(urgency)
                 .setStaged(request.getStaged())
-                .addAllOps(ops())
+                .addAllOps(ops(UnaryOperator.identity()))
                 .addAllAfter(predecessors.stream().map(earlier -> earlier.token).toList())
                 .build();
     }

@@ -75,7 +75,9 @@ public final class Plan {
         SharedFields shared = new SharedFields();
         for (String text : source.getRulesList()) {
             long hash = Hashes.of(text);
-            Rule rule = known.containsKey(hash) ? known.get(hash) : shared.in(RuleText.parseRule(text));
+            Rule rule = known.containsKey(hash)
+                    ? known.get(hash)
+                    : shared.in(RuleText.parseRule(text).runnable());
             rules.put(hash, rule);
             for (Line line : rule.when()) {
                 String bag = line.bag();

@@ -43,6 +43,9 @@ record Binding(
         Map<String, Value> values = new HashMap<>();
         for (int index = 0; index < lines.size(); index++) {
             Line line = lines.get(index);
+            if (holdsAnyway(line, values)) {
+                continue;
+            }
             Deque<RecordedOp> ofBag = unused.get(line.bag());
             RecordedOp op = ofBag == null ? null : ofBag.poll();
             if (op != null) {
@@ -101,6 +104,23 @@ record Binding(
         Map<String, Value> some = new HashMap<>(values);
         some.keySet().retainAll(variables);
         return some;
+    }
+
+    /** A {@code none} or {@code drop} that no tuple could fit has no op. */
+    private static boolean holdsAnyway(Line line, Map<String, Value> values) {
+        if (!(line instanceof Line.Seek seek) || seek.verb().binds()) {
+            return false;
+        }
+        Map<String, Value> known = new HashMap<>(values);
+        for (Line.Field field : seek.fields()) {
+            if (field.variable() != null && field.condition().only() != null) {
+                known.putIfAbsent(field.variable(), field.condition().only());
+            }
+        }
+        return seek.fields().stream().anyMatch(field -> {
+            Value value = known.get(field.variable());
+            return value != null && !field.condition().accepts(value);
+        });
     }
 
     private static boolean follows(Line line, @Nullable RecordedOp op, Map<String, Value> values) {

@@ -72,7 +72,7 @@ final class RuleWatch {
     private long lastFailureUs = -Spans.FOREVER_US;
 
     RuleWatch(History history, Rule rule, World world, Map<String, Long> longestPacingUs) {
-        this.rule = rule;
+        this.rule = rule.runnable();
         this.world = world;
         this.groups = Alternatives.groups(rule.when());
         this.hearsPromptly = hearsPromptly(history);

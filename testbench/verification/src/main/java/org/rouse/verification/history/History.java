@@ -58,7 +58,7 @@ public final class History {
         this.record = record;
         this.slackUs = record.uncertaintyUs() + (record.run().mode().equals("sim") ? 0 : PROCESS_SLACK_US);
         this.outages = new Outages(scenario, record.faults());
-        scenario.site().rules().forEach(rule -> rules.put(rule.name(), rule));
+        scenario.site().rules().forEach(rule -> rules.put(rule.name(), rule.runnable()));
         scenario.stimuli().forEach(stimulus -> stimuli.put(stimulus.row(), stimulus));
         scenario.site().bags().forEach(bag -> bags.put(bag.name(), new BagHistory(bag.name(), bag.holds(), null)));
         scenario.site().devices().forEach(this::add);

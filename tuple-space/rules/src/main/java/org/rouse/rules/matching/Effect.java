@@ -41,6 +41,18 @@ public sealed interface Effect {
         }
     }
 
-    /** A {@code none}. */
-    record Absent(String bag, Pattern pattern) implements Effect {}
+    /**
+     * A {@code none}. A pattern cannot say that two fields are equal, so that of a line with one new variable twice is not
+     * {@code exact}: it fits all that the line denies, and more.
+     */
+    record Absent(String bag, Pattern pattern, boolean exact) implements Effect {
+        public Absent(String bag, Pattern pattern) {
+            this(bag, pattern, true);
+        }
+
+        /** Whether no tuple could ever fit, as when a bound variable fails its own test. */
+        public boolean holdsAnyway() {
+            return pattern.conditions().isEmpty();
+        }
+    }
 }

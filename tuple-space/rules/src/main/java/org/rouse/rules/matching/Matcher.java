@@ -140,6 +140,16 @@ public final class Matcher {
         return line.stage() == 0 ? write : new Effect.Later(line.stage(), write);
     }
 
+    /** The value that a field such as {@code ?x = 1} gives a new variable, for all of its fields. */
+    private static @Nullable Value valueNamed(Line.Seek seek, String variable) {
+        for (Line.Field field : seek.fields()) {
+            if (field.condition().only() != null && variable.equals(field.variable())) {
+                return field.condition().only();
+            }
+        }
+        return null;
+    }
+
     /** False if a variable stands twice in the line and the tuple has two values for it. */
     private boolean bind(Line.Seek seek, Tuple tuple) {
         for (int position = 0; position < tuple.size(); position++) {
@@ -160,6 +170,7 @@ public final class Matcher {
         private int index;
         private boolean begun;
         private boolean spent;
+        private boolean exact;
         private Pattern pattern = NO_FIELDS;
         private Iterator<Entry> found = Collections.emptyIterator();
 
@@ -197,13 +208,17 @@ public final class Matcher {
             work += 1 + effects.size() / EFFECTS_A_UNIT;
             fresh.clear();
             List<Condition> conditions = new ArrayList<>(seek.fields().size());
+            exact = true;
             for (Line.Field field : seek.fields()) {
-                Value value = field.variable() == null ? null : bindings.get(field.variable());
+                String variable = field.variable();
+                Value value = variable == null ? null : bindings.get(variable);
+                if (value == null && variable != null) {
+                    value = valueNamed(seek, variable);
+                    exact &= value != null || !fresh.contains(variable);
+                    fresh.add(variable);
+                }
                 if (value != null && !field.condition().accepts(value)) {
                     return findNothing(seek, NO_FIELDS);
-                }
-                if (value == null && field.variable() != null) {
-                    fresh.add(field.variable());
                 }
                 conditions.add(value == null ? field.condition() : Condition.equalTo(value));
             }
@@ -242,7 +257,7 @@ public final class Matcher {
 
         private boolean findNothing(Line.Seek seek, Pattern sought) {
             spent = true;
-            return !seek.verb().binds() && effects.add(new Effect.Absent(seek.bag(), sought));
+            return !seek.verb().binds() && effects.add(new Effect.Absent(seek.bag(), sought, exact));
         }
 
         private void unbind() {

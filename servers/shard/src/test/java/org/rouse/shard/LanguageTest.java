@@ -1,0 +1,186 @@
+package org.rouse.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.messages.proto.Outcome.COMMITTED;
+import static org.rouse.messages.proto.Outcome.REFUSED;
+import static org.rouse.shard.TestCampus.decision;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.ShardReply;
+
+/** Valid lines in the corners of the language. */
+class LanguageTest {
+    private static final String ADMIT = """
+            rule admit
+            when
+              get a/reader ("v", _)
+            do
+              get BAYS (?bay, ?free)
+              if ?free > 0
+              get a/tokens ("gate")
+              put BAYS (?bay, ?free - 1)
+              put a/fan ("v", 1)
+            else
+              put a/count ("full")
+            end
+            """;
+
+    private TestCampus campus = new TestCampus();
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none a/store (?x, ?x)", "drop a/store (?x, ?x)", "none a/store (?x = 1, ?x)"})
+    void aNewVariableTwiceDeniesOnlyEqualFields(String line) {
+        run("put a/store (1, 2)");
+
+        assertThat(run(line).getOutcome()).isEqualTo(COMMITTED);
+        assertThat(campus.tuples("a/store")).containsExactly("(1, 2)");
+    }
+
+    @Test
+    void aVariableOfANoneEndsWithItsLine() {
+        campus = new TestCampus("""
+                rule purge
+                when
+                  rd a/co2 ("v", > 10)
+                  none a/store ("level", ?n > 2)
+                do
+                  rd a/count ("n", ?n)
+                  put a/fan ("v", ?n + 80)
+                end
+                """);
+        campus.gateway("a").sample("a/co2", 11);
+        campus.pass(500);
+
+        assertThat(campus.tuples("a/fan")).containsExactly("(\"v\", 80)");
+    }
+
+    @Test
+    void aNoneThatHoldsAnywayPassesAStageThatIsOwed() {
+        campus.gateway("a").asleep.add("a/lamp");
+        run("put a/lamp (\"v\", 1); then; put a/fan (\"v\", 1)");
+
+        assertThat(run("rd a/count (\"n\", ?n); none a/slot (\"v\", ?n > 5)").getOutcome())
+                .isEqualTo(COMMITTED);
+        assertThat(campus.tuples("a/fan")).as("still owed").containsExactly("(\"v\", 0)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void linesThatAGlobMakesTooManyAreRefused(String building) {
+        campus = new TestCampus(0, 3);
+        String lines = "put a/store (1); put b/damper-* (\"v\", 1)" + "; get b/tokens (_)".repeat(1_998);
+
+        assertThat(run(lines.replace("b/", building + "/")).getOutcome()).isEqualTo(REFUSED);
+    }
+
+    @Test
+    void theLimitIsOfTheWholeTransactionAndNotOfEachBuildingsShare() {
+        campus = new TestCampus(0, 3);
+
+        assertThat(run("put a/store (1); put b/damper-* (\"v\", 1)" + "; put a/store (1)".repeat(1_998))
+                        .getOutcome())
+                .isEqualTo(REFUSED);
+    }
+
+    @Test
+    void aClientsNoneIsNotNarrowedByALaterLineThatIsBoundFirst() {
+        run("put a/store (5)");
+        campus.submit("none a/store (?n); rd a/lamp (\"v\", ?n); put a/count (?n)");
+        campus.pass(1_000);
+
+        assertThat(campus.tuples("a/count")).containsExactly("(\"n\", 0)");
+    }
+
+    @Test
+    void aGlobCannotMakeAMessageOfAnySize() {
+        campus = new TestCampus(0, 40);
+        String longest = ", \"" + "x".repeat(4_000) + "\"";
+
+        assertThat(run("put a/store (1); put b/damper-* (\"v\"" + longest.repeat(30) + ")")
+                        .getDetail())
+                .contains("expand to more than");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a/store", "b/store"})
+    void elseWaitsForAMissingTupleWhileSomeChoiceMakesTheIfTrue(String bays) {
+        campus = new TestCampus(ADMIT.replace("BAYS", bays));
+        run("put BAYS (\"south\", 0); put BAYS (\"north\", 5)".replace("BAYS", bays));
+        campus.gateway("a").sample("a/reader", 7);
+        campus.pass(2_000);
+        run("put a/tokens (\"gate\")");
+
+        assertThat(campus.tuples("a/count")).containsExactly("(\"n\", 0)");
+        assertThat(campus.tuples(bays)).containsExactly("(\"south\", 0)", "(\"north\", 4)");
+    }
+
+    @Test
+    void elseRunsAfterALongSearchThoughATupleBelowTheIfIsMissing() {
+        campus = new TestCampus(ADMIT.replace("BAYS", "a/store").replace("\"gate\"", "\"t\""));
+        run("put a/store (1, 0); ".repeat(1_500));
+        campus.gateway("a").sample("a/reader", 7);
+        campus.pass(2_000);
+        run("get a/tokens (_)");
+        campus.gateway("a").sample("a/reader", 8);
+        campus.pass(2_000);
+
+        assertThat(campus.tuples("a/count")).containsExactly("(\"n\", 0)", "(\"full\")", "(\"full\")");
+    }
+
+    @Test
+    void elseBindsAfreshWhatDoBindsBetweenItsIfs() {
+        campus = new TestCampus("""
+                rule admit
+                when
+                  get a/reader ("v", ?id)
+                do
+                  if ?id > 0
+                  rd a/count ("n", ?n)
+                  if ?n > 0
+                  put a/fan ("v", 1)
+                else
+                  get a/tokens (?n)
+                  put a/store (?n, ?id)
+                end
+                """);
+        campus.gateway("a").sample("a/reader", 7);
+        campus.pass(500);
+
+        assertThat(campus.tuples("a/store")).containsExactly("(\"t\", 7)");
+    }
+
+    @Test
+    @KnownBug(name = "else-tries-one-choice", failsWith = "else has run")
+    void elseTriesEachChoiceOfADoThatNamesItsBagAgain() {
+        campus = new TestCampus("""
+                rule pair
+                when
+                  get a/reader ("v", _)
+                do
+                  get a/store (?first)
+                  get a/store (?second)
+                  if ?first + ?second > 9
+                  put a/fan ("v", 1)
+                else
+                  if ?first = 2
+                  put a/count ("low")
+                end
+                """);
+        run("put a/store (1); put a/store (2)");
+        campus.gateway("a").sample("a/reader", 7);
+        campus.pass(2_000);
+
+        assertThat(campus.tuples("a/count")).as("else has run").contains("(\"low\")");
+    }
+
+    private Decision run(String lines) {
+        List<ShardReply> reply = campus.submit(lines);
+        campus.pass(1_000);
+        return decision(reply);
+    }
+}

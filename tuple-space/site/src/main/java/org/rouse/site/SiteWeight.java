@@ -1,0 +1,61 @@
+package org.rouse.site;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds up what a site expands to, and what it would take of a coordinator's heap to read, compile, log and install it. A short
+ * template can stand for gigabytes, so the sum is kept as the site is read.
+ */
+final class SiteWeight {
+    static final long ANY_HEAP = Long.MAX_VALUE;
+
+    private static final long MOST_ITEMS = 5_000_000;
+    private static final long MOST_BYTES = SiteFiles.MOST_BYTES;
+
+    // Bytes of heap, with room for the site in force and for the collector.
+    private static final int FOR_A_CHAR_OF_A_TABLE = 40;
+    private static final int FOR_A_CHAR_OF_RULES = 100;
+    private static final int FOR_AN_EXPANDED_BYTE = 16;
+    private static final int FOR_AN_ITEM = 400;
+
+    private final long heapBytes;
+    private final long mostBytes;
+    private long forFiles;
+    private long items;
+    private long bytes;
+
+    /** A site that has been in force has shown that it fits, so only its items are counted. */
+    SiteWeight(SiteFiles files, long heapBytes, boolean stored) {
+        this.heapBytes = heapBytes;
+        mostBytes = stored ? Long.MAX_VALUE : MOST_BYTES;
+        files.files()
+                .forEach((name, text) -> forFiles +=
+                        (long) text.length() * (SiteFiles.isRules(name) ? FOR_A_CHAR_OF_RULES : FOR_A_CHAR_OF_A_TABLE));
+    }
+
+    /** Counts bags, rules, lines or tuples, and the bytes of their text. */
+    void add(long moreItems, long moreBytes) {
+        items += moreItems;
+        bytes += moreBytes;
+    }
+
+    /** Why the site is too large, or null if it is not so far. */
+    @Nullable
+    String excess() {
+        if (items > MOST_ITEMS) {
+            return tooManyItems();
+        }
+        if (bytes > mostBytes) {
+            return "the site expands to over " + (MOST_BYTES >> 20)
+                    + " MiB of bags and lines; narrow its globs, or shorten its strings";
+        }
+        return forFiles + items * FOR_AN_ITEM + bytes * FOR_AN_EXPANDED_BYTE > heapBytes
+                ? "the site is too large for a coordinator's heap of " + (heapBytes >> 20)
+                        + " MiB; make it smaller, or give the coordinators more heap"
+                : null;
+    }
+
+    static String tooManyItems() {
+        return "the site expands to over " + MOST_ITEMS + " bags and lines; narrow its globs";
+    }
+}
