@@ -22,14 +22,14 @@ START_PATIENCE_S = 90
 
 
 class Cluster:
-    def __init__(self, campus, size, folder, record, program, gateways_a_process):
+    def __init__(self, campus, size, folder, record, program, gateways_a_process, ports):
         self._campus, self._folder, self._record, self._program = campus, folder, record, program
         self._credentials = folder / "credentials"
         self._token = None
         (folder / "logs").mkdir()
         self._processes = max(2, len(campus.gateways) // CELLS_A_PROCESS)
         self._gateway_processes = max(2, len(campus.gateways) // gateways_a_process)
-        ports = free_ports()
+        ports = free_ports(ports)
         self._api_ports, self._radio_ports = ([next(ports) for _ in range(count)] for count in (size, self._processes))
         self.network = Network(
             [f"coordinator-{n + 1}" for n in range(size)], [f"gateways-{n + 1}" for n in range(self._gateway_processes)], ports

@@ -12,6 +12,7 @@ from pathlib import Path
 from .node import Stuck
 
 RELAY = Path(__file__).with_name("relay.py")
+PORTS = range(12000, 32000)
 
 
 class Network:
@@ -79,9 +80,9 @@ class Network:
                 relay.communicate()
 
 
-def free_ports():
+def free_ports(candidates=PORTS):
     """Ports below the ephemeral range, which no outgoing connection takes while their node is dead."""
-    for port in random.SystemRandom().sample(range(12000, 32000), 2000):
+    for port in random.SystemRandom().sample(candidates, len(candidates)):
         try:
             with socket.socket() as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp:
                 tcp.bind(("127.0.0.1", port))

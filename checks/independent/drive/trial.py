@@ -37,7 +37,7 @@ class Trial:
         self._options, self._record, self._say = options, record, say
         self._campus = Campus(options.buildings, options.cells, options.rooms)
         self._cluster = Cluster(
-            self._campus, options.coordinators, folder, record, options.upgrade_from or ROUSE, options.gateways_a_process
+            self._campus, options.coordinators, folder, record, options.upgrade_from or ROUSE, options.gateways_a_process, range(*options.ports)
         )
         self._device_logs = DeviceLogs(self._cluster.racks, record)
         self._faults = Faults(self._campus, self._cluster, self._device_logs, record, say)
