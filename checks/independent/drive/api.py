@@ -26,6 +26,8 @@ class Api:
         try:
             connection.request(method, path, _encode(body), self._headers)
             response = connection.getresponse()
+            if response.length is None and not response.chunked:
+                raise http.client.IncompleteRead(b"")  # The connection ended among the headers.
             data = response.read()
             return response.status, data if response.getheader("Content-Type") == "application/gzip" else json.loads(data)
         except (OSError, http.client.HTTPException) as error:

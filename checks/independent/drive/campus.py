@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 TOKEN_UNIT = 10_000_000  # A token's value is its identity times this, plus the stamp of its last move.
 VALVE_MAX = 5_000_000
-SPANNING_CELLS = 30  # About so many have a room in another building.
+BUSY_CELLS = 30  # About so many have rooms that clients use.
 EDITIONS = 50
 PACE_S = 2
 LINGER_S = 1
@@ -51,14 +51,14 @@ class Campus:
         self.buildings = [f"b{n + 1:02}" for n in range(buildings)]
         homes = [cell * buildings // cells for cell in range(cells)]
         self.gateways = [f"{self.buildings[home]}/c{cell:03}/gw" for cell, home in enumerate(homes)]
-        spanning = range(0, cells, max(1, cells // SPANNING_CELLS))
         self.rooms = []
         for cell, home in enumerate(homes):
             for n in range(rooms_a_cell):
-                building = self.buildings[(home + (n == 1 and cell in spanning)) % buildings]
+                building = self.buildings[(home + (n == 1)) % buildings]  # Every cell spans two buildings.
                 self.rooms.append(Room(f"{building}/c{cell:03}/room-{n}", building, cell))
         # Clients keep to a few rooms, where they meet one another and the rules.
-        self.busy_rooms = [self.rooms[cell * rooms_a_cell + n] for cell in spanning for n in (0, 1)]
+        busy_cells = range(0, cells, max(1, cells // BUSY_CELLS))
+        self.busy_rooms = [self.rooms[cell * rooms_a_cell + n] for cell in busy_cells for n in (0, 1)]
         self.plants = [Room(f"{building}/plant", building, homes.index(n)) for n, building in enumerate(self.buildings)]
         self.store_bags = self._store_bags()
 

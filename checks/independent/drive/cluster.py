@@ -1,17 +1,20 @@
 """A cluster on loopback, made and started only with the documented commands."""
 
+import functools
 import json
 import os
 import subprocess
+import time
 from pathlib import Path
 from urllib.parse import quote
 
-from .api import SILENCE_S, Api
+from .api import LOST, SILENCE_S, Api
 from .network import Network, free_ports
 from .node import Node, Stuck, wait_until
 
 ROUSE = str(Path(__file__).resolve().parents[3] / "rouse")
 SMALL_JVM = "-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1 -Xmx768m"
+QUIET_JVM = "-Xlog:disable -Xlog:all=warning:stderr"  # Its warnings would fall among the devices' lines.
 LARGE_JVMS = {
     "coordinator": "-XX:ActiveProcessorCount=4 -XX:+UseParallelGC -XX:+UseTransparentHugePages -Xms3g -Xmx3g -Xmn768m",
     "gateway": "-XX:ActiveProcessorCount=2 -XX:+UseTransparentHugePages -Xms1g -Xmx1g -Xmn256m",
@@ -41,7 +44,7 @@ class Cluster:
 
     def _node(self, name, *arguments):
         options = LARGE_JVMS[arguments[0]] if len(self._campus.gateways) > CELLS_A_PROCESS else SMALL_JVM
-        environment = {"ROUSE_JAVA_OPTS": options, **os.environ}
+        environment = {"ROUSE_JAVA_OPTS": f"{options} {QUIET_JVM}", **os.environ}
         return Node(name, self._program, list(map(str, arguments)), environment, self._folder / "logs", self._record)
 
     def _table(self, name):
@@ -88,7 +91,7 @@ class Cluster:
         return Api(self._api_ports, self._token, silence_s)
 
     def found(self):
-        subprocess.run([ROUSE, "--version"], stdout=subprocess.DEVNULL, check=True)  # It builds now, not in an upgrade.
+        _release(ROUSE)  # It builds now, not in an upgrade.
         site = self._folder / "site"
         (site / "rules").mkdir(parents=True)
         for name, text in self._campus.files(edition=0).items():
@@ -101,13 +104,14 @@ class Cluster:
         self.start(self.racks)
         self.wait_for("every device to join", lambda building: building["joined"] == building["devices"], 300)
 
-    def is_this_release(self):
-        return self._program == ROUSE
+    def is_on_first_release(self):
+        """Whether it runs 0.1.0, which knew no owners of holds, and cannot be upgraded one node at a time."""
+        return _release(self._program) == "0.1.0"
 
-    def install_this_release(self):
-        """Each node runs it from its next start."""
+    def install_this_release(self, nodes):
+        """Each of them runs it from its next start."""
         self._program = ROUSE
-        for node in self.nodes:
+        for node in nodes:
             node.program = ROUSE
 
     def apply_site_again(self):
@@ -131,7 +135,7 @@ class Cluster:
         for node in nodes:
             greeting = "serves" if node in self.coordinators else "running" if node in self.gateways else '"devices"'
             wait_until(f"{node.name} to start", lambda: node.has_printed(greeting), START_PATIENCE_S)
-            node.is_serving = True
+            node.is_serving, node.serving_since = True, time.time()
 
     def status(self):
         """Some coordinator's view of the cluster, or None."""
@@ -157,11 +161,24 @@ class Cluster:
             safe=[row["name"] for row in status["coordinators"] if row["up"] and row["safe_to_restart"]],
         )
 
+    def note_version(self):
+        status = self.status()
+        if not status:
+            raise Stuck("no coordinator gave its status")
+        old = [node.name for node in self.coordinators if node.program != ROUSE]
+        self._record.note("cluster version", version=status["cluster_version"], old=old)
+
     def wait_until_rejoined(self, coordinators):
         with self.api() as api:
             for node in coordinators:
-                n = self.coordinators.index(node)
-                wait_until(f"{node.name} to rejoin", lambda: api.call(n, "GET", "/v1/status")[1].get("rejoined"), 60)
+                wait_until(f"{node.name} to rejoin", lambda: self._has_rejoined(api, node), 60)
+
+    def _has_rejoined(self, api, node):
+        sent = time.time()
+        code, status = api.call(self.coordinators.index(node), "GET", "/v1/status")
+        if code != LOST and not status.get("rejoined"):
+            self._record.note("rejoining", node=node.name, serving_since=node.serving_since, sent=sent)
+        return status.get("rejoined")
 
     def wait_for(self, what, is_well, patience_s):
         """Waits until every building has a leader and passes the test."""
@@ -176,3 +193,8 @@ class Cluster:
         for node in self.nodes:
             node.close()
         self.network.close()
+
+
+@functools.cache
+def _release(program):
+    return subprocess.run([program, "--version"], capture_output=True, text=True, check=True).stdout.split()[-1]

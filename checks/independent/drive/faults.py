@@ -41,8 +41,7 @@ class Faults:
     def copy_disks(self):
         for node in self._cluster.coordinators:
             disk = self._cluster.disk_of(node)
-            node.pause()
-            time.sleep(0.05)
+            node.freeze()
             shutil.copytree(disk, disk.with_suffix(".old"))
             node.resume()
 
@@ -193,6 +192,7 @@ class Faults:
         with self.outage("radio", cells):
             self.stop("kill", [self._cluster.racks[n]])
             self._device_logs.drain()
+            self._device_logs.drop_torn_line(n)
             self._record.note("devices killed", cells=cells)
             time.sleep(off_s)
             self._cluster.start([self._cluster.racks[n]])

@@ -13,6 +13,8 @@ from .node import Stuck
 
 RELAY = Path(__file__).with_name("relay.py")
 PORTS = range(12000, 32000)
+EPHEMERAL_RANGE = Path("/proc/sys/net/ipv4/ip_local_port_range")
+_claims = []
 
 
 class Network:
@@ -81,13 +83,22 @@ class Network:
 
 
 def free_ports(candidates=PORTS):
-    """Ports below the ephemeral range, which no outgoing connection takes while their node is dead."""
+    """Ports outside the ephemeral range, which no outgoing connection takes while their node is dead.
+
+    Each stays claimed until this process ends, so that another run on the machine does not take it meanwhile.
+    """
+    low, high = map(int, EPHEMERAL_RANGE.read_text().split())
+    candidates = [port for port in candidates if not low <= port <= high] or candidates
     for port in random.SystemRandom().sample(candidates, len(candidates)):
+        claim = socket.socket(socket.AF_UNIX)
         try:
+            claim.bind(f"\0rouse-check-port-{port}")
             with socket.socket() as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp:
                 tcp.bind(("127.0.0.1", port))
                 udp.bind(("127.0.0.1", port))
         except OSError:
+            claim.close()
             continue
+        _claims.append(claim)
         yield port
     raise Stuck("found too few free ports")

@@ -24,7 +24,7 @@ class Node:
         self.name, self.program = name, program
         self.output = folder / f"{name}.out"
         self.output.touch()
-        self.is_serving = False
+        self.is_serving, self.serving_since = False, None
         self._arguments, self._environment, self._record = arguments, environment, record
         self._process = None
         self._output_start = 0
@@ -62,6 +62,11 @@ class Node:
     def pause(self):
         self.is_serving = False
         self._process.send_signal(signal.SIGSTOP)
+
+    def freeze(self):
+        """Pauses it, and waits until each of its threads has left the call that it was in."""
+        self.pause()
+        os.waitid(os.P_PID, self._process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def resume(self):
         self._process.send_signal(signal.SIGCONT)

@@ -52,18 +52,31 @@ class Ordeals:
         self._faults.slow(self._cluster.coordinators, self._seconds, STARVED_SHARE)
 
     def _rolling(self, _):
-        """The steps of docs/upgrading.md for one node at a time."""
         with self._stretch("rolling", 0):
-            for node in self._cluster.coordinators:
-                wait_until(f"{node.name} to be safe to restart", lambda: self._cluster.is_safe_to_restart(node), 60)
+            for node in self._cluster.coordinators + self._cluster.gateways:
                 self._restart(node)
-            for node in self._cluster.gateways:
-                self._restart(node)
-                time.sleep(HAND_OVER_S)
 
     def _restart(self, node):
+        """The steps of docs/upgrading.md for one node."""
+        if node in self._cluster.coordinators:
+            wait_until(f"{node.name} to be safe to restart", lambda: self._cluster.is_safe_to_restart(node), 60)
         self._faults.stop("upgrade", [node], signal.SIGTERM)
         self._cluster.start([node])
+        if node in self._cluster.gateways:
+            time.sleep(HAND_OVER_S)
+
+    def upgrade_in_turn(self, nodes):
+        """One process of devices gets the new firmware at its next start, and the others keep the old for good."""
+        cluster = self._cluster
+        cluster.wait_until_rejoined(cluster.coordinators)
+        cluster.note_version()
+        with self._stretch("upgrade", 0):
+            for node in nodes:
+                cluster.install_this_release([node, cluster.racks[0]])
+                self._restart(node)
+            cluster.wait_until_rejoined(cluster.coordinators)
+            time.sleep(HAND_OVER_S)
+        cluster.note_version()
 
     def _no_gateways(self, random):
         self._faults.kill_all_gateways(random, OUTAGE_S)
@@ -81,14 +94,14 @@ class Ordeals:
         self._faults.kill_devices(random, OUTAGE_S)
         self._recover("no-devices", 0)
 
-    def upgrade(self, upkeep, random):
+    def upgrade_at_once(self, upkeep, random):
         """The steps of CHANGELOG.md, from 0.1.0. The load goes on, so locks are held and parts are pending."""
         cluster, began = self._cluster, time.time()
         upkeep.back_up(random)
         with self._faults.outage("coordinators"):
             self._faults.stop("upgrade", cluster.gateways + cluster.coordinators, signal.SIGTERM)
             self._record.note("upgrade")
-            cluster.install_this_release()
+            cluster.install_this_release(cluster.nodes)
             cluster.start(cluster.coordinators + cluster.gateways)
             cluster.wait_for("leaders after the upgrade", lambda _: True, 30)
             for rack in range(len(cluster.racks)):

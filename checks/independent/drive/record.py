@@ -4,7 +4,7 @@ import itertools
 import json
 import time
 
-VERSION = 4
+VERSION = 5
 
 
 class Record:

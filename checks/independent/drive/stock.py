@@ -1,5 +1,6 @@
 """Reads what the cluster holds and remembers."""
 
+import time
 from datetime import datetime, timedelta
 from urllib.parse import urlencode
 
@@ -13,20 +14,24 @@ class Stock:
     def __init__(self, record):
         self._record = record
         self._device_bags = {}
+        self.listed = set()
 
     def list_stores(self, client, building, kind):
+        sent = time.time()
         bags = [bag for bag in _get(client, "/v1/bags", building=building)["bags"] if not bag["bag"].endswith("/:alarms")]
         if any(bag["size"] != len(bag["entries"]) for bag in bags):
             raise Stuck(f"could not list all of {building}")
         for bag in bags:
-            self._record.note(kind, bag=bag["bag"], tuples=[entry["tuple"] for entry in bag["entries"]])
+            self._record.note(kind, sent=sent, bag=bag["bag"], tuples=[entry["tuple"] for entry in bag["entries"]])
 
     def list_building(self, client, building):
         self.list_stores(client, building, "final")
+        sent = time.time()
         for row in _devices(client, building):
             tuples = row["tuples"] if len(row["tuples"]) < LISTED_TUPLES else client.read(row["name"])
             self._device_bags[row["name"]] = tuples
-            self._record.note("final", bag=row["name"], tuples=tuples)
+            self._record.note("final", sent=sent, bag=row["name"], tuples=tuples)
+        self.listed.add(building)
 
     def probe(self, client, zones):
         """A list shows only the coordinators' mirror. A commit means that the devices vouched for it."""
@@ -55,8 +60,8 @@ class Stock:
     def recall(self, client, building, first, last):
         """Fills a gap in the stream from history."""
         since, until = (
-            (datetime.fromisoformat(time.replace("Z", "+00:00")) + timedelta(seconds=margin_s)).isoformat()
-            for time, margin_s in ((first, -1), (last, 1))
+            (datetime.fromisoformat(text.replace("Z", "+00:00")) + timedelta(seconds=margin_s)).isoformat()
+            for text, margin_s in ((first, -1), (last, 1))
         )
         for page in _history(client, building, since=since, until=until):
             for body in page["decisions"]:

@@ -37,7 +37,8 @@ class Trial:
         self._options, self._record, self._say = options, record, say
         self._campus = Campus(options.buildings, options.cells, options.rooms)
         self._cluster = Cluster(
-            self._campus, options.coordinators, folder, record, options.upgrade_from or ROUSE, options.gateways_a_process, range(*options.ports)
+            self._campus, options.coordinators, folder, record, options.upgrade_from or ROUSE, options.gateways_a_process,
+            range(*options.ports),
         )
         self._device_logs = DeviceLogs(self._cluster.racks, record)
         self._faults = Faults(self._campus, self._cluster, self._device_logs, record, say)
@@ -67,9 +68,7 @@ class Trial:
         upkeep = Upkeep(self._cluster.api(UPKEEP_SILENCE_S), self._client("upkeep"), self._campus, self._record, self._say)
         load = [*self._start_load(clients), self._spawn(self._tell_progress)]
         time.sleep(self._options.warm_up)
-        if self._options.upgrade_from:
-            time.sleep(OLD_RELEASE_S)
-            self._ordeals.upgrade(upkeep, self._random("upgrade"))
+        still_old = self._upgrade(upkeep) if self._options.upgrade_from else []
         load_began = time.time()
         load.append(self._spawn(hold_long, self._campus.plants, self._client("long holds"), self._record))
         self._faults.copy_disks()
@@ -80,6 +79,8 @@ class Trial:
         lanes.append(self._spawn(self._deal, upkeep.deck(), UPKEEP_GAP_S, self._random("upkeep"), True))
         self._stop_faults.wait(self._options.seconds)
         self._finish(self._stop_faults, lanes)
+        if still_old:
+            self._ordeals.upgrade_in_turn(still_old)
         for name in self._options.lasting:
             time.sleep(BETWEEN_ORDEALS_S)
             self._ordeals.play(name, self._random(name))
@@ -95,19 +96,30 @@ class Trial:
         self._faults.cut_power(0)
         self._take_stock(clients, upkeep)
 
+    def _upgrade(self, upkeep):
+        """Returns the nodes that stay on the old release until the brief faults are over."""
+        time.sleep(OLD_RELEASE_S)
+        if self._cluster.is_on_first_release():
+            self._ordeals.upgrade_at_once(upkeep, self._random("upgrade"))
+            return []
+        groups = self._cluster.coordinators, self._cluster.gateways
+        still_old = [node for group in groups for node in group[1::2] if self._options.mixed]
+        self._ordeals.upgrade_in_turn([node for group in groups for node in group if node not in still_old])
+        return still_old
+
     def _client(self, name):
         return Client(self._cluster.api(), self._device_logs, self._random(name), self._record)
 
     def _start_load(self, clients):
         campus = self._campus
-        think_s, knows_owners = self._options.think_ms / 1000, self._cluster.is_this_release
+        think_s, knows_owners = self._options.think_ms / 1000, lambda: not self._cluster.is_on_first_release()
         load = [self._spawn(client.work, campus, knows_owners, think_s, self._stop_load) for client in clients]
         for zones, sensors, rate in (
             (campus.rooms, ROOM_SENSORS, self._options.firings),
             (campus.plants, PLANT_SENSORS, PLANT_FIRINGS_A_SECOND * len(campus.plants)),
         ):
             load.append(self._spawn(
-                stir, zones, sensors, rate, 0.75 * self._options.warm_up, self._cluster, self._random(zones[0].name),
+                stir, zones, sensors, rate, self._options.ramp, self._cluster, self._random(zones[0].name),
                 self._record, self._stop_load,
             ))
         for job in (crowd, flicker):
@@ -156,6 +168,7 @@ class Trial:
             self._cluster.wait_for("the cluster to settle", is_quiet, SETTLE_PATIENCE_S)
         except Stuck as error:
             self._say(f"{error}; what is read from now on may still be changing")
+            self._record.note("unsettled")
             self._record.note("trouble", what=f"{error}: {self._backlog.unfinished()[:10]} {self._cluster.status()}")
 
     def _take_stock(self, clients, upkeep):
@@ -163,6 +176,9 @@ class Trial:
         stock, buildings = Stock(self._record), self._campus.buildings
         self._finish(None, [self._spawn(client.ask_everything_again) for client in clients])
         self._finish(None, [self._spawn(stock.list_building, self._client(name), name) for name in buildings])
+        if stock.listed != set(buildings):
+            raise Stuck(f"only {sorted(stock.listed)} could be listed")
+        self._record.note("listed")
         self._say("asking every device")
         probes = [
             self._spawn(stock.probe, self._client(f"cell {n}"), zones) for n, zones in enumerate(self._campus.zones_by_cell())

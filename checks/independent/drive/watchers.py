@@ -40,6 +40,12 @@ class DeviceLogs:
                     if "event" in line and (line["event"] != "sample" or "ppm" in line["tuple"])
                 ])
 
+    def drop_torn_line(self, rack):
+        """A kill can fall in the middle of a line, which the next process's first would then run on from."""
+        with self._lock:
+            self._files[rack].read()
+            self._unfinished[rack] = b""
+
     def has_sampled(self, point, value):
         return f'("{point}", {value})' in self._samples
 

@@ -164,7 +164,7 @@ def _count(bags):
 def stir(zones, sensors, firings_a_second, ramp_s, cluster, random, record, stop):
     """Presses buttons and changes readings at a steady rate, however the cluster copes.
 
-    `sensors` has (kind, point)s. The rate rises at first, while the nodes' code is still being compiled.
+    `sensors` has (kind, point)s. The rate rises to the full in `ramp_s`.
     """
     began = due = time.monotonic()
     while not stop.wait(max(0, due - time.monotonic())):
@@ -172,7 +172,7 @@ def stir(zones, sensors, firings_a_second, ramp_s, cluster, random, record, stop
         value = -stamp if point == "ppm" and random.random() < 0.3 else stamp
         sense(zone, kind, point, value, cluster, record)
         if value > 0:
-            due += random.expovariate(firings_a_second * min(1, 0.1 + (due - began) / ramp_s))
+            due += random.expovariate(firings_a_second * (min(1, 0.1 + (due - began) / ramp_s) if ramp_s else 1))
 
 
 def crowd(plants, cluster, random, record, stop):

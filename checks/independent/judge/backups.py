@@ -2,9 +2,13 @@
 
 from collections import Counter
 
+from .history import Unjudged
+
 
 def whole_backup(history):
     """A backup has every commit wholly or not at all, and all that were answered before it began."""
+    if not history.all("backup"):
+        raise Unjudged("no backup was taken and read")
     puts = {
         commit: commit.items("put") + [item for _, op, item in commit.later if op == "put"]
         for commit in history.commits
@@ -24,8 +28,10 @@ def whole_backup(history):
 
 def exact_restore(history):
     """After a restore, the store bags hold what the backup has, and nothing else."""
+    if not history.all("backup") or not history.all("stock taken"):
+        raise Unjudged("no backup was restored")
     restored = Counter((entry["bag"], *pair) for entry in history.all("restored") for pair in entry["tuples"])
-    for backup in history.all("backup")[-1:] if history.all("stock taken") else ():
+    for backup in history.all("backup")[-1:]:
         saved = Counter(tuple(item) for item in backup["items"] if item[0] not in history.site["devices"])
         for item in (saved - restored) + (restored - saved):
             if not item[0].endswith("/health"):

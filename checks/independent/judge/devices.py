@@ -34,9 +34,13 @@ def exactly_its_part(history):
         if count > 1 or count == 0 and not fell_in_a_kill(history, commit, item[0], unprinted):
             yield f"{event} {item} happened {count} times for {commit}"
     for device, tuples in history.final.items():
-        last = {item[1]: item for _, item in history.acts(device)} if device in history.site["devices"] else {}
+        acted = [item for _, item in history.acts(device)] if device in history.site["devices"] else []
+        shown = [all(history.is_listed(writer, device) for writer in history.writers.get(item, ())) for item in acted]
+        last = {item[1]: item for item, is_shown in zip(acted, shown) if is_shown}
         for name, value in tuples:
             item = (device, name, value)
+            if any(history.is_listed(writer, device) is None for writer in history.writers.get(item, ())):
+                continue
             is_unprinted = device in unprinted.values() and item in history.writers and ("act", item) not in times
             if last.get(name, item) != item and not is_unprinted:
                 yield f"{device} last moved to {last[name]}, but its bag holds {item}"

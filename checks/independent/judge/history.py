@@ -9,7 +9,12 @@ from datetime import datetime
 CLOCK_SLACK_S = 0.002
 END_OF_HOLD = "(end of hold)"
 HELD = ("held", "held long")
+BRANCH_LAG_S = 30  # A commit reaches the bags of another building within the bound on locks.
 TIMER_SLACK_S = 2  # For simulated hardware that runs late on a busy machine.
+
+
+class Unjudged(Exception):
+    """The run ended without the evidence for a promise, which then has neither held nor failed."""
 
 
 def moment(text):
@@ -49,6 +54,7 @@ class History:
         self.requests = {entry["key"]: entry for entry in self.all("request")}
         self.stimuli = {(entry["device"], *entry["tuple"]): entry for entry in self.all("stimulus")}
         self.final = {entry["bag"]: entry["tuples"] for entry in self.all("final")}
+        self._listed = {entry["bag"]: (entry["sent"], entry["t"]) for entry in self.all("final")}
         self.device_lines = defaultdict(list)
         for line in self.all("device"):
             self.device_lines[line["device"]].append(line)
@@ -98,6 +104,18 @@ class History:
 
     def all(self, kind):
         return self._kinds[kind]
+
+    def need_listing(self):
+        if not self.all("listed"):
+            raise Unjudged("the run ended before every bag was listed")
+
+    def is_listed(self, commit, bag):
+        """Whether the last listing of the bag must show the commit, or must not. None if the two overlapped."""
+        sent, answered = self._listed.get(bag, (math.inf, math.inf))
+        may_lag = self.all("unsettled") and bag.partition("/")[0] != commit.name.partition(".")[0]
+        if commit.decided > answered + CLOCK_SLACK_S:
+            return False
+        return True if commit.known < sent - (BRANCH_LAG_S if may_lag else 0) else None
 
     def priority_of(self, rule):
         return self.site["priorities"].get(rule.partition(":")[0], "normal")

@@ -67,7 +67,7 @@ class _Replay:
         yield from self._overdue(self._history.end)
         if self._output != self._top():
             yield self._wrong(self._history.end)
-        if [self._point, self._array[BASE]] not in self._history.final.get(self._device, ()):
+        if self._history.all("listed") and [self._point, self._array[BASE]] not in self._history.final.get(self._device, ()):
             yield f"{self._device} reads {self._history.final.get(self._device)}, not its base value in {self._array}"
         yield from self._misreported()
 

@@ -2,11 +2,13 @@
 
 import multiprocessing
 import os
+import traceback
 
 from . import (
     backups, batteries, bounds, devices, holds, keys, missed, order, progress, reports, rules, sent, service, stages, tuples,
     upkeep,
 )
+from .history import Unjudged
 
 PROMISES = (
     keys.explicit_result, keys.same_answer, keys.key_reuse, keys.stream_complete,
@@ -19,7 +21,7 @@ PROMISES = (
     missed.no_silent_miss, missed.missed_is_true, stages.then_order, holds.highest_hold_wins, holds.long_hold_lasts,
     batteries.budget_is_earned, service.true_spare, reports.alarms_kept, reports.true_history, reports.true_health,
     upkeep.edits_take_effect, upkeep.disabled_rules_rest, upkeep.old_unit_shut_out, backups.whole_backup, backups.exact_restore,
-    service.keeps_serving, service.rules_resume, progress.enough_commits, progress.recovers,
+    service.version_waits_for_all, service.keeps_serving, service.rules_resume, progress.enough_commits, progress.recovers,
 )
 
 
@@ -28,7 +30,7 @@ _history = None  # Forked workers inherit it; sending it to them would take long
 
 
 def judge(history):
-    """The violations of each promise, by its name."""
+    """The violations of each promise, by its name; or an `Unjudged`."""
     global _history
     _history = history
     if len(history.reports) < LARGE:
@@ -40,4 +42,9 @@ def judge(history):
 
 
 def _violations(promise):
-    return list(promise(_history))
+    try:
+        return list(promise(_history))
+    except Unjudged as why:
+        return why
+    except Exception:  # The other promises are still judged.
+        return [f"the judge failed: {traceback.format_exc()}"]

@@ -2,9 +2,13 @@
 
 from collections import Counter
 
+from .history import Unjudged
+
 
 def alarms_kept(history):
     """An alarm is open, once, if and only if a commit raised it."""
+    if not history.all("alarms"):
+        raise Unjudged("the run ended before the alarms were read")
     raised = Counter(f"{text} {value}" for commit in history.commits for _, text, value in commit.items("alarm"))
     shown = Counter(alarm["text"] for alarm in open_alarms(history) if alarm["kind"] == "raised")
     for text in raised - shown:

@@ -52,3 +52,11 @@ def true_spare(history):
         spare = entry["coordinators"] // 2 - len(entry["dead"])
         if entry["failures_to_spare"] != spare or bool(entry["safe"]) != (spare > 0):
             yield f"{spare} more may fail, and the status says {entry}"
+
+
+def version_waits_for_all(history):
+    """The cluster version stays while a coordinator is on the old release, and has risen once none is."""
+    entries = history.all("cluster version")
+    for entry in entries[1:]:
+        if entry["version"] != entries[0]["version"] if entry["old"] else entry["version"] <= entries[0]["version"]:
+            yield f"it was {entries[0]['version']}, and is {entry['version']} with {entry['old']} on the old release"

@@ -41,38 +41,56 @@ def nothing_from_aborts(history):
 
 
 def committed_survives(history):
-    """After a last power cut, store bags and slots hold what the commits put and did not take."""
-    expected = defaultdict(Counter)
+    """After a last power cut, store bags and slots hold what the commits before their listing put and did not take."""
+    history.need_listing()
+    least, most = defaultdict(Counter), defaultdict(Counter)
     for item in history.initial | history.writers.keys():
         if history.role(item) in (None, "slot"):
-            puts = len(history.writers.get(item, ())) + (item in history.initial)
-            expected[item[0]][item] = puts - len(history.takers.get(item, ()))
-    for bag in sorted(expected.keys() | history.final.keys()):
+            (puts, may_put), (takes, may_take) = (
+                _how_many(history, commits.get(item, ()), item[0]) for commits in (history.writers, history.takers)
+            )
+            least[item[0]][item] = (item in history.initial) + puts - may_take
+            most[item[0]][item] = (item in history.initial) + may_put - takes
+    for bag in sorted(least.keys() | history.final.keys()):
         if bag not in history.final:
             yield f"{bag} was not there at the end"
             continue
         found = Counter(item for item in _items(bag, history.final[bag]) if history.role(item) in (None, "slot"))
-        for item in +expected[bag] - found:
+        for item in +least[bag] - found:
             yield f"{item} is lost; it was put by {', '.join(map(str, history.writers.get(item, ['the site'])))}"
-        for item in found - +expected[bag]:
+        for item in found - +most[bag]:
             yield f"{item} should not be there; taken by {list(map(str, history.takers.get(item, ())))}"
 
 
 def conservation(history):
     """Each token ends in exactly one place, and each counter equals the commits that raised it."""
+    history.need_listing()
+    unit = history.site["token_unit"]
     final = [item for bag, tuples in history.final.items() for item in _items(bag, tuples)]
-    before, after = (
-        Counter(value // history.site["token_unit"] for _, name, value in items if name == "token")
-        for items in (history.initial, final)
-    )
-    for token in before.keys() | after.keys():
+    before, after = (Counter(value // unit for _, name, value in items if name == "token") for items in (history.initial, final))
+    raises, still_moving = defaultdict(list), set()
+    for commit in history.commits:
+        for bag, name, _ in commit.items("put"):
+            if name == "count":
+                raises[bag].append(commit)
+        for bag, name, value in commit.items("get", "put"):
+            if name == "token" and not history.is_listed(commit, bag):  # Bags are listed one after another.
+                still_moving.add(value // unit)
+    for token in (before.keys() | after.keys()) - still_moving:
         if before[token] != after[token]:
             yield f"token {token} exists {after[token]} times"
-    raises = Counter(bag for commit in history.commits for bag, name, _ in commit.items("put") if name == "count")
     for bag, name, first in history.initial:
-        values = [value for other, value in history.final.get(bag, ()) if other == name]
-        if name == "count" and values != [first + raises[bag]]:
-            yield f"{bag} counts {values} after {raises[bag]} commits raised it"
+        if name == "count":
+            values = [value for other, value in history.final.get(bag, ()) if other == name]
+            least, most = _how_many(history, raises[bag], bag)
+            if len(values) != 1 or not least <= values[0] - first <= most:
+                yield f"{bag} counts {values} after {least} to {most} commits raised it"
+
+
+def _how_many(history, commits, bag):
+    """How many of the commits the bag's listing must show, and how many it may."""
+    shown = [history.is_listed(commit, bag) for commit in commits]
+    return shown.count(True), len(shown) - shown.count(False)
 
 
 def _items(bag, tuples):

@@ -3,7 +3,7 @@
 import unittest
 from datetime import datetime, timezone
 
-from judge.history import History
+from judge.history import History, Unjudged
 from judge.promises import judge
 
 FAN, VENT, BUTTON, CO2, PUMP = "a/fan", "a/vent", "a/button", "a/co2", "a/pump"
@@ -37,6 +37,7 @@ class Story:
         self.sense(6, BUTTON, "press", 1)
         self.fire("press", "first press", 7, ("get", BUTTON, "press", 1))
         self.device(8, BUTTON, "take", "press", 1)
+        self.note("listed", 200)
         self.note("stock taken", 200)
 
     def note(self, kind, t, **fields):
@@ -84,9 +85,18 @@ class Story:
 
     def broken(self):
         """The names of the promises that the story breaks."""
-        final = [{"kind": "final", "t": 200, "bag": bag, "tuples": tuples} for bag, tuples in self.final.items()]
+        return {name for name, verdict in self.verdicts().items() if verdict and not isinstance(verdict, Unjudged)}
+
+    def unjudged(self):
+        return {name for name, verdict in self.verdicts().items() if isinstance(verdict, Unjudged)}
+
+    def forget(self, *kinds):
+        self.entries = [entry for entry in self.entries if entry["kind"] not in kinds]
+
+    def verdicts(self):
+        final = [{"kind": "final", "sent": 199, "t": 200, "bag": bag, "tuples": tuples} for bag, tuples in self.final.items()]
         entries = sorted(self.entries + final, key=lambda entry: entry["t"])
-        return {name for name, violations in judge(History(entries)).items() if violations}
+        return judge(History(entries))
 
 
 def _committed(txn, t, ops):
