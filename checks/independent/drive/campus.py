@@ -47,7 +47,8 @@ class Room:
 
 
 class Campus:
-    def __init__(self, buildings, cells, rooms_a_cell):
+    def __init__(self, buildings, cells, rooms_a_cell, annex=None):
+        self.annex = annex
         self.buildings = [f"b{n + 1:02}" for n in range(buildings)]
         homes = [cell * buildings // cells for cell in range(cells)]
         self.gateways = [f"{self.buildings[home]}/c{cell:03}/gw" for cell, home in enumerate(homes)]
@@ -136,11 +137,16 @@ class Campus:
             text.append(f"bag {bag} holds {holds}" if holds else f"bag {bag}")
         for name, (when, *do) in self._rules(edition).items():
             text += [f"rule {name}", OPENINGS.get(name.partition(":")[0], "when"), when, "do", *do, "end"]
+        tables = {
+            "gateways.csv": _rows("gateway,backup", gateways),
+            "devices.csv": _rows("device,gateway,wake_period_s,on_demand", devices),
+            "points.csv": _rows("device,point,role,type,min,max,initial,expires_s", points[:: -1 if edition % 2 else 1]),
+        }
+        more = self.annex.tables() if self.annex else {}
         return {
-            "gateways.csv": _table("gateway,backup", gateways),
-            "devices.csv": _table("device,gateway,wake_period_s,on_demand", devices),
-            "points.csv": _table("device,point,role,type,min,max,initial,expires_s", points[:: -1 if edition % 2 else 1]),
+            **{name: _table(rows + more.get(name, [])) for name, rows in tables.items()},
             "rules/campus.rules": "\n".join(text) + "\n",
+            **({"rules/annex.rules": self.annex.rules()} if self.annex else {}),
         }
 
     def describe(self):
@@ -219,5 +225,10 @@ def _stile_rules(plant, census, leavers):
     }
 
 
-def _table(header, rows):
-    return "\n".join([header, *(",".join(map(str, row)) for row in rows)]) + "\n"
+def _table(rows):
+    columns = list(dict.fromkeys(column for row in rows for column in row))
+    return "\n".join([",".join(columns), *(",".join(str(row.get(column, "")) for column in columns) for row in rows)]) + "\n"
+
+
+def _rows(header, rows):
+    return [dict(zip(header.split(","), row)) for row in rows]

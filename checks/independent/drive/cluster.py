@@ -20,31 +20,34 @@ LARGE_JVMS = {
     "gateway": "-XX:ActiveProcessorCount=2 -XX:+UseTransparentHugePages -Xms1g -Xmx1g -Xmn256m",
     "devices": "-XX:ActiveProcessorCount=2 -XX:+UseSerialGC -XX:+UseTransparentHugePages -Xms2g -Xmx2g -Xmn512m",
 }
+GREETINGS = {"coordinator": "serves", "gateway": "running", "devices": '"devices"'}
 CELLS_A_PROCESS = 50
 START_PATIENCE_S = 90
 
 
 class Cluster:
-    def __init__(self, campus, size, folder, record, program, gateways_a_process, ports):
+    def __init__(self, campus, size, folder, record, program, gateways_a_process, ports, clocks):
         self._campus, self._folder, self._record, self._program = campus, folder, record, program
-        self._credentials = folder / "credentials"
-        self._token = None
+        self.credentials = folder / "credentials"
+        self.token, self.clocks = None, clocks
         (folder / "logs").mkdir()
         self._processes = max(2, len(campus.gateways) // CELLS_A_PROCESS)
         self._gateway_processes = max(2, len(campus.gateways) // gateways_a_process)
         ports = free_ports(ports)
         self._api_ports, self._radio_ports = ([next(ports) for _ in range(count)] for count in (size, self._processes))
-        self.network = Network(
-            [f"coordinator-{n + 1}" for n in range(size)], [f"gateways-{n + 1}" for n in range(self._gateway_processes)], ports
-        )
+        gateways = [f"gateways-{n + 1}" for n in range(self._gateway_processes)] + ["annex-gateway"] * bool(campus.annex)
+        self.network = Network([f"coordinator-{n + 1}" for n in range(size)], gateways, ports)
         self.coordinators = [self._coordinator(n, size) for n in range(size)]
         self.gateways = [self._gateway(n) for n in range(self._gateway_processes)]
         self.racks = [self._rack(n) for n in range(self._processes)]
         self.nodes = self.coordinators + self.gateways + self.racks
+        self.nodes += campus.annex.place(self, folder, ports) if campus.annex else []
 
-    def _node(self, name, *arguments):
+    def node(self, name, *arguments):
         options = LARGE_JVMS[arguments[0]] if len(self._campus.gateways) > CELLS_A_PROCESS else SMALL_JVM
         environment = {"ROUSE_JAVA_OPTS": f"{options} {QUIET_JVM}", **os.environ}
+        if self.clocks and arguments[0] != "devices":
+            environment |= self.clocks.environment(name)
         return Node(name, self._program, list(map(str, arguments)), environment, self._folder / "logs", self._record)
 
     def _table(self, name):
@@ -54,25 +57,28 @@ class Cluster:
 
     def _coordinator(self, n, size):
         name = f"coordinator-{n + 1}"
-        return self._node(
-            name, "coordinator", f"--credentials={self._credentials / name}", f"--data={self._folder / name}",
+        return self.node(
+            name, "coordinator", f"--credentials={self.credentials / name}", f"--data={self._folder / name}",
             self._table(name), f"--replicas={size}", f"--api=127.0.0.1:{self._api_ports[n]}",
         )
 
     def _gateway(self, n):
         names = self._campus.gateways
         own = range(n, len(names), self._gateway_processes)
-        return self._node(
-            f"gateways-{n + 1}", "gateway", self._table(f"gateways-{n + 1}"),
-            *(f"--credentials={self._credentials / 'gateways' / quote(names[c], safe='')}" for c in own),
+        return self.gateway(
+            f"gateways-{n + 1}", [names[c] for c in own],
             *(f"--radio={names[c]}=127.0.0.1:{self._radio_ports[self.rack_of(c)]}"
               for c in sorted({*own, *(c ^ 1 for c in own)})),
         )
 
+    def gateway(self, name, gateways, *radios):
+        folders = (f"--credentials={self.credentials / 'gateways' / quote(gateway, safe='')}" for gateway in gateways)
+        return self.node(name, "gateway", self._table(name), f"--data={self._folder / name}", *folders, *radios)
+
     def _rack(self, n):
         cells = ",".join(self._campus.gateways[c] for c in self.cells_of(n))
-        return self._node(
-            f"devices-{n + 1}", "devices", self._folder / "site", f"--credentials={self._credentials}",
+        return self.node(
+            f"devices-{n + 1}", "devices", self._folder / "site", f"--credentials={self.credentials}",
             f"--data={self._folder / f'flash-{n + 1}'}", f"--radio=127.0.0.1:{self._radio_ports[n]}",
             f"--cell={cells}", "--show", "--json",
         )
@@ -87,8 +93,8 @@ class Cluster:
     def disk_of(self, coordinator):
         return self._folder / coordinator.name
 
-    def api(self, silence_s=SILENCE_S):
-        return Api(self._api_ports, self._token, silence_s)
+    def api(self, silence_s=SILENCE_S, token=None):
+        return Api(self._api_ports, token or self.token, silence_s)
 
     def found(self):
         _release(ROUSE)  # It builds now, not in an upgrade.
@@ -97,12 +103,14 @@ class Cluster:
         for name, text in self._campus.files(edition=0).items():
             (site / name).write_text(text)
         self.network.start()
-        self._run("init", self._credentials, f"--site={site}", f"--coordinators={len(self.coordinators)}")
+        self._run("init", self.credentials, f"--site={site}", f"--coordinators={len(self.coordinators)}")
         self.start(self.coordinators + self.gateways)
         self._ask("apply", site)
-        self._token = self._ask("token", "create", "check", "--role=admin", "--safety", "--json")["secret"]
+        self.token = self._ask("token", "create", "check", "--role=admin", "--safety", "--json")["secret"]
         self.start(self.racks)
         self.wait_for("every device to join", lambda building: building["joined"] == building["devices"], 300)
+        if self._campus.annex:
+            self._campus.annex.start()
 
     def is_on_first_release(self):
         """Whether it runs 0.1.0, which knew no owners of holds, and cannot be upgraded one node at a time."""
@@ -119,9 +127,12 @@ class Cluster:
         self._ask("plan", self._folder / "site")
         self._ask("apply", self._folder / "site")
 
+    def member(self, *arguments):
+        self._ask("member", *arguments)
+
     def _ask(self, *arguments):
         servers = ",".join(f"http://127.0.0.1:{port}" for port in self._api_ports)
-        return self._run(*arguments, f"--credentials={self._credentials}", f"--server={servers}", "--patience=60")
+        return self._run(*arguments, f"--credentials={self.credentials}", f"--server={servers}", "--patience=60")
 
     def _run(self, *arguments):
         done = subprocess.run([self._program, *map(str, arguments)], capture_output=True, text=True, check=False)
@@ -132,8 +143,11 @@ class Cluster:
     def start(self, nodes):
         for node in nodes:
             node.start()
+        self.await_start(nodes)
+
+    def await_start(self, nodes):
         for node in nodes:
-            greeting = "serves" if node in self.coordinators else "running" if node in self.gateways else '"devices"'
+            greeting = GREETINGS[node.arguments[0]]
             wait_until(f"{node.name} to start", lambda: node.has_printed(greeting), START_PATIENCE_S)
             node.is_serving, node.serving_since = True, time.time()
 
@@ -180,11 +194,14 @@ class Cluster:
             self._record.note("rejoining", node=node.name, serving_since=node.serving_since, sent=sent)
         return status.get("rejoined")
 
+    def buildings(self):
+        return self._campus.buildings + (self._campus.annex.buildings if self._campus.annex else [])
+
     def wait_for(self, what, is_well, patience_s):
-        """Waits until every building has a leader and passes the test."""
+        """Waits until every building of the main load has a leader and passes the test."""
 
         def holds():
-            buildings = (self.status() or {}).get("buildings", [])
+            buildings = [row for row in (self.status() or {}).get("buildings", []) if row["name"] in self._campus.buildings]
             return len(buildings) == len(self._campus.buildings) and all(b["leader"] and is_well(b) for b in buildings)
 
         wait_until(what, holds, patience_s)

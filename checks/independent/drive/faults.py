@@ -1,4 +1,4 @@
-"""Faults, in three lanes that run side by side: coordinators, gateways and devices.
+"""Faults, in lanes that run side by side: coordinators, gateways, devices and, if asked for, clocks.
 
 Each lane deals from a shuffled deck, so a long enough run has every kind. Only an *outage* excuses a time bound: all
 coordinators, all gateways, or a cell's own devices being away. At most one disk is ever empty or old.
@@ -36,11 +36,13 @@ class Faults:
         if has_blackouts:
             coordinators.append(self._black_out)
             gateways.append(self.kill_all_gateways)
-        return [coordinators, gateways, [self.kill_devices, self._pause_devices]]
+        clocks = self._cluster.clocks
+        return [coordinators, gateways, [self.kill_devices, self._pause_devices], *([[clocks.step_one] * 5 + [clocks.step_all]] if clocks else [])]
 
     def copy_disks(self):
         for node in self._cluster.coordinators:
             disk = self._cluster.disk_of(node)
+            shutil.rmtree(disk.with_suffix(".old"), ignore_errors=True)
             node.freeze()
             shutil.copytree(disk, disk.with_suffix(".old"))
             node.resume()
@@ -92,11 +94,18 @@ class Faults:
         self._bounce("wipe", random, 1, spoil_disk=shutil.rmtree)
 
     def _roll_back(self, random):
-        def restore(disk):
-            shutil.rmtree(disk)
-            shutil.copytree(disk.with_suffix(".old"), disk)
+        self._bounce("roll back", random, 1, spoil_disk=_put_back)
 
-        self._bounce("roll back", random, 1, spoil_disk=restore)
+    def roll_back_all(self):
+        """No promise of safety outlasts this, so it is only for after the stock has been taken."""
+        self.stop("roll back", self._cluster.coordinators)
+        for node in self._cluster.coordinators:
+            _put_back(self._cluster.disk_of(node))
+        self._cluster.start(self._cluster.coordinators)
+
+    def kill_and_rejoin(self, node):
+        self._kill_and_start([node], 0)
+        self._cluster.wait_until_rejoined([node])
 
     def _pause_coordinators(self, random):
         for _ in range(3):
@@ -249,3 +258,8 @@ class Faults:
             yield
         finally:
             self._record.note("outage", of=of, cells=cells, start=start)
+
+
+def _put_back(disk):
+    shutil.rmtree(disk)
+    shutil.copytree(disk.with_suffix(".old"), disk)

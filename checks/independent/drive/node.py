@@ -6,6 +6,8 @@ import subprocess
 import threading
 import time
 
+from .clocks import remove_leftovers
+
 
 class Stuck(Exception):
     """The cluster did not reach a state that it must reach."""
@@ -25,7 +27,7 @@ class Node:
         self.output = folder / f"{name}.out"
         self.output.touch()
         self.is_serving, self.serving_since = False, None
-        self._arguments, self._environment, self._record = arguments, environment, record
+        self.arguments, self._environment, self._record = arguments, environment, record
         self._process = None
         self._output_start = 0
         self._is_closed = False
@@ -38,7 +40,7 @@ class Node:
             self._output_start = out.tell()
             # In our own process group, a paused node could be hung up on when the shell that started us exits.
             self._process = subprocess.Popen(
-                [self.program, *self._arguments], stdin=subprocess.PIPE, stdout=out, stderr=err, env=self._environment,
+                [self.program, *self.arguments], stdin=subprocess.PIPE, stdout=out, stderr=err, env=self._environment,
                 bufsize=0, start_new_session=True,
             )
             os.set_blocking(self._process.stdin.fileno(), False)
@@ -56,7 +58,7 @@ class Node:
         with self._lock:
             try:
                 return self._process is not None and bool(self._process.stdin.write(line.encode() + b"\n"))
-            except BrokenPipeError:
+            except (BrokenPipeError, ValueError):
                 return False
 
     def pause(self):
@@ -78,13 +80,18 @@ class Node:
             self._record.note("trouble", what=f"{self.name} exited by itself with {self._process.returncode}")
         self._process.send_signal(number)
 
-    def reap(self):
+    def exit_code(self, patience_s):
+        """None if it still runs after so long."""
         try:
-            self._process.wait(30)
+            return self._process.wait(patience_s)
         except subprocess.TimeoutExpired:
-            raise Stuck(f"{self.name} still runs 30 s after it was told to stop") from None
+            return None
+
+    def reap(self):
+        if self.exit_code(30) is None:
+            raise Stuck(f"{self.name} still runs 30 s after it was told to stop")
         with self._lock:
-            self._process.stdin.close()
+            self._tidy()
             self._process = None
 
     def close(self):
@@ -95,3 +102,9 @@ class Node:
                     self.send(signal.SIGKILL)
                 self._process.kill()
                 self._process.wait()
+                self._tidy()
+
+    def _tidy(self):
+        self._process.stdin.close()
+        if "FAKETIME_TIMESTAMP_FILE" in self._environment:
+            remove_leftovers(self._process.pid)

@@ -5,6 +5,7 @@ These outlast the bounds. Most also note a *stretch*: a time in which rules must
 """
 
 import contextlib
+import shutil
 import signal
 import time
 
@@ -18,8 +19,11 @@ DETOUR_S = 2
 HAND_OVER_S = 3
 FAR_ONE_WAY_S = 0.05
 STARVED_SHARE = 0.35
+STARVED_GATEWAY_SHARE = 0.1
+MEMBERS_PATIENCE_S = 120
 
-PARTIAL = ("cut", "slow", "rolling", "bridge", "far", "starved")
+PARTIAL = ("cut", "slow", "rolling", "bridge", "far", "starved", "starved-gateways")
+MEMBERS = ("leave", "leave-dead")  # These need five coordinators.
 OUTAGES = ("no-gateways", "no-coordinators", "no-majority", "no-devices")
 
 
@@ -50,6 +54,41 @@ class Ordeals:
     def _starved(self, _):
         """No rate is promised here, but both time bounds are."""
         self._faults.slow(self._cluster.coordinators, self._seconds, STARVED_SHARE)
+
+    def _starved_gateways(self, _):
+        self._faults.slow(self._cluster.gateways, self._seconds, STARVED_GATEWAY_SHARE)
+        self._recover("starved-gateways", self._seconds)
+
+    def _leave(self, random, is_dead=False):
+        """The shards go to three replicas, a coordinator leaves and is added again on an empty disk, and they go back to five."""
+        cluster, node = self._cluster, random.choice(self._cluster.coordinators)
+        with self._stretch("leave-dead" if is_dead else "leave", 0):
+            if is_dead:
+                self._faults.stop("kill", [node])
+            cluster.member("replicas", 3)
+            self._wait_for_members(3)
+            cluster.member("remove", node.name)
+            self._wait_for_members(3, without=node.name)
+            if not is_dead:
+                self._faults.stop("removed", [node], signal.SIGTERM)
+            shutil.rmtree(cluster.disk_of(node))
+            node.start()
+            cluster.member("add", node.name)
+            cluster.await_start([node])
+            cluster.member("replicas", 5)
+            self._wait_for_members(5)
+            cluster.wait_until_rejoined(cluster.coordinators)
+
+    def _leave_dead(self, random):
+        self._leave(random, is_dead=True)
+
+    def _wait_for_members(self, count, without=None):
+        def is_done():
+            status = self._cluster.status()
+            is_gone = status and all(row["name"] != without for row in status["coordinators"])
+            return is_gone and all(len(row["members"]) == count and row["leader"] for row in status["buildings"])
+
+        wait_until(f"{count} members in each shard" + (f", without {without}" if without else ""), is_done, MEMBERS_PATIENCE_S)
 
     def _rolling(self, _):
         with self._stretch("rolling", 0):

@@ -6,10 +6,15 @@ import threading
 import time
 import traceback
 
+from drills import player
+from drills.annex import Annex
+from drills.desk import Desk
+
 from .backlog import Backlog
 from .backup import saved_items
 from .campus import Campus
 from .client import Client
+from .clocks import NOTICED_S, Clocks
 from .cluster import ROUSE, Cluster
 from .faults import Faults
 from .node import Stuck, wait_until
@@ -24,7 +29,7 @@ DEAD_FOR_GOOD_S = 3
 PROGRESS_S = 10
 OLD_RELEASE_S = 10
 SETTLE_PATIENCE_S = 100  # A rule that keeps failing may be paced to one try a minute.
-GAPS_S = (1, 5, 18)  # By lane. Outages must be rare enough to leave the time bounds something to judge.
+GAPS_S = (1, 5, 18, 3)  # By lane. Outages must be rare enough to leave the time bounds something to judge.
 UPKEEP_GAP_S = 3
 UPKEEP_SILENCE_S = 20
 ROOM_SENSORS = [("button", "press"), ("co2", "ppm")]
@@ -35,10 +40,10 @@ PLANT_FIRINGS_A_SECOND = 4
 class Trial:
     def __init__(self, options, folder, record, say):
         self._options, self._record, self._say = options, record, say
-        self._campus = Campus(options.buildings, options.cells, options.rooms)
+        self._campus = Campus(options.buildings, options.cells, options.rooms, Annex() if options.drills else None)
         self._cluster = Cluster(
             self._campus, options.coordinators, folder, record, options.upgrade_from or ROUSE, options.gateways_a_process,
-            range(*options.ports),
+            range(*options.ports), Clocks(folder, record, say) if options.clocks else None,
         )
         self._device_logs = DeviceLogs(self._cluster.racks, record)
         self._faults = Faults(self._campus, self._cluster, self._device_logs, record, say)
@@ -77,6 +82,9 @@ class Trial:
             for n, (deck, gap_s) in enumerate(zip(self._faults.lanes(self._options.blackouts), GAPS_S))
         ]
         lanes.append(self._spawn(self._deal, upkeep.deck(), UPKEEP_GAP_S, self._random("upkeep"), True))
+        desk = Desk(self._cluster, self._faults, self._campus, self._record, self._random("drills"))
+        drills = player.Player(desk, self._options.drills, self._say)
+        lanes.append(self._spawn(drills.repeat, player.UNDER_FIRE, self._stop_faults))
         self._stop_faults.wait(self._options.seconds)
         self._finish(self._stop_faults, lanes)
         if still_old:
@@ -84,6 +92,10 @@ class Trial:
         for name in self._options.lasting:
             time.sleep(BETWEEN_ORDEALS_S)
             self._ordeals.play(name, self._random(name))
+        if self._cluster.clocks:  # A new epoch needs the right date and time.
+            self._cluster.clocks.set(0)
+            time.sleep(2 * NOTICED_S)
+        drills.play(player.UNDER_LOAD)
 
         dead = self._faults.kill_for_good(self._random("for good"))
         time.sleep(DEAD_FOR_GOOD_S)
@@ -95,6 +107,9 @@ class Trial:
         self._cluster.start([node for node in dead if node in self._cluster.gateways])
         self._faults.cut_power(0)
         self._take_stock(clients, upkeep)
+        if self._options.drills:
+            self._stop_watching.set()
+            drills.play(player.LAST)
 
     def _upgrade(self, upkeep):
         """Returns the nodes that stay on the old release until the brief faults are over."""
@@ -191,7 +206,8 @@ class Trial:
         self._record.note("versions", versions=upkeep.versions())
         self._cluster.wait_for("the alarms", self._note_alarms, 30)
         for backup in upkeep.backups:
-            self._record.note("backup", sent=backup["sent"], t=backup["t"], items=saved_items(backup["file"]))
+            items = [item for item in saved_items(backup["file"]) if item[0].partition("/")[0] in buildings]
+            self._record.note("backup", sent=backup["sent"], t=backup["t"], items=items)
         self._device_logs.close()  # What devices do for a restore is no transaction's.
         self._say("restoring the last backup")
         self._restore(upkeep)

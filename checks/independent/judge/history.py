@@ -4,7 +4,7 @@ import functools
 import math
 from collections import defaultdict
 from dataclasses import dataclass, field
-from datetime import datetime
+from datetime import datetime, timezone
 
 CLOCK_SLACK_S = 0.002
 END_OF_HOLD = "(end of hold)"
@@ -19,6 +19,13 @@ class Unjudged(Exception):
 
 def moment(text):
     return datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp()
+
+
+def _with_true_times(report):
+    """A wrong clock is off by whole hours, and a report comes within half an hour of what it tells."""
+    times = {name: moment(text) for name in ("begun", "decided") if (text := report["body"].get(name))}
+    true = {name: t - round((t - report["t"]) / 3600) * 3600 for name, t in times.items()}
+    return {**report, "body": {**report["body"], **{name: datetime.fromtimestamp(t, timezone.utc).isoformat() for name, t in true.items()}}}
 
 
 @dataclass(eq=False, slots=True)
@@ -47,6 +54,8 @@ class History:
         self._kinds = defaultdict(list)
         for entry in entries:
             self._kinds[entry["kind"]].append(entry)
+        for kind in ("answer", "outcome", "recalled") if self.all("clock") else ():
+            self._kinds[kind] = list(map(_with_true_times, self.all(kind)))
         (self.site,) = self.all("site")
         self.end = max(entry["t"] for entry in entries)
         self.upgraded = min((entry["t"] for entry in self.all("upgrade")), default=-math.inf)  # Until then 0.1.0 ran.

@@ -5,8 +5,8 @@ import os
 import traceback
 
 from . import (
-    backups, batteries, bounds, devices, holds, keys, missed, order, progress, reports, rules, sent, service, stages, tuples,
-    upkeep,
+    backups, batteries, bounds, cases, devices, holds, keys, missed, order, progress, reports, rules, sent, service, stages,
+    tuples, upkeep,
 )
 from .history import Unjudged
 
@@ -38,7 +38,7 @@ def judge(history):
     else:
         with multiprocessing.get_context("fork").Pool(min(8, os.cpu_count())) as pool:
             verdicts = pool.map(_violations, PROMISES, chunksize=1)
-    return {promise.__name__.replace("_", "-"): verdict for promise, verdict in zip(PROMISES, verdicts)}
+    return {promise.__name__.replace("_", "-"): verdict for promise, verdict in zip(PROMISES, verdicts)} | cases.verdicts(history)
 
 
 def _violations(promise):

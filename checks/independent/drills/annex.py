@@ -1,0 +1,147 @@
+"""The buildings `x` and `y`, with their own gateway and devices. Nothing of the main load names them."""
+
+import json
+import shutil
+import signal
+
+from drive.node import wait_until
+
+from .drive_unit import DriveUnit
+
+GATEWAY = "x/gw"
+FAN_ID = "f4:ce:36:00:1a:2b:3c:4d"
+LAMPS = 40
+APART = ("x/ward/det-1", "x/ward/fan")  # Each has a process of its own.
+LINGER_S = 20
+LOOP_ENDS = 1000
+
+RULES = f"""
+bag x/desk
+bag x/tally holds ("smoke", 0), ("hour", 0), ("linger", 0), ("flag", 0)
+bag x/loop
+bag y/desk
+bag y/loop
+
+rule smoke
+  priority safety
+when
+  rd any x/ward/det-* ("smoke", > 0)
+do
+  get x/tally ("smoke", ?n)
+  put x/tally ("smoke", ?n + 1)
+end
+
+rule flag
+when
+  rd x/desk ("flag", ?f)
+do
+  get x/tally ("flag", ?n)
+  put x/tally ("flag", ?n + 1)
+end
+
+rule linger-long
+when for {LINGER_S}s
+  rd x/desk ("linger")
+do
+  get x/tally ("linger", ?n)
+  put x/tally ("linger", ?n + 1)
+end
+
+rule loop
+when
+  get x/loop ("alone", ?n < {LOOP_ENDS})
+do
+  put x/loop ("alone", ?n + 1)
+end
+
+rule there
+when
+  get x/loop ("across", ?n < {LOOP_ENDS})
+do
+  put y/loop ("across", ?n + 1)
+end
+
+rule back
+when
+  get y/loop ("across", ?n < {LOOP_ENDS})
+do
+  put x/loop ("across", ?n + 1)
+end
+"""
+
+
+class Annex:
+    def __init__(self):
+        self.drive = DriveUnit()
+        self.buildings = ["x", "y"]
+        self.fan, self.out_of_service, self.more_rules = "x/ward/fan", set(), ""
+        self.gateway = self.cell = None
+        self.apart = {}
+        self._cluster = None
+
+    def tables(self):
+        """Its rows of each table, by column."""
+        devices, points = [], []
+
+        def add(name, point, role, device=None, **more):
+            devices.append({
+                "device": name, "gateway": GATEWAY, "wake_period_s": 2, "on_demand": "yes",
+                "out_of_service": "yes" if name in self.out_of_service else "", **(device or {}),
+            })
+            points.append({"device": name, "point": point, "role": role, "type": "number", "initial": 0, **more})
+
+        for n in (1, 2):
+            add(f"x/ward/det-{n}", "smoke", "sensor")
+            add(f"x/ward/damper-{n}", "position", "actuator")
+        for n in range(LAMPS):
+            add(f"x/hall/lamp-{n}", "level", "actuator")
+        add("x/ward/probe", "celsius", "sensor", min=0, max=100, deadband=5)
+        add(self.fan, "speed", "actuator", {"hardware_id": FAN_ID})
+        add("x/ward/drive", "speed", "actuator", {"modbus_host": f"127.0.0.1:{self.drive.port}"}, register="holding 0")
+        return {"gateways.csv": [{"gateway": GATEWAY}], "devices.csv": devices, "points.csv": points}
+
+    def rules(self):
+        return RULES + self.more_rules
+
+    def place(self, cluster, folder, ports):
+        """Makes its nodes, and returns them."""
+        self._cluster, self._folder = cluster, folder
+        self.drive.listen(next(ports))
+        radio = f"--radio=127.0.0.1:{next(ports)}"
+
+        def devices(name, *which):
+            return cluster.node(
+                name, "devices", folder / "site", f"--credentials={folder / 'credentials'}", f"--data={folder / name}", radio,
+                *which, "--show", "--json",
+            )
+
+        self.gateway = cluster.gateway("annex-gateway", [GATEWAY], radio)
+        self.cell = devices("annex-cell", f"--cell={GATEWAY}", f"--elsewhere={','.join(APART)}")
+        self.apart = {name: devices(f"annex-{name.rpartition('/')[2]}", f"--device={name}") for name in APART}
+        return [self.gateway, self.cell, *self.apart.values()]
+
+    def start(self):
+        self._cluster.start([self.gateway, self.cell])
+        self._cluster.start(list(self.apart.values()))
+
+        def all_have_joined():
+            buildings = (self._cluster.status() or {}).get("buildings", [])
+            return any(each["name"] == "x" and each["leader"] and each["joined"] == each["devices"] for each in buildings)
+
+        wait_until("the annex's devices to join", all_have_joined, 120)
+
+    def kill(self, node):
+        node.send(signal.SIGKILL)
+        node.reap()
+
+    def wipe(self, node):
+        shutil.rmtree(self._folder / node.name)
+
+    def sense(self, device, point, value):
+        self.apart.get(device, self.cell).type_line(f"{device} {point} {value}")
+
+    def lines(self, event, prefix):
+        """The tuples of each such line that the devices under this name have printed."""
+        node = self.apart.get(prefix, self.cell)
+        lines = (json.loads(line) for line in node.output.read_text().split("\n")[:-1])
+        return [line["tuple"] for line in lines if line.get("event") == event and line["device"].startswith(prefix)]

@@ -1,0 +1,113 @@
+"""Drills on the cluster as a whole."""
+
+import json
+import shutil
+import signal
+import threading
+
+from drive.node import wait_until
+
+from .plant import BOUND_S
+
+FORCED_WITHIN_S = 60
+
+
+def new_building(desk):
+    """A reader of all buildings follows one coordinator from before the building exists."""
+    seen, has_begun = [], threading.Event()
+
+    def follow():
+        with desk.cluster.api(BOUND_S) as api:
+            for event in filter(None, api.events(0, "/v1/outcomes", None)):
+                has_begun.set()
+                if event.get("event") == "outcome" and (body := json.loads(event["data"]))["building"] == "z":
+                    seen.append(body["txn"])
+
+    threading.Thread(target=follow, daemon=True).start()
+    wait_until("a stream of outcomes", has_begun.is_set, BOUND_S)
+    desk.annex.more_rules += "bag z/desk\n"
+    desk.apply()
+    desk.annex.buildings.append("z")
+    txns = [desk.commit(f"put z/desk ({n})")["txn"] for n in range(20)]
+    desk.expect_within(BOUND_S, "new-building-is-streamed", "its commits", lambda: [txn for txn in seen if txn in txns], txns)
+
+
+def damaged_disk(desk):
+    node = desk.random.choice(desk.cluster.coordinators)
+    disk = desk.cluster.disk_of(node)
+    wait_until(f"{node.name} to be safe to restart", lambda: desk.cluster.is_safe_to_restart(node), 60)
+    desk.faults.stop("corrupt a record", [node])
+    log = max(disk.rglob("log-*"), key=lambda path: len(path.read_bytes().rstrip(b"\0")))
+    data = bytearray(log.read_bytes())
+    data[len(data.rstrip(b"\0")) // 2] ^= 255
+    log.write_bytes(data)
+    errors = node.output.with_suffix(".err")
+    known = errors.stat().st_size
+    node.start()
+    code = node.exit_code(BOUND_S)
+    got = [code, log.name.encode() in errors.read_bytes()[known:]]
+    desk.expect("damage-stops-the-node", "its exit code, and whether it names the file", got, [70, True])
+    if code is None:
+        node.send(signal.SIGKILL)
+    node.reap()
+    shutil.rmtree(disk)
+    desk.cluster.start([node])
+    desk.cluster.wait_until_rejoined([node])
+
+
+def secrets(desk):
+    folder = desk.cluster.credentials
+    private = [path for path in folder.rglob("*") if path.is_file() and (path.name == "token" or b"PRIVATE KEY" in path.read_bytes())]
+    desk.expect("secrets-stay-secret", "whether there are keys and tokens", len(private) > 2, True)
+    desk.expect("secrets-stay-secret", "those that others can read", [str(path) for path in private if path.stat().st_mode & 0o77], [])
+    words = {desk.cluster.token, *(max(path.read_text().split(), key=len) for path in private)}
+    logs = (node.output.with_suffix(suffix) for node in desk.cluster.nodes for suffix in (".out", ".err"))
+    told = [log.name for log in logs if any(word in text for text in [log.read_text(errors="replace")] for word in words)]
+    desk.expect("secrets-stay-secret", "the logs that have one", told, [])
+
+
+def after_the_restore(desk):
+    for building in desk.cluster.buildings():
+        desk.resume(building)
+    answer = desk.commit('put x/ward/damper-1 ("position", 61)', 'put y/desk ("restored")')
+    desk.expect_within(BOUND_S, "resume-goes-on", "a part after a restore", lambda: desk.parts(answer), ["applied"])
+
+
+def lost_log(desk):
+    """All coordinators come back on disks from before some commits, which the devices remember."""
+    cluster, lamps = desk.cluster, [f'put x/hall/lamp-{n} ("level", {{}})' for n in range(6)]
+    desk.faults.copy_disks()
+    for level in range(70, 75):
+        answer = desk.commit(*(lamp.format(level) for lamp in lamps))
+    wait_until("the lamps to act", lambda: set(desk.parts(answer)) == {"applied"}, BOUND_S)
+    desk.faults.roll_back_all()
+    ends = [desk.send(desk.request(*(lamp.format(level) for lamp in lamps)))["end"] for level in range(80, 83)]
+    desk.expect("lost-log-halts", "whether a command to those devices commits", "committed" in ends, False)
+    desk.expect_within(BOUND_S, "lost-log-halts", "whether there is an alarm", lambda: bool(desk.alarms("halted")), True)
+    desk.must("POST", "/v1/pause", {"building": "x", "why": "old disks"})
+    desk.resume("x")
+    cluster.wait_until_rejoined(cluster.coordinators)
+
+
+def forced_recovery(desk):
+    """It is the last, as it leaves one coordinator."""
+    cluster, mark = desk.cluster, desk.record.stamp()
+    desk.commit(f'put x/desk ("forced", {mark})')
+    survivor = next(node for node in cluster.coordinators if node.name == desk.building()["leader"])
+    desk.faults.stop("kill for good", cluster.coordinators)
+    survivor.arguments.append("--force-recovery")
+    cluster.start([survivor])
+    wait_until("the forced building to be paused", lambda: desk.alarms("paused"), FORCED_WITHIN_S)
+    survivor.arguments.pop()
+    wait_until("the forced catalog", lambda: (cluster.status() or {}).get("catalog_leader"), FORCED_WITHIN_S)
+    desk.faults.stop("kill", [survivor])
+    cluster.start([survivor])
+    desk.expect("forcing-loses-no-more", "the pause, after a restart", desk.alarms("paused"), ["x"])
+    desk.expect("forcing-loses-no-more", "what the survivor had", desk.tuples("x/desk", '("forced", _)'), [["forced", mark]])
+    desk.resume("x")
+    answer = desk.commit('put x/ward/damper-1 ("position", 91)')
+    desk.expect_within(BOUND_S, "forcing-loses-no-more", "a part afterwards", lambda: desk.parts(answer), ["applied"])
+
+
+DRILLS = (new_building, damaged_disk, secrets)
+LAST_DRILLS = (after_the_restore, lost_log, forced_recovery)

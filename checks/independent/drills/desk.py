@@ -1,0 +1,113 @@
+"""What every drill needs: a patient client, and a way to put what it got on record beside what it may get."""
+
+import time
+from urllib.parse import urlencode
+
+from drive.node import Stuck, wait_until
+
+PATIENCE_S = 90
+SILENCE_S = 30
+NO_ANSWER_YET = (0, 202, 429, 500, 503)
+BAD_LUCK = ("failover", "deadline", "unreachable", "overload")
+
+
+class Desk:
+    def __init__(self, cluster, faults, campus, record, random):
+        self.cluster, self.faults, self.annex, self.record, self.random = cluster, faults, campus.annex, record, random
+        self._campus = campus
+        self._api = cluster.api(SILENCE_S)
+
+    def expect(self, promise, what, got, *allowed):
+        self.record.note("case", promise=promise, what=what, got=got, allowed=list(allowed))
+
+    def expect_within(self, seconds, promise, what, observe, *allowed):
+        limit = time.monotonic() + seconds
+        while (got := observe()) not in allowed and time.monotonic() < limit:
+            time.sleep(0.2)
+        self.expect(promise, f"within {seconds} s, {what}", got, *allowed)
+
+    def ask(self, method, path, body=None, api=None):
+        """Asks coordinators at random until one answers."""
+        api, limit = api or self._api, time.monotonic() + PATIENCE_S
+        while time.monotonic() < limit:
+            node = self.random.choice([n for n, node in enumerate(self.cluster.coordinators) if node.is_serving] or [0])
+            code, answer = api.call(node, method, path, body)
+            if code not in NO_ANSWER_YET:
+                return code, answer
+            time.sleep(0.1)
+        raise Stuck(f"{method} {path[:200]} got only {code} {answer} in {PATIENCE_S} s")
+
+    def must(self, method, path, body=None):
+        code, answer = self.ask(method, path, body)
+        if code not in (200, 201):
+            raise Stuck(f"{method} {path} got {code} {answer}")
+        return answer
+
+    def request(self, *lines, **fields):
+        return {"key": f"drill {self.record.stamp()}", "lines": "\n".join(lines), "deadline_ms": 1000, **fields}
+
+    def send(self, request, api=None):
+        """The answer, with its status or its outcome and reason in one word, such as `aborted:nok` or `400`."""
+        code, answer = self.ask("POST", "/v1/transactions", request, api)
+        return {**answer, "end": ":".join(filter(None, (answer["outcome"], answer["reason"]))) if code == 200 else str(code)}
+
+    def run(self, *lines, api=None, **fields):
+        """Tries under new keys until no fault stands in the way."""
+        limit = time.monotonic() + PATIENCE_S
+        while (answer := self.send(self.request(*lines, **fields), api)).get("reason") in BAD_LUCK and time.monotonic() < limit:
+            time.sleep(0.1)
+        return answer
+
+    def commit(self, *lines, **fields):
+        answer = self.run(*lines, **{"deadline_ms": 5000, **fields})
+        if answer["end"] != "committed":
+            raise Stuck(f"{lines} ended as {answer}")
+        return answer
+
+    def parts(self, answer):
+        """How the parts of a commit stand now."""
+        return [part["state"] for part in self.must("GET", f"/v1/transactions?{urlencode({'key': answer['key']})}")["parts"]]
+
+    def tuples(self, bag, pattern=None):
+        return [entry["tuple"] for entry in self.must("GET", f"/v1/bags/{bag}?{urlencode({'pattern': pattern} if pattern else {})}")["entries"]]
+
+    def tally(self, name):
+        return dict(self.tuples("x/tally"))[name]
+
+    def health(self, device):
+        return dict(self.tuples("x/health")).get(device)
+
+    def building(self, name="x"):
+        """Its row of the status, once it has a leader."""
+        rows = []
+
+        def is_led():
+            rows[:] = (row for row in (self.cluster.status() or {}).get("buildings", []) if row["name"] == name and row["leader"])
+            return rows
+
+        wait_until(f"a leader of {name}", is_led, PATIENCE_S)
+        return rows[0]
+
+    def alarms(self, kind, building="x"):
+        return sorted(alarm["subject"] for alarm in self.building(building)["alarms"] if alarm["kind"] == kind)
+
+    def fail_over(self):
+        leader = self.building()["leader"]
+        self.faults.kill_and_rejoin(next(node for node in self.cluster.coordinators if node.name == leader))
+
+    def apply(self):
+        """Puts the annex in force as it now is, and leaves the rules of the main load as they are."""
+        version = self.must("GET", "/v1/site/versions")["versions"][-1]["version"]
+        rules = self.must("GET", f"/v1/site/versions/{version}")["files"]["rules/campus.rules"]
+        self.must("PUT", "/v1/site", {"files": {**self._campus.files(0), "rules/campus.rules": rules}, "why": "a drill"})
+
+    def resume(self, building):
+        limit = time.monotonic() + PATIENCE_S
+        while time.monotonic() < limit:
+            paused = self.must("POST", "/v1/compare", {"building": building})["paused"]
+            if not paused:
+                return
+            if not paused[0]["waiting"]:
+                self.ask("POST", "/v1/resume", {"building": building, "epoch": paused[0]["epoch"]})
+            time.sleep(0.2)
+        raise Stuck(f"{building} could not be resumed: {paused}")
