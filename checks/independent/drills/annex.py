@@ -47,6 +47,14 @@ do
   put x/tally ("linger", ?n + 1)
 end
 
+rule divide
+when
+  rd x/desk ("divisor", ?d)
+  if 1 / ?d > 0
+do
+  put x/desk ("divided")
+end
+
 rule loop
 when
   get x/loop ("alone", ?n < {LOOP_ENDS})
@@ -96,6 +104,7 @@ class Annex:
         for n in range(LAMPS):
             add(f"x/hall/lamp-{n}", "level", "actuator")
         add("x/ward/probe", "celsius", "sensor", min=0, max=100, deadband=5)
+        add("x/ward/frugal", "level", "actuator", {"allowance_ua": 0.05})
         add(self.fan, "speed", "actuator", {"hardware_id": FAN_ID})
         add("x/ward/drive", "speed", "actuator", {"modbus_host": f"127.0.0.1:{self.drive.port}"}, register="holding 0")
         return {"gateways.csv": [{"gateway": GATEWAY}], "devices.csv": devices, "points.csv": points}

@@ -3,6 +3,8 @@
 import json
 import shutil
 import signal
+import socket
+import ssl
 import threading
 
 from drive.node import wait_until
@@ -66,6 +68,22 @@ def secrets(desk):
     desk.expect("secrets-stay-secret", "the logs that have one", told, [])
 
 
+def no_certificate(desk):
+    """A caller that has no certificate gets an alert or the end of the connection, and nothing else."""
+    context = ssl.create_default_context(cafile=desk.cluster.credentials / "client" / "ca.pem")
+    context.check_hostname = False
+    for node in desk.cluster.coordinators:
+        with socket.create_connection(("127.0.0.1", desk.cluster.network.port(node.name, node.name)), 3) as plain:
+            try:
+                with context.wrap_socket(plain) as connection:
+                    got = "bytes" if connection.recv(1) else "ended"
+            except TimeoutError:
+                got = "kept"
+            except (ssl.SSLError, ConnectionError):
+                got = "ended"
+        desk.expect("nodes-need-certificates", f"a connection to {node.name}", got, "ended")
+
+
 def after_the_restore(desk):
     for building in desk.cluster.buildings():
         desk.resume(building)
@@ -109,5 +127,5 @@ def forced_recovery(desk):
     desk.expect_within(BOUND_S, "forcing-loses-no-more", "a part afterwards", lambda: desk.parts(answer), ["applied"])
 
 
-DRILLS = (new_building, damaged_disk, secrets)
+DRILLS = (new_building, damaged_disk, secrets, no_certificate)
 LAST_DRILLS = (after_the_restore, lost_log, forced_recovery)

@@ -75,6 +75,13 @@ def loops(desk):
         desk.expect("loops-are-throttled", f"an alarm for the loop {name}", bool(rules & set(alarms)), True)
 
 
+def unworkable(desk):
+    desk.commit('put x/desk ("divisor", 0)')
+    desk.expect_within(BOUND_S, "unworkable-is-told", "the alarms", lambda: desk.alarms("unworkable"), ["divide"])
+    desk.commit('get x/desk ("divisor", 0)')
+    desk.expect("unworkable-is-told", "what the rule put", desk.tuples("x/desk", '("divided")'), [])
+
+
 def out_of_service(desk):
     desk.annex.out_of_service.add("x/ward/damper-2")
     desk.apply()
@@ -92,6 +99,23 @@ def wide_round(desk):
     time.sleep(1)
     got = [answer["end"], GATEWAY in (answer["detail"] or ""), len(desk.annex.lines("lock", "x/hall/")) - locks]
     desk.expect("hopeless-round-wakes-nobody", "its end, whether it names the cell, and the locks", got, ["aborted:deadline", True, 0])
+
+
+def none_beside_then(desk):
+    for position in range(10, 20):
+        desk.commit(f'put x/ward/damper-1 ("position", {position})', "then", f'put x/ward/damper-2 ("position", {position})')
+        ends = [desk.run(f'none x/ward/damper-2 ("position", {n})', deadline_ms=2000)["end"] for n in (99, position)]
+        desk.expect("none-waits-for-then", "`none` of another value, and of the promised one", ends, ["committed", "aborted:nok"])
+
+
+def spendthrift(desk):
+    """The device's allowance is under a second awake a day."""
+    frugal, limit = "x/ward/frugal", time.monotonic() + 2 * BOUND_S
+    while (end := desk.run(f'put {frugal} ("level", {desk.record.stamp()})')["end"]) == "committed" and time.monotonic() < limit:
+        time.sleep(0.1)
+    desk.expect("allowance-holds", "commands without end", end, "aborted:budget", "refused:budget")
+    desk.expect_within(BOUND_S, "allowance-holds", "the alarm", lambda: frugal in desk.alarms("battery"), True)
+    desk.expect("allowance-holds", "the first `safety` command", desk.run(f'put {frugal} ("level", 1)', priority="safety")["end"], "committed")
 
 
 def renamed_and_wiped(desk):
@@ -207,4 +231,7 @@ def date_and_time(desk):
     desk.expect_within(LINGER_S + BOUND_S, "timers-ignore-the-date", "the firings", lambda: desk.tally("linger"), 1)
 
 
-DRILLS = (alternatives, sensors, loops, out_of_service, wide_round, renamed_and_wiped, wired, pause, dead_radio, date_and_time)
+DRILLS = (
+    alternatives, sensors, loops, unworkable, out_of_service, wide_round, none_beside_then, spendthrift, renamed_and_wiped, wired,
+    pause, dead_radio, date_and_time,
+)
