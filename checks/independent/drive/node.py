@@ -45,6 +45,9 @@ class Node:
             )
             os.set_blocking(self._process.stdin.fileno(), False)
 
+    def is_started(self):
+        return self._process is not None
+
     def has_printed(self, text):
         """Whether the present process has printed the text."""
         if self._process.poll() is not None:

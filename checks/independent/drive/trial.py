@@ -88,10 +88,10 @@ class Trial:
         self._stop_faults.wait(self._options.seconds)
         self._finish(self._stop_faults, lanes)
         if still_old:
-            self._ordeals.upgrade_in_turn(still_old)
+            self._survive(self._ordeals.upgrade_in_turn, still_old)
         for name in self._options.lasting:
             time.sleep(BETWEEN_ORDEALS_S)
-            self._ordeals.play(name, self._random(name))
+            self._survive(self._ordeals.play, name, self._random(name))
         if self._cluster.clocks:  # A new epoch needs the right date and time.
             self._cluster.clocks.set(0)
             time.sleep(2 * NOTICED_S)
@@ -103,6 +103,7 @@ class Trial:
         self._finish(self._stop_load, load)
         self._say("settling")
         self._settle()
+        self._record.note("load ended")
         self._cluster.note_spare()
         self._cluster.start([node for node in dead if node in self._cluster.gateways])
         self._faults.cut_power(0)
@@ -110,6 +111,15 @@ class Trial:
         if self._options.drills:
             self._stop_watching.set()
             drills.play(player.LAST)
+
+    def _survive(self, job, *arguments):
+        """If it gets stuck the run fails, but goes on with every node. Cut short, it would leave work in flight to be misjudged."""
+        try:
+            job(*arguments)
+        except Stuck as error:
+            self._record.note("trouble", what=str(error))
+            self._say(f"{error}; the run goes on")
+            self._cluster.start([node for node in self._cluster.nodes if not node.is_started()])
 
     def _upgrade(self, upkeep):
         """Returns the nodes that stay on the old release until the brief faults are over."""

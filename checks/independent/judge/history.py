@@ -114,6 +114,10 @@ class History:
     def all(self, kind):
         return self._kinds[kind]
 
+    def need_end_of_load(self):
+        if not self.all("load ended"):
+            raise Unjudged("the run was cut short, with work in flight")
+
     def need_listing(self):
         if not self.all("listed"):
             raise Unjudged("the run ended before every bag was listed")

@@ -23,8 +23,12 @@ PROMISES = (
     upkeep.edits_take_effect, upkeep.disabled_rules_rest, upkeep.old_unit_shut_out, backups.whole_backup, backups.exact_restore,
     service.version_waits_for_all, service.keeps_serving, service.rules_resume, progress.enough_commits, progress.recovers,
 )
-
-
+# Work that was in flight when a run was cut short would break these, so such a run does not judge them.
+NEED_AN_END = {
+    keys.explicit_result, keys.stream_complete, tuples.nothing_from_aborts, devices.act_only_after_commit, devices.exactly_its_part,
+    sent.sent_values_arrive, bounds.locks_end, rules.no_match_forgotten, missed.no_silent_miss, stages.then_order,
+    holds.highest_hold_wins, holds.long_hold_lasts,
+}
 LARGE = 20_000  # A record of more reports is judged on several cores.
 _history = None  # Forked workers inherit it; sending it to them would take longer than judging it.
 
@@ -43,6 +47,8 @@ def judge(history):
 
 def _violations(promise):
     try:
+        if promise in NEED_AN_END:
+            _history.need_end_of_load()
         return list(promise(_history))
     except Unjudged as why:
         return why

@@ -37,6 +37,7 @@ class Story:
         self.sense(6, BUTTON, "press", 1)
         self.fire("press", "first press", 7, ("get", BUTTON, "press", 1))
         self.device(8, BUTTON, "take", "press", 1)
+        self.note("load ended", 190)
         self.note("listed", 200)
         self.note("stock taken", 200)
 

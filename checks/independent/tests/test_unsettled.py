@@ -54,6 +54,13 @@ class EarlyEnds(Case):
         self.breaks("recovers")
         self.assertLessEqual({"committed-survives", "conservation"}, self.story.unjudged())
 
+    def test_work_in_flight_is_wrong_only_in_a_run_that_was_not_cut_short(self):
+        self.story.device(150, FAN, "lock")
+        self.breaks("locks-end")
+        self.story.forget("load ended", "listed", "stock taken")
+        self.breaks("recovers")
+        self.assertIn("locks-end", self.story.unjudged())
+
     def test_a_judge_that_fails_fails_alone(self):
         self.story.note("spare", 100)
         self.breaks("true-spare")
