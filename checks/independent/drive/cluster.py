@@ -190,7 +190,9 @@ class Cluster:
     def _has_rejoined(self, api, node):
         sent = time.time()
         code, status = api.call(self.coordinators.index(node), "GET", "/v1/status")
-        if code != LOST and not status.get("rejoined"):
+        if status.get("rejoined"):
+            node.serving_since = None  # What it later has to join, as members change, is no part of its start.
+        elif code != LOST and node.serving_since:
             self._record.note("rejoining", node=node.name, serving_since=node.serving_since, sent=sent)
         return status.get("rejoined")
 

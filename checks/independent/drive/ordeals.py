@@ -75,6 +75,7 @@ class Ordeals:
             node.start()
             cluster.member("add", node.name)
             cluster.await_start([node])
+            node.serving_since = None  # No time is promised for a newcomer.
             cluster.member("replicas", 5)
             self._wait_for_members(5)
             cluster.wait_until_rejoined(cluster.coordinators)

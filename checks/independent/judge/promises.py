@@ -21,7 +21,8 @@ PROMISES = (
     missed.no_silent_miss, missed.missed_is_true, stages.then_order, holds.highest_hold_wins, holds.long_hold_lasts,
     batteries.budget_is_earned, service.true_spare, reports.alarms_kept, reports.true_history, reports.true_health,
     upkeep.edits_take_effect, upkeep.disabled_rules_rest, upkeep.old_unit_shut_out, backups.whole_backup, backups.exact_restore,
-    service.version_waits_for_all, service.keeps_serving, service.rules_resume, progress.enough_commits, progress.recovers,
+    service.version_waits_for_all, service.rejoins_in_time,
+    service.keeps_serving, service.rules_resume, progress.enough_commits, progress.recovers,
 )
 # Work that was in flight when a run was cut short would break these, so such a run does not judge them.
 NEED_AN_END = {

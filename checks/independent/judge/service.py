@@ -8,6 +8,7 @@ from .history import moment
 SERVED_SHARE = 0.9
 RULE_DEADLINE_S = 5
 RESUMES_WITHIN_S = 10
+REJOINS_WITHIN_S = 5
 
 
 def stretches(history):
@@ -60,3 +61,11 @@ def version_waits_for_all(history):
     for entry in entries[1:]:
         if entry["version"] != entries[0]["version"] if entry["old"] else entry["version"] <= entries[0]["version"]:
             yield f"it was {entries[0]['version']}, and is {entry['version']} with {entry['old']} on the old release"
+
+
+def rejoins_in_time(history):
+    """A coordinator that is started again has rejoined 5 s after it began to serve."""
+    last_no = {(entry["node"], entry["serving_since"]): entry["sent"] for entry in history.all("rejoining")}
+    for (node, since), sent in last_no.items():
+        if sent > since + REJOINS_WITHIN_S:
+            yield f"{node} served from {since:.3f}, and had not rejoined {sent - since:.1f} s later"

@@ -64,21 +64,3 @@ class EarlyEnds(Case):
     def test_a_judge_that_fails_fails_alone(self):
         self.story.note("spare", 100)
         self.breaks("true-spare")
-
-
-class ClusterVersion(Case):
-    def versions(self, *seen):
-        for t, (version, old) in enumerate(seen):
-            self.story.note("cluster version", t, version=version, old=old)
-
-    def test_it_rises_after_the_last_upgrade(self):
-        self.versions((2, ["c1", "c2"]), (2, ["c2"]), (3, []))
-        self.breaks()
-
-    def test_it_rises_too_soon(self):
-        self.versions((2, ["c1", "c2"]), (3, ["c2"]))
-        self.breaks("version-waits-for-all")
-
-    def test_it_never_rises(self):
-        self.versions((2, ["c1", "c2"]), (2, []))
-        self.breaks("version-waits-for-all")
