@@ -62,14 +62,14 @@ do
   put x/loop ("alone", ?n + 1)
 end
 
-rule there
+rule loop-there
 when
   get x/loop ("across", ?n < {LOOP_ENDS})
 do
   put y/loop ("across", ?n + 1)
 end
 
-rule back
+rule loop-back
 when
   get y/loop ("across", ?n < {LOOP_ENDS})
 do

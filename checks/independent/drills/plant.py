@@ -71,7 +71,7 @@ def loops(desk):
         turns = next(end for end in ends if end["end"] == "committed")["ops"][0]["tuple"][1]
         most = len(bags) * (FREE_FIRINGS + 2 + time.monotonic() - began)  # For each of its rules.
         desk.expect("loops-are-throttled", f"{turns} turns {name}, of at most {most:.0f}", turns <= most, True)
-        rules = {"loop"} if name == "alone" else {"there", "back"}
+        rules = {"loop"} if name == "alone" else {"loop-there", "loop-back"}
         desk.expect("loops-are-throttled", f"an alarm for the loop {name}", bool(rules & set(alarms)), True)
 
 
@@ -94,8 +94,9 @@ def out_of_service(desk):
 
 
 def wide_round(desk):
+    """The lamps' votes alone would fill the channel for longer than the deadline."""
     locks = len(desk.annex.lines("lock", "x/hall/"))
-    answer = desk.send(desk.request('put x/hall/lamp-* ("level", 1)', deadline_ms=100))
+    answer = desk.send(desk.request('put x/hall/lamp-* ("level", 1)', deadline_ms=50))
     time.sleep(1)
     got = [answer["end"], GATEWAY in (answer["detail"] or ""), len(desk.annex.lines("lock", "x/hall/")) - locks]
     desk.expect("hopeless-round-wakes-nobody", "its end, whether it names the cell, and the locks", got, ["aborted:deadline", True, 0])

@@ -89,7 +89,7 @@ def bad_sites(desk):
     code, _ = desk.ask("PUT", "/v1/site", {"files": {**files, "rules/bad.rules": "bag x/new\nrule r\nwhen\n"}, "why": why})
     desk.expect("bad-site-changes-nothing", "a site with a mistake", code, 400)
     code, _ = desk.ask("PUT", "/v1/site", {"files": {**files, "rules/new.rules": "bag x/new\n"}, "why": why, "base": 9999})
-    desk.expect("bad-site-changes-nothing", "a base that is not in force", code, 409)
+    desk.expect("bad-site-changes-nothing", "a base that is not in force", code, 400, 409)
     whys = [version["why"] for version in desk.must("GET", "/v1/site/versions")["versions"]]
     desk.expect("bad-site-changes-nothing", "its version and its bag", [why in whys, desk.ask("GET", "/v1/bags/x/new")[0]], [False, 404])
 

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 from urllib.parse import quote
 
-from .api import LOST, SILENCE_S, Api
+from .api import SILENCE_S, Api
 from .network import Network, free_ports
 from .node import Node, Stuck, wait_until
 
@@ -189,10 +189,10 @@ class Cluster:
 
     def _has_rejoined(self, api, node):
         sent = time.time()
-        code, status = api.call(self.coordinators.index(node), "GET", "/v1/status")
+        _, status = api.call(self.coordinators.index(node), "GET", "/v1/status")
         if status.get("rejoined"):
             node.serving_since = None  # What it later has to join, as members change, is no part of its start.
-        elif code != LOST and node.serving_since:
+        elif node.serving_since:
             self._record.note("rejoining", node=node.name, serving_since=node.serving_since, sent=sent)
         return status.get("rejoined")
 
