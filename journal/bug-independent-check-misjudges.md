@@ -1,0 +1,16 @@
+# independent-check-misjudges
+
+**How it showed.** A run that never settled failed `committed-survives` and `exactly-its-part` for a later stage that had committed after the bags were
+listed. A run in which no backup succeeded ended in an `IndexError`, and judged nothing. A run that a stuck step cut short called every lock and request
+that was in flight a violation.
+
+**Cause.** The judges took the last listing for the state after all commits, and took for granted that the run had reached its end.
+
+**Fix.** Each listing records when it was asked for and answered. It must show a commit that was reported before, must not show one that was decided
+after, and may show one in between. Only in a run that never settled may another building's bag lag, by up to 30 s. A promise without its evidence is
+*not judged*, which fails the run as a violation does. A judge that throws fails alone. After a lasting fault gets stuck, the run starts the dead nodes and goes on to its end.
+
+**Cost.** `conservation` passes over a token that still moved during or after the listing; `committed-survives` still checks each of its tuples.
+In a run that settles, no such commit exists.
+
+**Test.** `checks/independent/tests/test_unsettled.py`.
