@@ -12,6 +12,10 @@
   <description>Radio frames, byte by byte</description>
   <dependencies>
     <dependency>
+      <groupId>org.rouse.testbench</groupId>
+      <artifactId>rouse-known-bugs</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.rouse</groupId>
       <artifactId>rouse-tuples</artifactId>
     </dependency>

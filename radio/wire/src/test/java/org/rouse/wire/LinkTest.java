@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Drops.Cause;
 
@@ -40,6 +41,19 @@ class LinkTest {
                 .isEmpty();
         assertThat(gateway.drops().count(Cause.FORGED) + gateway.drops().count(Cause.MISREAD))
                 .isEqualTo(1);
+    }
+
+    @Test
+    @KnownBug(name = "stolen-sensor-moves-its-cell", failsWith = "a commit made with another device's keys")
+    void oneDeviceCannotSpeakAsTheGateway() {
+        DownlinkPacker packer = new DownlinkPacker();
+        packer.add(new Downlink.Commit(3, 4, Downlink.Ack.NOW, null));
+        Frame forged = new FrameCipher(SECRET.keysOf(12).cell())
+                .seal(Nonces.downlink(GatewayLink.VERSION, 1, 1), 1, 1, new byte[0], packer.payload(), new byte[0]);
+
+        assertThat(device.open(forged))
+                .as("a commit made with another device's keys")
+                .isEmpty();
     }
 
     @Test

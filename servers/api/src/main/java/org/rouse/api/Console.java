@@ -33,6 +33,7 @@ final class Console {
             "alarms.js",
             "coordinators.js",
             "table.js",
+            "presses.js",
             "recalled.js");
     private static final Map<String, String> TYPES =
             Map.of("html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");

@@ -597,7 +597,7 @@ components:
       properties:
         bag: {type: string}
         txn: {type: string}
-        state: {type: string, enum: [bound, asked, locked, pending, overdue]}
+        state: {type: string, enum: [bound, asked, locked, pending, overdue, waiting]}
         since_us: {$ref: "#/components/schemas/TimeUs"}
     Batteries:
       allOf:

@@ -73,6 +73,39 @@ class InspectionTest {
     }
 
     @Test
+    void aCommitIsNotListedAsConfirmedWhileAnotherBuildingsDeviceIsPending() {
+        campus.gateway("b").asleep.add("b/fan");
+        campus.submit("put a/fan (\"v\", 1)\nput b/fan (\"v\", 1)");
+        campus.pass(1_000);
+
+        assertThat(inspect(View.TIMELINES, "").getTimelinesList())
+                .extracting(TimelineRow::getOutcome, TimelineRow::getDoneUs)
+                .containsExactly(tuple("committed", 0L));
+    }
+
+    @Test
+    void aPartAfterThenIsListedAsWaiting() {
+        gateway.asleep.add("a/fan");
+        campus.submit("put a/fan (\"v\", 1)\nthen\nput a/lamp (\"v\", 1)");
+        campus.pass(1_000);
+
+        assertThat(inspect(View.LOCKS, "").getLocksList())
+                .extracting(LockRow::getBag, LockRow::getState)
+                .containsExactlyInAnyOrder(tuple("a/fan", "pending"), tuple("a/lamp", "waiting"));
+    }
+
+    @Test
+    void theDevicesThatTheStatusCountsAsUnreachableAreListedSo() {
+        gateway.holdUpFor(60_000);
+        campus.pass(6_000);
+        List<ShardReply> status = campus.ask("a", ShardRequest.newBuilder().setStatus(true));
+        campus.pass(50);
+
+        assertThat(status.get(0).getStatus().getHealthMap()).containsEntry("unreachable", 5);
+        assertThat(inspect(View.DEVICES, "unreachable").getTotal()).isEqualTo(5);
+    }
+
+    @Test
     void devicesComeInPagesAndLookingTellsThemNothing() {
         gateway.told.clear();
         Inspection page = inspect(Inspect.newBuilder().setAfter("a/co2").setLimit(2));

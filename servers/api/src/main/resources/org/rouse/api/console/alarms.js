@@ -7,6 +7,8 @@ import {steady, table} from './table.js';
 const MOST_ROWS = 200;
 /** The alarms that this tab has acknowledged, or is acknowledging. An id is never used again. */
 const taken = new Set();
+/** Those of them for which the cluster has said that it is done. */
+const confirmed = new Set();
 
 const keyOf = ({building, id, kind, subject}) => id ? `${building}:${id}` : `${kind} ${subject}`;
 
@@ -31,13 +33,16 @@ export async function acknowledge({building, id}) {
       taken.delete(key);
       throw failure;
     });
+    confirmed.add(key);
   }
 }
 
 /** It stays a button when its alarm has gone, so that the focus stays too and the row keeps its height. */
-function button(alarm) {
+function button(alarm, {buildings}) {
   if (alarm.gone) {
-    return alarm.id ? tag('button', {'aria-disabled': true}, taken.has(keyOf(alarm)) ? 'Acknowledged' : 'Gone') : 'Gone';
+    const unheard = buildings.some(({name, leader}) => name === alarm.building && leader === null);
+    const fate = confirmed.has(keyOf(alarm)) ? 'Acknowledged' : unheard ? 'Unknown' : 'Gone';
+    return alarm.id ? tag('button', {'aria-disabled': true}, fate) : fate;
   }
   return alarm.id
     && tag('button', {'data-action': 'acknowledge', 'data-building': alarm.building, 'data-id': alarm.id}, 'Acknowledge');
@@ -49,7 +54,8 @@ export const alarms = {
   async render({status, search, memory}) {
     const words = search.toLowerCase().split(/\s+/);
     const fits = text => words.every(word => text.toLowerCase().includes(word));
-    const found = openAlarms(await status).filter(alarm => fits(`${alarm.kind} ${alarm.subject} ${alarm.text}`));
+    const cluster = await status;
+    const found = openAlarms(cluster).filter(alarm => fits(`${alarm.kind} ${alarm.subject} ${alarm.text}`));
     return [
       card(null,
         table([
@@ -58,7 +64,7 @@ export const alarms = {
           ['What is wrong', alarm => alarm.text],
           ['Since', alarm => dateAndTime(alarm.since), 'since'],
           ['Times', alarm => alarm.id && count(alarm.count), 'number times'],
-          ['', button, 'number action'],
+          ['', alarm => button(alarm, cluster), 'number action'],
         ], steady(memory, found.slice(0, MOST_ROWS), keyOf), search ? 'Nothing fits this search.' : 'No alarm is open.', 'steady alarms'),
         found.length > MOST_ROWS && tag('footer', {}, `${MOST_ROWS} of ${count(found.length)}. Search to find the others.`)),
       note('An alarm with a button stays until an operator acknowledges it. The others clear by themselves.'),

@@ -3,7 +3,9 @@
 const KEY = 'rouse-token';
 const PATIENCE_MS = 8000;
 
-export class Unanswered extends Error {}
+export class Unanswered extends Error {
+  message = 'This coordinator does not answer, so what you see is old.';
+}
 
 export class Rejected extends Error {
   constructor(status, message) {
@@ -35,7 +37,7 @@ async function send(path, options) {
     headers: {authorization: `Bearer ${sessionStorage.getItem(KEY)}`},
     signal: AbortSignal.timeout(PATIENCE_MS),
   }).catch(() => {
-    throw new Unanswered('This coordinator does not answer, so what you see is old.');
+    throw new Unanswered();
   });
   const answer = JSON.parse(await response.text(), keepLongNumbers);
   if (!response.ok) {

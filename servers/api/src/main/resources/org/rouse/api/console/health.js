@@ -6,7 +6,7 @@ import {badge, card, link, note, searchLink, tag} from './dom.js';
 import {count, duration} from './format.js';
 import {missing} from './list.js';
 import {cellColumns} from './lists.js';
-import {table} from './table.js';
+import {steady, table} from './table.js';
 import {drawTimeline} from './timeline.js';
 
 /** Long enough to read, however fast the rules fire. */
@@ -49,7 +49,6 @@ function tiles(status, waits) {
 
 const shortOf = (some, all) => some < all ? tag('span', {class: 'short'}, outOf(some, all)) : `all ${count(all)}`;
 
-/** The list of devices goes by the bag "health", which takes some seconds more to call a device unreachable. */
 const unwell = ({name, health}) => Object.entries(health).filter(([state, devices]) => state !== 'ok' && devices > 0)
   .map(([state, devices]) => [searchLink('devices', `${name}/ ${state}`, [`${count(devices)} `, badge(state)]), ' ']);
 
@@ -77,7 +76,8 @@ export const health = {
           ['Aborted', ifLed(building => count(building.aborted)), 'number'],
         ], status.buildings, 'No site has been applied.')),
         tag('div', {class: 'stack'},
-          card(tag('a', {href: '#cells'}, 'Busiest cells'), table(cellColumns, cells.rows, 'The site has no cells.')),
+          card(tag('a', {href: '#cells'}, 'Busiest cells'),
+            table(cellColumns, steady(view.memory, cells.rows, cell => cell.name), 'The site has no cells.', 'steady')),
           card('Coordinators', table([
             ['Name', node => node.name === status.node ? node.name : consoleLink(node.name, node.url)],
             ['State', node => [badge(node.up ? 'up' : 'down'), node.leaving && badge('leaving')]],

@@ -15,9 +15,11 @@ export function list({title, path, hint, columns, ifEmpty, about, key = row => r
     async render({search, cursors, memory, status}) {
       const answer = await get(path, {search, after: cursors.at(-1)});
       const extra = await more(memory, search, status);
+      const nothing = answer.missing.length > 0 ? 'Nothing is listed by the buildings that answered.'
+        : search ? 'Nothing fits this search.' : ifEmpty;
       return [
         card(null,
-          table(columns(answer.now_us), steady(memory, answer.rows, key), search ? 'Nothing fits this search.' : ifEmpty, 'steady'),
+          table(columns(answer.now_us), steady(memory, answer.rows, key), nothing, 'steady'),
           answer.total > 0 && tag('footer', {},
             tag('span', {id: 'total'}, `${count(answer.rows.length)} of ${count(answer.total)}`),
             cursors.length > 0 && tag('button', {'data-action': 'previous'}, 'Previous'),

@@ -4,6 +4,8 @@ import {list} from './list.js';
 import {pastDecisions} from './recalled.js';
 import {cause} from './timeline.js';
 
+const UNLISTED = 'no longer listed';
+
 export const transactions = list({
   title: 'Transactions',
   path: 'timelines',
@@ -22,7 +24,7 @@ export const transactions = list({
   ],
   ifEmpty: 'No transaction has called a device under the present leaders.',
   about: 'The latest transactions that called a device, once they are decided or a second old. '
-    + 'Choose one for its timeline.',
+    + 'Choose one for its timeline, which also has the confirmations of devices in other buildings.',
 });
 
 export const locks = list({
@@ -32,13 +34,13 @@ export const locks = list({
   key: row => `${row.bag} ${row.txn}`,
   columns: nowUs => [
     ['Bag', row => link('why', row.bag)],
-    ['State', row => badge(row.state)],
+    ['State', row => row.gone ? UNLISTED : badge(row.state)],
     ['Transaction', row => link('why', row.txn)],
     ['For', row => between(Math.min(row.since_us, nowUs), nowUs), 'number'],
   ],
   ifEmpty: 'Nothing is locked or pending at this moment.',
   about: 'Oldest first. Undecided: bound (held at the leader only), asked (the device has yet to vote), locked (it said '
-    + 'ok). Committed: pending or overdue (the device has yet to acknowledge).',
+    + 'ok). Committed: pending or overdue (the device has yet to acknowledge), waiting (it comes after “then”).',
 });
 
 export const rules = list({
@@ -89,7 +91,7 @@ export const holds = list({
     ['Held at', row => tuple([row.point, row.value]), 'code'],
     ['Owner', owner],
     ['Priority', row => row.priority],
-    ['State', row => row.in_force ? 'in force' : 'below another'],
+    ['State', row => row.gone ? UNLISTED : row.in_force ? 'in force' : 'below another'],
     ['Began', row => ago(row.since_us, nowUs), 'number'],
     ['Ends', row => row.until_us === null ? 'when released' : row.until_us > nowUs ? `in ${between(nowUs, row.until_us)}` : 'overdue', 'number'],
   ],

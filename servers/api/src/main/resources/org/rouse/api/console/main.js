@@ -7,17 +7,23 @@ import {tag, update} from './dom.js';
 import {count, useZone} from './format.js';
 import {health} from './health.js';
 import {batteries, cells, devices, holds, locks, rules, transactions} from './lists.js';
+import {wasSeen, watchingButtons} from './presses.js';
 import {timeline} from './timeline.js';
 import {why} from './why.js';
 
 const PAGES = new Map(Object.entries({health, transactions, timeline, locks, rules, why, devices, holds, cells, batteries, alarms}));
 const REFRESH_MS = 1000;
+const LATE_MS = 3000;
 const TYPING_MS = 120;
 const TROUBLE_STAYS_MS = 6000;
 
 const the = selector => document.querySelector(selector);
 let view;
 let timer;
+/** Runs from the first refresh that has had no answer, whatever is clicked meanwhile. */
+let lateTimer = null;
+/** The search that the page was last drawn for. A person who has changed it expects other rows. */
+let shownSearch = '';
 /** Counts the refreshes, so that a late answer cannot overwrite a newer one. */
 let turn = 0;
 let troubleStaysUntilMs = 0;
@@ -49,7 +55,7 @@ function route() {
 
 /** Keeps the search in the address and the page of the list in its history entry, so that Back returns to both. */
 function look(search, cursors) {
-  Object.assign(view, {search, cursors, memory: {rows: view.memory.rows}});
+  Object.assign(view, {search, cursors, memory: {}});
   const address = location.hash.replace(/\?.*/, '') + (search && `?${new URLSearchParams({search})}`);
   history.replaceState({cursors}, '', address);
 }
@@ -69,21 +75,26 @@ async function refresh() {
   }
   const own = turn;
   const status = get('status');
-  const shown = status.then(showStatus, () => {});
+  lateTimer ??= setTimeout(() => showTrouble(new Unanswered()), LATE_MS);
+  const shown = status.then(showStatus, () => {}).finally(() => {
+    clearTimeout(lateTimer);
+    lateTimer = null;
+  });
   try {
     if (zoneName === null) {
       await shown;
     }
     const nodes = await view.page.render({...view, status});
     if (own === turn) {
-      update(the('#page'), tag('div', {}, nodes));
+      const draw = () => update(the('#page'), tag('div', {}, nodes));
+      view.search === shownSearch ? watchingButtons(draw) : draw();
+      shownSearch = view.search;
       the('#page').classList.remove('old');
       say('');
     }
   } catch (failure) {
     if (own === turn) {
-      the('#page').classList.add('old');
-      say([failure.message, failure instanceof Unanswered && otherConsoles()]);
+      showTrouble(failure);
       if (failure.status === 401) {
         signOut();
       }
@@ -92,6 +103,11 @@ async function refresh() {
   if (own === turn && !document.hidden) {
     refreshIn(isSignedIn() ? REFRESH_MS : 0);
   }
+}
+
+function showTrouble(failure) {
+  the('#page').classList.add('old');
+  say([failure.message, failure instanceof Unanswered && otherConsoles()]);
 }
 
 function showStatus(status) {
@@ -119,7 +135,9 @@ const ACTIONS = {
 };
 
 the('#page').addEventListener('click', ({target}) => {
-  if (target.dataset.action) {
+  if (target.dataset.action && !wasSeen(target)) {
+    say('The page changed as you pressed, so nothing was done.', TROUBLE_STAYS_MS);
+  } else if (target.dataset.action) {
     attempt(() => ACTIONS[target.dataset.action](target.dataset));
   }
 });

@@ -27,6 +27,7 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Participant;
 import org.rouse.shard.participant.Pending;
 import org.rouse.shard.proto.PendingPart;
+import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
 import org.rouse.shard.state.Notes;
@@ -95,7 +96,7 @@ public final class Inspector {
         for (DeviceSpec device : tenure.plan().devices().values()) {
             if ((request.getChangedWithinMs() == 0
                             || unchangedUs(device.getName()) / 1000 <= request.getChangedWithinMs())
-                    && search.fits(() -> device.getName() + " " + device.getCell() + " " + health(device.getName()))
+                    && search.fits(() -> device.getName() + " " + device.getCell() + " " + health(device))
                     && device.getName().compareTo(request.getAfter()) > 0) {
                 page.offer(device);
             }
@@ -111,7 +112,7 @@ public final class Inspector {
                 .setName(name)
                 .setCell(device.getCell())
                 .setHardwareId(device.hasModbus() ? "" : HardwareId.text(Units.hardwareId(device)))
-                .setHealth(health(name))
+                .setHealth(health(device))
                 .addAllTuples(tenure.state().shelves().entries(name).stream()
                         .limit(TUPLES_SHOWN)
                         .map(entry -> Protos.data(entry.tuple()))
@@ -138,8 +139,9 @@ public final class Inspector {
         return Math.min(tenure.trace().countedUs(), tenure.loop().wallUs() - changedUs);
     }
 
-    private String health(String device) {
-        Fitness fitness = HealthFacts.shown(tenure.state(), device);
+    private String health(DeviceSpec device) {
+        Fitness fitness =
+                HealthFacts.toAPerson(tenure.state(), device, HealthFacts.shown(tenure.state(), device.getName()));
         return fitness == null ? "unknown" : fitness.toString();
     }
 
@@ -201,7 +203,19 @@ public final class Inspector {
                         .pending()
                         .values()
                         .forEach(part -> consider.accept(row(device, part))));
+        tenure.state().staged().all().stream()
+                .filter(part -> part.getOpsCount() > 0)
+                .forEach(part -> consider.accept(row(part)));
         return page.rows();
+    }
+
+    private LockRow row(StagedPart part) {
+        return LockRow.newBuilder()
+                .setBag(part.getBag())
+                .setTxn(Protos.text(part.getStage().getTxn()))
+                .setState("waiting")
+                .setSinceUs(tenure.wallUs(part.getSinceSteadyUs()))
+                .build();
     }
 
     private LockRow row(String device, PendingPart part) {

@@ -31,6 +31,13 @@ public final class HealthFacts {
                 : shown(state, state.plan.source().getDevices(index).getName(), device);
     }
 
+    /** The bag {@code health} waits before it gives a cell up, so as not to set rules off. A person is told at once. */
+    public static @Nullable Fitness toAPerson(ShardState state, DeviceSpec device, @Nullable Fitness shown) {
+        return shown != Fitness.OUT_OF_SERVICE && state.notes().outage(device.getCell()) != null
+                ? Fitness.UNREACHABLE
+                : shown;
+    }
+
     /** The devices that show trouble, have lost events, or have had a part pending since before this time. */
     public static List<DeviceSpec> troubled(ShardState state, long pendingBeforeUs) {
         List<DeviceSpec> troubled = new ArrayList<>();

@@ -12,6 +12,7 @@ import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TimelineRow;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.rules.Names;
 
 /** One transaction's dealings with this building's devices. A device has a part for each round that called it. Its home has a timeline even if all its devices are elsewhere. */
 public final class Timeline {
@@ -148,6 +149,14 @@ public final class Timeline {
     /** What it counts for against the number of parts that are kept. */
     int weight() {
         return Math.max(1, parts.size());
+    }
+
+    /** Only their own leaders hear those devices confirm. */
+    boolean callsOtherBuildings() {
+        return decision != null
+                && decision.getOpsList().stream()
+                        .anyMatch(op -> op.getNumber() > 0
+                                && !Names.building(op.getBag()).equals(txn.getHome()));
     }
 
     boolean isCommitted() {

@@ -234,7 +234,7 @@ public final class Trace {
         if (timeline.unfinished > 0 || !timeline.isCommitted()) {
             return;
         }
-        timeline.doneUs = timeline.parts.isEmpty() ? 0 : loop.wallUs();
+        timeline.doneUs = timeline.parts.isEmpty() || timeline.callsOtherBuildings() ? 0 : loop.wallUs();
         // A later stage is not a firing of its own.
         if (decision != null && !decision.hasFollows()) {
             waits.done(loop.wallUs(), Math.max(0, timeline.lastActUs() - timeline.setOffUs));

@@ -1,0 +1,143 @@
+"""The console's own files in Chromium, against a coordinator whose answers the test scripts."""
+
+import json
+import tempfile
+import threading
+import unittest
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+from browser import Browser
+from campus import ROOT, until
+from known_bugs import known_bug
+
+FILES = ROOT / "servers/api/src/main/resources/org/rouse/api"
+HOLD = {"device": "b1/fan", "point": "speed", "value": 0, "owner": "smoke", "priority": "safety", "in_force": True,
+        "since_us": 1, "until_us": None}
+
+
+def alarm(number, text):
+    return {"kind": "raised", "subject": "nurse", "text": text, "since": None, "id": str(number), "count": 1}
+
+
+def status(first, second, second_leader="coordinator-1"):
+    return {"node": "coordinator-1", "site_version": 1, "coordinators": [], "buildings": [
+        {"name": "b1", "leader": "coordinator-1", "alarms": first},
+        {"name": "b2", "leader": second_leader, "waiting_for": "no majority", "alarms": second}]}
+
+
+def page(rows, missing=(), more=False):
+    return {"now_us": 2, "rows": rows, "total": len(rows), "more": more, "missing": missing}
+
+
+class Scripted(SimpleHTTPRequestHandler):
+    def __init__(self, *arguments):
+        super().__init__(*arguments, directory=FILES)
+
+    def do_GET(self):
+        if not self.path.startswith("/v1/"):
+            return super().do_GET()
+        self.server.awake.wait()
+        self.answer(200, self.server.answers[self.path[len("/v1/"):].split("?")[0]])
+
+    def do_POST(self):
+        self.server.posts.append(json.loads(self.rfile.read(int(self.headers["content-length"]))))
+        self.server.posts_end.wait()
+        self.answer(200, {})
+
+    def answer(self, code, content):
+        self.send_response(code)
+        self.end_headers()
+        self.wfile.write(json.dumps(content).encode())
+
+    def log_message(self, *_):
+        pass
+
+
+class ConsoleStatesTest(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        scratch = tempfile.TemporaryDirectory(prefix="rouse-check-")
+        cls.addClassCleanup(scratch.cleanup)
+        cls.browser = Browser(Path(scratch.name))
+        cls.addClassCleanup(cls.browser.close)
+
+    def setUp(self):
+        self.server = server = ThreadingHTTPServer(("127.0.0.1", 0), Scripted)
+        server.handle_error = lambda *_: None  # The browser hangs up on a request that it has given up.
+        server.awake, server.posts_end, server.posts = threading.Event(), threading.Event(), []
+        server.answers = {"status": status([], [alarm(2, "bed two")]), "actions": {"actions": []}, "holds": page([HOLD])}
+        server.awake.set()
+        threading.Thread(target=server.serve_forever).start()
+        for step in server.server_close, server.shutdown, server.awake.set, server.posts_end.set:
+            self.addCleanup(step)
+
+    def show(self, name, text):
+        self.browser.open(f"http://127.0.0.1:{self.server.server_port}/console/#{name}")
+        self.browser.type("#token", "token\n")
+        self.browser.await_text("#page", text)
+
+    def stop_the_pages_clock(self):
+        self.browser.evaluate("void (at => { performance.now = () => at; })(performance.now())")
+
+    def test_on_a_phone_a_tap_does_not_acknowledge_an_alarm_that_has_just_slid_under_it(self):
+        self.browser.emulate("setDeviceMetricsOverride", width=390, height=844, deviceScaleFactor=1, mobile=True)
+        self.addCleanup(self.browser.emulate, "clearDeviceMetricsOverride")
+        self.show("alarms", "bed two")
+        self.stop_the_pages_clock()
+        self.server.answers["status"] = status([alarm(1, "bed one")], [alarm(2, "bed two")])
+        self.browser.await_text(".alarms", "(?s)bed one.*bed two")
+
+        self.browser.evaluate("document.querySelector('[data-building=b1]').click()")
+        self.browser.await_text("#trouble", "nothing was done")
+        self.browser.evaluate("document.querySelector('[data-building=b2]').click()")
+        self.assertEqual(until("a post", lambda: self.server.posts), [{"building": "b2", "id": "2"}])
+
+    def test_an_acknowledgement_that_has_no_answer_is_not_shown_as_done(self):
+        self.show("alarms", "bed two")
+        self.browser.click("[data-action=acknowledge]")
+        until("a post", lambda: self.server.posts)
+        self.server.answers["status"] = status([], [], second_leader=None)
+        self.browser.await_text(".alarms", "leaderless")
+
+        self.assertEqual(self.browser.texts(".alarms button"), ["Unknown"])
+
+    def test_an_alarm_that_a_search_leaves_out_is_not_called_gone(self):
+        self.server.answers["status"] = status([alarm(1, "bed one")], [alarm(2, "bed two")])
+        self.show("alarms", "bed two")
+        self.browser.mouse("[data-building=b1]")
+        self.browser.type("#search", "two")
+        until("the search", lambda: self.browser.texts(".alarms [data-action]") == ["Acknowledge"])
+
+        self.assertEqual(self.browser.texts(".alarms button"), ["Acknowledge"])
+
+    def test_a_released_hold_under_the_pointer_is_not_in_force(self):
+        self.show("holds", "in force")
+        self.browser.mouse("tbody tr")
+        self.server.answers["holds"] = page([])
+        self.browser.await_text("tr.gone", "smoke")
+
+        self.assertNotIn("in force", self.browser.texts("tbody")[0])
+
+    def test_with_no_leader_a_page_does_not_say_that_nothing_is_held(self):
+        self.server.answers["holds"] = page([], missing=["b1"])
+        self.show("holds", "No leader answered")
+
+        self.assertNotIn("Nothing is held", self.browser.texts("#page")[0])
+
+    def test_changing_tabs_does_not_put_off_the_news_that_the_coordinator_is_silent(self):
+        self.show("holds", "in force")
+        self.server.awake.clear()
+
+        def change_tabs():
+            self.browser.evaluate("location.hash = location.hash === '#holds' ? '#alarms' : '#holds'")
+            return "does not answer" in "".join(self.browser.texts("#trouble"))
+        until("the news", change_tabs)
+
+    @known_bug("console-partial-as-whole", fails_with="a user's text")
+    def test_a_date_in_a_users_text_is_shown_as_it_was_typed(self):
+        typed = "filter due 2031-05-06T07:08:09Z"
+        self.server.answers["why"] = {"kind": "transaction", "facts": [f'Its key is "{typed}".'], "items": []}
+        self.show("why/b1.1.1", "filter due")
+
+        self.assertIn(typed, self.browser.texts("#page")[0], "a user's text")
