@@ -8,12 +8,14 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
+import java.util.List;
 import java.util.UUID;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -45,6 +47,11 @@ record Authority(PrivateKey key, X509Certificate certificate) {
 
     static int generation(X509Certificate certificate) {
         return certificate.getSerialNumber().shiftRight(RANDOM_SERIAL_BITS).intValue();
+    }
+
+    /** When a node's certificate was issued, in seconds since 1970 on the authority's clock. */
+    static long issuedS(X509Certificate certificate) {
+        return certificate.getNotAfter().toInstant().minus(NODE_LIFE).getEpochSecond();
     }
 
     static Authority create() throws IOException {
@@ -88,6 +95,21 @@ record Authority(PrivateKey key, X509Certificate certificate) {
             builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
         }
         return sign(builder.addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes)), key);
+    }
+
+    static List<String> hosts(X509Certificate certificate) throws IOException {
+        try {
+            Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+            return names == null
+                    ? List.of()
+                    : names.stream()
+                            .map(name -> name.get(1).toString())
+                            .filter(host -> !host.equals("0:0:0:0:0:0:0:1"))
+                            .toList();
+        } catch (CertificateParsingException unreadable) {
+            throw new IOException(
+                    "cannot read the host names in the earlier certificate; give them with --host", unreadable);
+        }
     }
 
     static GeneralName hostName(String host) {

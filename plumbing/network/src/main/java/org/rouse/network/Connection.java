@@ -84,8 +84,8 @@ final class Connection extends ByteToMessageDecoder {
         X509Certificate certificate =
                 (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
         Identity identity = Identity.of(certificate);
-        int generation = Authority.generation(certificate);
-        transport.doorlist().admit(identity.name(), generation, context.channel());
+
+        transport.doorlist().admit(identity.name(), certificate, context.channel());
         largestBytes = identity.kind().largestMessageBytes;
         context.pipeline().addFirst(new IdleStateHandler(SILENCE_MS, SIGN_OF_LIFE_MS, 0, TimeUnit.MILLISECONDS));
         peer = owner.admit(identity, context.channel());

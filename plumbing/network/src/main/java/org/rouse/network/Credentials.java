@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -30,12 +31,13 @@ import org.rouse.wire.CellSecret;
  * authority/       the authority's key and the radio master secret; needed only to issue more
  * client/          the authority's certificate and the first admin token
  * coordinator-N/   see NodeCredentials
- * gateways/NAME/   the same, with the name's slashes written as %2F
+ * gateways/NAME/   the same, with the name's slashes written as %2F, and a digest for the end of a long one
  * </pre>
  */
 public final class Credentials {
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final int SECRET_BYTES = 32;
+    private static final int LONGEST_FILE_NAME = 255;
     private static final String AUTHORITY = "authority";
     private static final String AUTHORITY_KEY = "ca.key";
     private static final String RADIO_SECRET = "radio.secret";
@@ -106,8 +108,13 @@ public final class Credentials {
     }
 
     public static Path gatewayFolder(Path folder, String gateway) {
-        return folder.resolve("gateways")
-                .resolve(URLEncoder.encode(gateway, UTF_8).replace(".", "%2E"));
+        String name = URLEncoder.encode(gateway, UTF_8).replace(".", "%2E");
+        if (name.length() > LONGEST_FILE_NAME) {
+            // No name is encoded with a tilde.
+            String digest = "~" + UUID.nameUUIDFromBytes(gateway.getBytes(UTF_8));
+            name = name.substring(0, LONGEST_FILE_NAME - digest.length()) + digest;
+        }
+        return folder.resolve("gateways").resolve(name);
     }
 
     /** The authority's certificate in a client's or a node's folder. */
@@ -156,6 +163,11 @@ public final class Credentials {
                 List.of());
     }
 
+    /** How often the node's certificate has been renewed, whether or not the node has used the renewals. */
+    public int renewals(String node) {
+        return certificates.of(node);
+    }
+
     public boolean hasGateway(String gateway) {
         return NodeCredentials.exist(gatewayFolder(folder, gateway));
     }
@@ -169,7 +181,7 @@ public final class Credentials {
         return NodeCredentials.exist(coordinatorFolder(folder, number));
     }
 
-    /** Issues a new key and certificate, good for serving the API on loopback and under these names and addresses. It ends any earlier one. */
+    /** Issues a new key and certificate, good for serving the API on loopback and under these names and addresses. It ends any earlier one, whose names it keeps if none are given. */
     public Path issueCoordinator(int number, Collection<String> hosts) throws IOException {
         Set<String> names = new LinkedHashSet<>(hosts);
         names.addAll(List.of("localhost", "127.0.0.1", "::1"));
@@ -177,6 +189,9 @@ public final class Credentials {
         NodeCredentials.writeFirstTokenHash(node, NodeCredentials.readFirstTokenHash(folder.resolve(AUTHORITY)));
         Identity identity = Identity.coordinator(number);
         if (hasCoordinator(number)) {
+            if (hosts.isEmpty()) {
+                names.addAll(Authority.hosts(NodeCredentials.readCertificate(node)));
+            }
             certificates.renew(identity.name());
         }
         NodeCredentials.issue(node, authority, identity, certificates.of(identity.name()), names);

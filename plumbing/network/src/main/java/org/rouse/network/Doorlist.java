@@ -2,36 +2,43 @@ package org.rouse.network;
 
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
+import java.security.cert.X509Certificate;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Which certificates a node still takes. One that is revoked, or of which a renewal has been seen, loses its connections. */
 final class Doorlist {
     private static final AttributeKey<Boolean> SHOWN_OUT = AttributeKey.valueOf(Doorlist.class, "shown out");
 
-    private final Map<String, Integer> renewals = new HashMap<>();
+    private final Map<String, Shown> renewals = new HashMap<>();
     private final Map<Channel, Shown> open = new HashMap<>();
     private Map<String, Integer> least = Map.of();
+    private Map<String, Long> issuedAfter = Map.of();
 
-    private record Shown(String node, int generation) {}
+    private record Shown(String node, int generation, long issuedS) {
+        Shown(String node, X509Certificate certificate) {
+            this(node, Authority.generation(certificate), Authority.issuedS(certificate));
+        }
+    }
 
-    Doorlist(String self, int ownGeneration) {
-        if (ownGeneration > 0) {
-            renewals.put(self, ownGeneration);
+    Doorlist(String self, X509Certificate own) {
+        if (Authority.generation(own) > 0) {
+            renewals.put(self, new Shown(self, own));
         }
     }
 
     /** Throws {@link IllegalArgumentException} to turn the node away. */
-    synchronized void admit(String node, int generation, Channel channel) {
-        Shown shown = new Shown(node, generation);
+    synchronized void admit(String node, X509Certificate certificate, Channel channel) {
+        Shown shown = new Shown(node, certificate);
         if (!isGood(shown)) {
             throw new IllegalArgumentException("the certificate of " + node
                     + " is revoked or has been renewed; give it the new one from 'rouse init --renew'");
         }
         open.put(channel, shown);
         var unused = channel.closeFuture().addListener(closed -> forget(channel));
-        if (generation > renewals.getOrDefault(node, 0)) {
-            renewals.put(node, generation);
+        if (shown.generation > newestShown(node)) {
+            renewals.put(node, shown);
             showOut();
         }
     }
@@ -41,15 +48,18 @@ final class Doorlist {
         return channel.hasAttr(SHOWN_OUT);
     }
 
-    synchronized void admitFrom(Map<String, Integer> leastGenerations) {
-        if (!least.equals(leastGenerations)) {
+    synchronized void admitFrom(Map<String, Integer> leastGenerations, Map<String, Long> issuedAfterS) {
+        if (!least.equals(leastGenerations) || !issuedAfter.equals(issuedAfterS)) {
+            issuedAfter = Map.copyOf(issuedAfterS);
             least = Map.copyOf(leastGenerations);
             showOut();
         }
     }
 
     synchronized Map<String, Integer> renewals() {
-        return Map.copyOf(renewals);
+        return renewals.values().stream()
+                .filter(this::isGood)
+                .collect(Collectors.toUnmodifiableMap(Shown::node, Shown::generation));
     }
 
     private synchronized void forget(Channel channel) {
@@ -57,7 +67,13 @@ final class Doorlist {
     }
 
     private boolean isGood(Shown shown) {
-        return shown.generation >= Math.max(least.getOrDefault(shown.node, 0), renewals.getOrDefault(shown.node, 0));
+        return shown.generation >= Math.max(least.getOrDefault(shown.node, 0), newestShown(shown.node))
+                && shown.issuedS > issuedAfter.getOrDefault(shown.node, Long.MIN_VALUE);
+    }
+
+    private int newestShown(String node) {
+        Shown newest = renewals.get(node);
+        return newest == null ? 0 : newest.generation;
     }
 
     private void showOut() {

@@ -57,11 +57,6 @@ public final class NodeCredentials {
         return identity;
     }
 
-    /** How often the node's certificate has been renewed. */
-    public int generation() {
-        return Authority.generation(certificate);
-    }
-
     public X509Certificate authority() {
         return authority;
     }
@@ -123,6 +118,10 @@ public final class NodeCredentials {
     /** The certificate is written last, so a folder that was left half made does not count. */
     static boolean exist(Path folder) {
         return Files.isRegularFile(folder.resolve(CERTIFICATE));
+    }
+
+    static X509Certificate readCertificate(Path folder) throws IOException {
+        return SecretFiles.readCertificate(folder.resolve(CERTIFICATE));
     }
 
     static void issue(Path folder, Authority authority, Identity node, int generation, Collection<String> hosts)

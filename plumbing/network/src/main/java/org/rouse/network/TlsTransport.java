@@ -61,7 +61,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
         this.network = network;
         this.credentials = credentials;
         dialling = Tls.dialling(credentials);
-        doorlist = new Doorlist(credentials.identity().name(), credentials.generation());
+        doorlist = new Doorlist(credentials.identity().name(), credentials.certificate());
     }
 
     @Override
@@ -100,8 +100,8 @@ public final class TlsTransport implements Transport, AutoCloseable {
     }
 
     @Override
-    public void admitFrom(Map<String, Integer> leastGenerations) {
-        doorlist.admitFrom(leastGenerations);
+    public void admitFrom(Map<String, Integer> leastGenerations, Map<String, Long> issuedAfterS) {
+        doorlist.admitFrom(leastGenerations, issuedAfterS);
     }
 
     @Override

@@ -138,4 +138,30 @@ class CredentialsTest {
                 .isEqualTo(credentials.cellSecret("a/gw").toBytes());
         assertThat(requireNonNull(atBackup.get("b/gw")).toBytes()).isEqualTo(ofB);
     }
+
+    @Test
+    void aRenewedCoordinatorKeepsItsHostNames(@TempDir Path folder) throws Exception {
+        Credentials issuer = Credentials.create(folder, secret -> "hash");
+        var before = NodeCredentials.load(issuer.issueCoordinator(1, List.of("rouse.example.org", "192.0.2.7")))
+                .certificate()
+                .getSubjectAlternativeNames();
+
+        assertThat(NodeCredentials.load(issuer.issueCoordinator(1, List.of()))
+                        .certificate()
+                        .getSubjectAlternativeNames())
+                .containsExactlyInAnyOrderElementsOf(before);
+    }
+
+    @Test
+    void gatewaysWithLongNamesThatBeginAlikeGetFoldersOfTheirOwn(@TempDir Path folder) throws IOException {
+        List<String> names = List.of("ш".repeat(60) + "1", "ш".repeat(60) + "2");
+        Credentials.create(folder, secret -> "hash").issueGateways(Map.of(names.get(0), names, names.get(1), names));
+
+        for (String name : names) {
+            assertThat(NodeCredentials.load(Credentials.gatewayFolder(folder, name))
+                            .identity()
+                            .name())
+                    .isEqualTo(name);
+        }
+    }
 }

@@ -66,7 +66,7 @@ class TlsTransportTest {
     void aRevokedCertificateIsShutOutAndARenewedOneEndsEveryEarlierOne() throws Exception {
         TlsTransport first = renewedGateway(false);
         sendUntilHeard(first, atOne);
-        one.admitFrom(Map.of(GATEWAY, 1));
+        one.admitFrom(Map.of(GATEWAY, 1), Map.of());
         assertTurnedAway(first);
 
         TlsTransport second = renewedGateway(true);
@@ -76,6 +76,18 @@ class TlsTransportTest {
         await(() -> one.renewalsSeen().equals(Map.of(GATEWAY, 2)));
         third.close();
         assertTurnedAway(second);
+    }
+
+    @Test
+    void aRenewalThatWasIssuedBeforeTheRevocationIsShutOutAndIsNoRenewal() throws Exception {
+        TlsTransport unused = renewedGateway(true);
+        long issuedS = Authority.issuedS(NodeCredentials.readCertificate(Credentials.gatewayFolder(cluster, GATEWAY)));
+        one.admitFrom(Map.of(GATEWAY, 1), Map.of(GATEWAY, issuedS - 1));
+        sendUntilHeard(unused, atOne);
+
+        one.admitFrom(Map.of(GATEWAY, 1), Map.of(GATEWAY, issuedS));
+        assertTurnedAway(unused);
+        assertThat(one.renewalsSeen()).isEmpty();
     }
 
     private TlsTransport renewedGateway(boolean renews) throws IOException {

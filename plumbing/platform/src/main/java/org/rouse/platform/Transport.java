@@ -40,9 +40,9 @@ public interface Transport {
 
     /**
      * Shuts out, from now on, each of these nodes' certificates that is of a lower generation than this. A node's first
-     * certificate has generation 0, and each renewal one more.
+     * certificate has generation 0, and each renewal one more. It also shuts out each that was issued in or before its node's second since 1970.
      */
-    default void admitFrom(Map<String, Integer> leastGenerations) {}
+    default void admitFrom(Map<String, Integer> leastGenerations, Map<String, Long> issuedAfterS) {}
 
     /** The newest generation that each renewed node has shown here, this node included. */
     default Map<String, Integer> renewalsSeen() {

@@ -4,6 +4,7 @@ import io.vertx.core.buffer.Buffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.InstalledSite;
@@ -66,6 +67,7 @@ final class Administration {
     }
 
     void tokens(Call call) {
+        requireCurrentCopy();
         call.reply(
                 200,
                 json -> JsonWriter.objects(json, "tokens", coordinator.tokens(), token -> Views.token(json, token)));
@@ -91,6 +93,7 @@ final class Administration {
     }
 
     void certificates(Call call) {
+        requireCurrentCopy();
         call.reply(
                 200,
                 json -> JsonWriter.objects(json, "certificates", coordinator.certificates(), certificate -> {
@@ -101,7 +104,13 @@ final class Administration {
     }
 
     void revokeCertificate(Call call, TokenGrant by) {
-        confirm(call, coordinator.revokeCertificate(call.path("name"), by.name()));
+        RequestFields query = call.query(List.of("generation"));
+        String given = query.optionalText("generation");
+        if (given != null && !given.matches("[0-9]{1,9}")) {
+            throw Rejection.invalid("generation is how often the node's certificate has been renewed");
+        }
+        OptionalInt generation = given == null ? OptionalInt.empty() : OptionalInt.of(Integer.parseInt(given));
+        confirm(call, coordinator.revokeCertificate(call.path("name"), generation, by.name()));
     }
 
     void addCoordinator(Call call, TokenGrant by) {
@@ -132,6 +141,12 @@ final class Administration {
                 ? CompletableFuture.completedFuture(SiteFiles.of(fields.texts("files")))
                 : coordinator.source(earlier);
         return files.thenCompose(site -> coordinator.apply(site, token.name(), why, base, List.of(), abandonsHolds));
+    }
+
+    private void requireCurrentCopy() {
+        if (coordinator.isCutOff()) {
+            throw Rejection.cutOff(coordinator.name());
+        }
     }
 
     private static void confirm(Call call, CompletableFuture<Void> change) {

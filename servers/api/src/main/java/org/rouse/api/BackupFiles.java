@@ -12,13 +12,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.TokenGrant;
 import org.rouse.coordinator.mending.BackupReader;
 import org.rouse.coordinator.mending.BackupWriter;
 import org.rouse.coordinator.mending.Backups;
+import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.Mended;
 
 /**
@@ -46,8 +49,7 @@ final class BackupFiles {
             delete(file);
         }
         CompletableFuture<Void> written = backups.take(
-                        ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
-                        page -> CompletableFuture.runAsync(() -> writer.add(page)))
+                        wallUs(), page -> CompletableFuture.runAsync(() -> writer.add(page)))
                 .thenAcceptAsync(writer::finish)
                 .whenComplete((done, failure) -> writer.close())
                 .whenComplete((done, failure) -> {
@@ -78,17 +80,26 @@ final class BackupFiles {
         } finally {
             delete(file);
         }
+        List<String> lacks = new CopyOnWriteArrayList<>();
         CompletableFuture<Map<String, Mended>> restored = request.pipeTo(received)
                 .toCompletionStage()
                 .toCompletableFuture()
-                .thenComposeAsync(done -> backups.restore(
-                        whole.checkWhole(), () -> CompletableFuture.supplyAsync(pages::next), token.name()))
+                .thenComposeAsync(done -> {
+                    Backup backup = whole.checkWhole();
+                    Backups.checkClock(backup, wallUs());
+                    lacks.addAll(Backups.lacks(backup));
+                    return backups.restore(backup, () -> CompletableFuture.supplyAsync(pages::next), token.name());
+                })
                 .whenComplete((done, failure) -> {
                     whole.close();
                     pages.close();
                 });
         call.keepAlive();
-        Mending.answer(call, restored);
+        Mending.answer(call, restored, json -> JsonWriter.strings(json, "lacks", lacks));
+    }
+
+    private static long wallUs() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     }
 
     private static Path temporaryFile() {

@@ -54,6 +54,7 @@ final class HealthRoutes {
                         () -> call.reply(200, json -> {
                             json.writeStringField("node", coordinator.name());
                             json.writeBooleanField("rejoined", coordinator.hasRejoined());
+                            json.writeBooleanField("cut_off", coordinator.isCutOff());
                             Views.status(json, status);
                         })));
     }

@@ -75,35 +75,40 @@ final class Mending {
         return RequestFields.name(fields.text("device"));
     }
 
-    /** Lists the buildings that are paused. */
-    static void answer(Call call, CompletableFuture<Map<String, Mended>> asked) {
+    private static void answer(Call call, CompletableFuture<Map<String, Mended>> asked) {
+        answer(call, asked, json -> {});
+    }
+
+    /** Lists the buildings that are paused, after these fields. */
+    static void answer(Call call, CompletableFuture<Map<String, Mended>> asked, JsonWriter.Content fields) {
         call.await(asked, answers -> {
             List<Map.Entry<String, Mended>> paused = answers.entrySet().stream()
                     .filter(answer -> answer.getValue().hasPause())
                     .toList();
-            call.reply(
-                    200,
-                    json -> JsonWriter.objects(json, "paused", paused, answer -> {
-                        Pause pause = answer.getValue().getPause();
-                        json.writeStringField("building", answer.getKey());
-                        json.writeNumberField("epoch", pause.getEpoch());
-                        json.writeStringField("by", pause.getBy());
-                        json.writeStringField("why", pause.getWhy());
-                        Views.time(json, "since", pause.getSinceWallUs());
-                        json.writeNumberField("agreeing", answer.getValue().getAgreeing());
-                        json.writeNumberField("waiting", answer.getValue().getWaiting());
-                        JsonWriter.objects(json, "findings", answer.getValue().getFindingsList(), finding -> {
-                            json.writeStringField("device", finding.getDevice());
-                            json.writeStringField("kind", Protos.word(finding.getKind()));
-                            JsonWriter.textOrNull(json, "point", finding.getPoint());
-                            JsonWriter.textOrNull(
-                                    json,
-                                    "stored",
-                                    finding.hasStored()
-                                            ? Protos.value(finding.getStored()).toString()
-                                            : "");
-                        });
-                    }));
+            call.reply(200, json -> {
+                fields.write(json);
+                JsonWriter.objects(json, "paused", paused, answer -> {
+                    Pause pause = answer.getValue().getPause();
+                    json.writeStringField("building", answer.getKey());
+                    json.writeNumberField("epoch", pause.getEpoch());
+                    json.writeStringField("by", pause.getBy());
+                    json.writeStringField("why", pause.getWhy());
+                    Views.time(json, "since", pause.getSinceWallUs());
+                    json.writeNumberField("agreeing", answer.getValue().getAgreeing());
+                    json.writeNumberField("waiting", answer.getValue().getWaiting());
+                    JsonWriter.objects(json, "findings", answer.getValue().getFindingsList(), finding -> {
+                        json.writeStringField("device", finding.getDevice());
+                        json.writeStringField("kind", Protos.word(finding.getKind()));
+                        JsonWriter.textOrNull(json, "point", finding.getPoint());
+                        JsonWriter.textOrNull(
+                                json,
+                                "stored",
+                                finding.hasStored()
+                                        ? Protos.value(finding.getStored()).toString()
+                                        : "");
+                    });
+                });
+            });
         });
     }
 }

@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.api.Rejection.Kind;
 import org.rouse.coordinator.Coordinator;
+import org.rouse.coordinator.UnavailableException;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.ShardReply;
@@ -79,9 +80,16 @@ final class OutcomeStream {
 
     static void open(Coordinator coordinator, RequestGate gate, Semaphore streams, ResponseRoom room, Call call) {
         String only = call.query(List.of("building")).optionalText("building");
+        if (coordinator.isCutOff()) {
+            throw Rejection.cutOff(coordinator.name());
+        }
         List<String> buildings = Buildings.chosen(coordinator, only);
         Map<String, Watch> cursors = cursors(call.request().getHeader("last-event-id"));
-        cursors.keySet().retainAll(buildings);
+        // This node may have yet to hear of a building, so its place is kept. A place that is made up costs only its
+        // own reader.
+        if (only != null) {
+            cursors.keySet().retainAll(buildings);
+        }
         if (!streams.tryAcquire()) {
             throw new Rejection(Kind.UNAVAILABLE, "this node has all the streams that it allows; ask another");
         }
@@ -116,19 +124,30 @@ final class OutcomeStream {
         return ending || response.closed() || response.ended();
     }
 
-    /** Notices a revoked token, a new building, a leader that is back and room that has come free. */
+    /** Notices a revoked token, a node that is cut off, a new building, a leader that is back and room that has come free. */
     private void tick() {
         try {
             gate.identify(call.request());
         } catch (Rejection revoked) {
-            ending = true;
-            outflow.send(event(new Body(), "error", revoked.content()), null, response::end);
+            end(revoked);
+            return;
+        } catch (UnavailableException catchingUp) {
+            end(new Rejection(Kind.UNAVAILABLE, String.valueOf(catchingUp.getMessage())));
+            return;
+        }
+        if (coordinator.isCutOff()) {
+            end(Rejection.cutOff(coordinator.name()));
             return;
         }
         (only == null ? coordinator.buildings() : List.of(only)).forEach(building -> ask(building, FEW_BYTES));
         if (ticks++ % TICKS_BETWEEN_COMMENTS == 0 && outflow.isIdle()) {
             outflow.send(new Body().add(":\n\n"), null, () -> {});
         }
+    }
+
+    private void end(Rejection why) {
+        ending = true;
+        outflow.send(event(new Body(), "error", why.content()), null, response::end);
     }
 
     private void ask(String building, int mostBytes) {
@@ -164,6 +183,14 @@ final class OutcomeStream {
             underWay.remove(building);
             if (reply.hasNeedsBytes()) {
                 ask(building, reply.getNeedsBytes());
+            } else if (reply.hasUnavailable() && !isOver() && outflow.isIdle()) {
+                outflow.send(
+                        event(new Body(), "unreachable", json -> {
+                            json.writeStringField("building", building);
+                            json.writeStringField("message", reply.getUnavailable());
+                        }),
+                        null,
+                        () -> {});
             }
             return;
         }

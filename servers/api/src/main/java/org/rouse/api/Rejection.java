@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.MistakeException;
+import org.rouse.coordinator.RevokedException;
 import org.rouse.coordinator.UnavailableException;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.ShardReply;
@@ -30,11 +31,17 @@ final class Rejection extends RuntimeException {
         return new Rejection(Kind.INVALID, message);
     }
 
+    static Rejection cutOff(String node) {
+        return new Rejection(
+                Kind.UNAVAILABLE, node + " is cut off from most of the coordinators, or has been removed; ask another");
+    }
+
     /** For a reply that is not of the kind that was asked for. */
     static Rejection of(ShardReply reply) {
         return switch (reply.getKindCase()) {
             case UNAVAILABLE -> new Rejection(Kind.UNAVAILABLE, reply.getUnavailable());
             case MISTAKE -> invalid(reply.getMistake());
+            case REVOKED -> new Rejection(Kind.UNAUTHENTICATED, RevokedException.WHY);
             case KEY_REUSED -> new Rejection(Kind.CONFLICT, reply.getKeyReused());
             case NOT_FOUND -> new Rejection(Kind.NOT_FOUND, reply.getNotFound());
             default -> new Rejection(Kind.UNAVAILABLE, "the leader gave an answer that this release cannot read");
@@ -53,6 +60,9 @@ final class Rejection extends RuntimeException {
             int count = wrong.mistakes().size();
             String message = count == 1 ? wrong.mistakes().get(0) : count + " mistakes; nothing was changed";
             return new Rejection(Kind.INVALID, message, wrong.mistakes());
+        }
+        if (failure instanceof RevokedException) {
+            return new Rejection(Kind.UNAUTHENTICATED, RevokedException.WHY);
         }
         if (failure instanceof UnavailableException) {
             return new Rejection(Kind.UNAVAILABLE, String.valueOf(failure.getMessage()));

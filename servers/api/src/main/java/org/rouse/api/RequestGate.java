@@ -39,15 +39,24 @@ final class RequestGate {
         return token;
     }
 
+    /** The cluster for a request that has been admitted. Whatever acts on it checks the token again. */
+    Coordinator clusterFor(HttpServerRequest request) {
+        return coordinator.actingFor(secret(request));
+    }
+
     TokenGrant identify(HttpServerRequest request) {
+        return coordinator
+                .token(secret(request))
+                .orElseThrow(() -> new Rejection(
+                        Kind.UNAUTHENTICATED, "this token is unknown or has been revoked; ask an admin for one"));
+    }
+
+    private static String secret(HttpServerRequest request) {
         String header = request.getHeader(HttpHeaders.AUTHORIZATION);
         if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             throw new Rejection(Kind.UNAUTHENTICATED, "send a token, as the header 'Authorization: Bearer TOKEN'");
         }
-        return coordinator
-                .token(header.substring(BEARER.length()).strip())
-                .orElseThrow(() -> new Rejection(
-                        Kind.UNAUTHENTICATED, "this token is unknown or has been revoked; ask an admin for one"));
+        return header.substring(BEARER.length()).strip();
     }
 
     private void charge(TokenGrant token) {

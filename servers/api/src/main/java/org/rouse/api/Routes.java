@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.rouse.api.Rejection.Kind;
 import org.rouse.coordinator.Coordinator;
@@ -50,56 +51,106 @@ final class Routes {
     }
 
     Router router(Vertx vertx) {
-        Transactions transactions = new Transactions(coordinator, metrics);
-        BagRoutes bags = new BagRoutes(coordinator);
-        Administration admin = new Administration(coordinator);
-        Explanations explanations = new Explanations(coordinator);
-        HistoryRoutes history = new HistoryRoutes(coordinator);
-        Inspections inspections = new Inspections(coordinator);
-        Mending mending = new Mending(coordinator);
-        BackupFiles backups = new BackupFiles(coordinator);
+        Function<Call, Transactions> transactions = call -> new Transactions(gate.clusterFor(call.request()), metrics);
+        Function<Call, BagRoutes> bags = call -> new BagRoutes(gate.clusterFor(call.request()));
+        Function<Call, Administration> admin = call -> new Administration(gate.clusterFor(call.request()));
+        Function<Call, Explanations> explanations = call -> new Explanations(gate.clusterFor(call.request()));
+        Function<Call, HistoryRoutes> history = call -> new HistoryRoutes(gate.clusterFor(call.request()));
+        Function<Call, Inspections> inspections = call -> new Inspections(gate.clusterFor(call.request()));
+        Function<Call, Mending> mending = call -> new Mending(gate.clusterFor(call.request()));
+        Function<Call, BackupFiles> backups = call -> new BackupFiles(gate.clusterFor(call.request()));
         Router router = Router.router(vertx);
 
-        router.post("/v1/transactions").handler(forRole(OPERATOR, TokenGrant::safety, transactions::submit));
-        router.get("/v1/transactions").handler(forRole(VIEWER, (call, token) -> transactions.lookUp(call)));
-        router.getWithRegex("/v1/bags/(?<bag>.+)").handler(forRole(VIEWER, (call, token) -> bags.read(call)));
-        router.get("/v1/bags").handler(forRole(ADMIN, (call, token) -> bags.dump(call)));
+        router.post("/v1/transactions").handler(forRole(OPERATOR, TokenGrant::safety, (call, token) -> transactions
+                .apply(call)
+                .submit(call, token)));
+        router.get("/v1/transactions")
+                .handler(forRole(
+                        VIEWER, (call, token) -> transactions.apply(call).lookUp(call)));
+        router.getWithRegex("/v1/bags/(?<bag>.+)")
+                .handler(forRole(VIEWER, (call, token) -> bags.apply(call).read(call)));
+        router.get("/v1/bags")
+                .handler(forRole(ADMIN, (call, token) -> bags.apply(call).dump(call)));
         router.get("/v1/outcomes")
                 .handler(forRole(
                         VIEWER, (call, token) -> OutcomeStream.open(coordinator, gate, streams, responses, call)));
         router.get("/v1/status").handler(forRole(VIEWER, (call, token) -> health.status(call)));
-        router.get("/v1/history").handler(forRole(VIEWER, (call, token) -> history.page(call)));
-        router.get("/v1/actions").handler(forRole(VIEWER, (call, token) -> history.actions(call)));
-        router.get("/v1/why").handler(forRole(VIEWER, (call, token) -> explanations.why(call)));
-        router.get("/v1/devices").handler(forRole(VIEWER, (call, token) -> inspections.devices(call)));
-        router.get("/v1/rules").handler(forRole(VIEWER, (call, token) -> inspections.rules(call)));
-        router.get("/v1/locks").handler(forRole(VIEWER, (call, token) -> inspections.locks(call)));
-        router.get("/v1/holds").handler(forRole(VIEWER, (call, token) -> inspections.holds(call)));
-        router.get("/v1/batteries").handler(forRole(VIEWER, (call, token) -> inspections.batteries(call)));
-        router.get("/v1/cells").handler(forRole(VIEWER, (call, token) -> inspections.cells(call)));
-        router.get("/v1/timelines").handler(forRole(VIEWER, (call, token) -> inspections.timelines(call)));
-        router.get("/v1/timelines/:txn").handler(forRole(VIEWER, (call, token) -> inspections.timeline(call)));
-        router.get("/v1/waits").handler(forRole(VIEWER, (call, token) -> inspections.waits(call)));
-        router.post("/v1/rules/disable").handler(forRole(ADMIN, explanations::disable));
-        router.post("/v1/alarms/acknowledge").handler(forRole(OPERATOR, explanations::acknowledge));
-        router.put("/v1/site").handler(forRole(ADMIN, admin::apply));
-        router.get("/v1/site/versions").handler(forRole(VIEWER, (call, token) -> admin.versions(call)));
-        router.get("/v1/site/versions/:version").handler(forRole(ADMIN, (call, token) -> admin.source(call)));
-        router.get("/v1/backup").handler(forRole(ADMIN, (call, token) -> backups.backUp(call)));
-        router.put("/v1/backup").handler(forRole(ADMIN, backups::restore));
-        router.post("/v1/pause").handler(forRole(ADMIN, mending::pause));
-        router.post("/v1/compare").handler(forRole(ADMIN, (call, token) -> mending.compare(call)));
-        router.post("/v1/resume").handler(forRole(ADMIN, mending::resume));
-        router.get("/v1/unit").handler(forRole(VIEWER, (call, token) -> mending.unit(call)));
-        router.put("/v1/unit").handler(forRole(ADMIN, mending::replace));
-        router.get("/v1/certificates").handler(forRole(ADMIN, (call, token) -> admin.certificates(call)));
-        router.deleteWithRegex("/v1/certificates/(?<name>.+)").handler(forRole(ADMIN, admin::revokeCertificate));
-        router.get("/v1/tokens").handler(forRole(ADMIN, (call, token) -> admin.tokens(call)));
-        router.post("/v1/tokens").handler(forRole(ADMIN, admin::createToken));
-        router.delete("/v1/tokens/:name").handler(forRole(ADMIN, admin::revokeToken));
-        router.put("/v1/coordinators/:name").handler(forRole(ADMIN, admin::addCoordinator));
-        router.delete("/v1/coordinators/:name").handler(forRole(ADMIN, admin::removeCoordinator));
-        router.put("/v1/replicas/:count").handler(forRole(ADMIN, admin::setReplicas));
+        router.get("/v1/history")
+                .handler(forRole(VIEWER, (call, token) -> history.apply(call).page(call)));
+        router.get("/v1/actions")
+                .handler(forRole(VIEWER, (call, token) -> history.apply(call).actions(call)));
+        router.get("/v1/why")
+                .handler(forRole(
+                        VIEWER, (call, token) -> explanations.apply(call).why(call)));
+        router.get("/v1/devices")
+                .handler(
+                        forRole(VIEWER, (call, token) -> inspections.apply(call).devices(call)));
+        router.get("/v1/rules")
+                .handler(
+                        forRole(VIEWER, (call, token) -> inspections.apply(call).rules(call)));
+        router.get("/v1/locks")
+                .handler(
+                        forRole(VIEWER, (call, token) -> inspections.apply(call).locks(call)));
+        router.get("/v1/holds")
+                .handler(
+                        forRole(VIEWER, (call, token) -> inspections.apply(call).holds(call)));
+        router.get("/v1/batteries")
+                .handler(
+                        forRole(VIEWER, (call, token) -> inspections.apply(call).batteries(call)));
+        router.get("/v1/cells")
+                .handler(
+                        forRole(VIEWER, (call, token) -> inspections.apply(call).cells(call)));
+        router.get("/v1/timelines")
+                .handler(
+                        forRole(VIEWER, (call, token) -> inspections.apply(call).timelines(call)));
+        router.get("/v1/timelines/:txn")
+                .handler(
+                        forRole(VIEWER, (call, token) -> inspections.apply(call).timeline(call)));
+        router.get("/v1/waits")
+                .handler(
+                        forRole(VIEWER, (call, token) -> inspections.apply(call).waits(call)));
+        router.post("/v1/rules/disable")
+                .handler(
+                        forRole(ADMIN, (call, token) -> explanations.apply(call).disable(call, token)));
+        router.post("/v1/alarms/acknowledge")
+                .handler(forRole(
+                        OPERATOR, (call, token) -> explanations.apply(call).acknowledge(call, token)));
+        router.put("/v1/site")
+                .handler(forRole(ADMIN, (call, token) -> admin.apply(call).apply(call, token)));
+        router.get("/v1/site/versions")
+                .handler(forRole(VIEWER, (call, token) -> admin.apply(call).versions(call)));
+        router.get("/v1/site/versions/:version")
+                .handler(forRole(ADMIN, (call, token) -> admin.apply(call).source(call)));
+        router.get("/v1/backup")
+                .handler(forRole(ADMIN, (call, token) -> backups.apply(call).backUp(call)));
+        router.put("/v1/backup")
+                .handler(forRole(ADMIN, (call, token) -> backups.apply(call).restore(call, token)));
+        router.post("/v1/pause")
+                .handler(forRole(ADMIN, (call, token) -> mending.apply(call).pause(call, token)));
+        router.post("/v1/compare")
+                .handler(forRole(ADMIN, (call, token) -> mending.apply(call).compare(call)));
+        router.post("/v1/resume")
+                .handler(forRole(ADMIN, (call, token) -> mending.apply(call).resume(call, token)));
+        router.get("/v1/unit")
+                .handler(forRole(VIEWER, (call, token) -> mending.apply(call).unit(call)));
+        router.put("/v1/unit")
+                .handler(forRole(ADMIN, (call, token) -> mending.apply(call).replace(call, token)));
+        router.get("/v1/certificates")
+                .handler(forRole(ADMIN, (call, token) -> admin.apply(call).certificates(call)));
+        router.deleteWithRegex("/v1/certificates/(?<name>.+)")
+                .handler(forRole(ADMIN, (call, token) -> admin.apply(call).revokeCertificate(call, token)));
+        router.get("/v1/tokens")
+                .handler(forRole(ADMIN, (call, token) -> admin.apply(call).tokens(call)));
+        router.post("/v1/tokens")
+                .handler(forRole(ADMIN, (call, token) -> admin.apply(call).createToken(call, token)));
+        router.delete("/v1/tokens/:name")
+                .handler(forRole(ADMIN, (call, token) -> admin.apply(call).revokeToken(call, token)));
+        router.put("/v1/coordinators/:name")
+                .handler(forRole(ADMIN, (call, token) -> admin.apply(call).addCoordinator(call, token)));
+        router.delete("/v1/coordinators/:name")
+                .handler(forRole(ADMIN, (call, token) -> admin.apply(call).removeCoordinator(call, token)));
+        router.put("/v1/replicas/:count")
+                .handler(forRole(ADMIN, (call, token) -> admin.apply(call).setReplicas(call, token)));
         router.get("/metrics").handler(forRole(VIEWER, (call, token) -> health.metrics(call)));
         router.get("/health/live").handler(forAnyone(health::live));
         router.get("/health/ready").handler(forAnyone(health::ready));

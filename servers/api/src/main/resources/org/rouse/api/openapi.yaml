@@ -446,6 +446,11 @@ paths:
     delete:
       operationId: revokeCertificate
       summary: Shut out a coordinator or gateway until it has a renewed certificate. Needs the role admin.
+      parameters:
+        - name: generation
+          in: query
+          description: How often the authority has renewed it. Without this, every certificate that is dated before now is ended.
+          schema: {type: integer, minimum: 0}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -694,6 +699,10 @@ components:
     Pauses:
       type: object
       properties:
+        lacks:
+          type: array
+          items: {type: string}
+          description: Of a restore, what the backup is too old to hold.
         paused:
           type: array
           items:
@@ -712,7 +721,7 @@ components:
                   type: object
                   properties:
                     device: {type: string}
-                    kind: {type: string, enum: [differs, blank, unheard, refuses]}
+                    kind: {type: string, enum: [differs, blank, unheard, refuses, held]}
                     point: {type: string, nullable: true}
                     stored: {type: string, nullable: true, description: "The store's value, as a rule would write it."}
     Transaction:
@@ -783,6 +792,7 @@ components:
       properties:
         node: {type: string}
         rejoined: {type: boolean, description: Whether this node has a site and votes in every group that it holds.}
+        cut_off: {type: boolean, description: Whether it hears neither most of the coordinators nor any leader. Another may know more.}
         site_version: {type: integer, format: int64}
         cluster_version: {type: integer, description: Which fields the logs may hold. It rises once every coordinator has been upgraded.}
         catalog_leader: {type: string, nullable: true}

@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.rouse.api.FakeCoordinator.Asked;
@@ -173,6 +175,70 @@ class ClientFailoverTest extends ApiFixture {
                     .isInstanceOf(NoAnswerException.class)
                     .hasMessageContaining("does not take the request");
         }
+    }
+
+    @Test
+    void theStatusComesFromANodeThatReachesEveryBuilding() {
+        second.reachesB2 = true;
+
+        assertThat(client.status().buildings()).allMatch(building -> building.leader() != null);
+    }
+
+    @Test
+    void aStreamLeavesANodeThatIsCutOff() throws Exception {
+        var watching = CompletableFuture.runAsync(() -> client.watch("b2", answer -> false));
+        Asked first = cluster.asked.take();
+        first.answer(ShardReply.newBuilder().setDecisions(Decisions.newBuilder().setCursor(6)));
+        cluster.asked.take();
+
+        cluster.cutOff = true;
+        Asked resumed = second.asked.take();
+        resumed.answer(decisions("purge", 7, 0));
+
+        watching.get();
+        assertThat(resumed.request().getWatch().getCursor()).isEqualTo(6);
+    }
+
+    @Test
+    void aStreamMovesToANodeThatReachesABuildingWhichItsOwnDoesNot() throws Exception {
+        second.reachesB2 = true;
+        var watching = CompletableFuture.runAsync(() -> client.watch("b2", answer -> false));
+        while (second.asked.isEmpty()) {
+            Asked here = cluster.asked.poll(50, TimeUnit.MILLISECONDS);
+            if (here != null) {
+                here.answer(ShardReply.newBuilder().setUnavailable("no leader"));
+            }
+        }
+        second.asked.take().answer(decisions("purge", 7, 0));
+
+        watching.get();
+    }
+
+    @Test
+    void aResumedStreamKeepsThePlaceOfABuildingThatItsNodeHasYetToHearOf() throws Exception {
+        cluster.buildings = List.of("b1");
+        var unused = HTTP.sendAsync(
+                request("viewer", "/v1/outcomes")
+                        .header("Last-Event-ID", "b1=1,b2=7")
+                        .build(),
+                BodyHandlers.discarding());
+        cluster.asked.take();
+        cluster.buildings = List.of("b1", "b2");
+
+        assertThat(cluster.asked.take().request().getWatch().getCursor()).isEqualTo(7);
+    }
+
+    @Test
+    void aTokenThatAnEarlierTryMayHaveMadeIsNotCalledAMistake() {
+        cluster.losesAnswers = true;
+
+        assertThatThrownBy(() -> client("admin").createToken("new", "viewer", false))
+                .isInstanceOf(NoAnswerException.class)
+                .hasMessageContaining("may have made the change");
+        assertThatThrownBy(() -> client("admin").createToken("new", "viewer", false))
+                .isInstanceOf(RejectedException.class);
+        assertThatThrownBy(() -> client("nobody").createToken("other", "viewer", false))
+                .isInstanceOf(RejectedException.class);
     }
 
     private void stopFirst() {

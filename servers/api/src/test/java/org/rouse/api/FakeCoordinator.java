@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,6 +27,7 @@ import org.rouse.messages.proto.Answer;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Recall;
+import org.rouse.messages.proto.Revocations;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.ShardStatus;
@@ -40,6 +42,9 @@ final class FakeCoordinator implements Coordinator {
             "operator-secret", new TokenGrant("doors", TokenGrant.Role.OPERATOR, false),
             "viewer-secret", new TokenGrant("wall", TokenGrant.Role.VIEWER, false)));
     volatile List<String> buildings = List.of("b1", "b2");
+    volatile boolean cutOff;
+    volatile boolean losesAnswers;
+    volatile boolean reachesB2;
     volatile SiteFiles site = SiteFiles.of(Map.of());
 
     record Asked(String building, ShardRequest request, Consumer<ShardReply> reply) {
@@ -116,7 +121,7 @@ final class FakeCoordinator implements Coordinator {
                 List.of(new ClusterStatus.Node(name(), true, false, 2, 1, "", "0.2.0")),
                 List.of(
                         new ClusterStatus.Building("b1", List.of(name()), led, ""),
-                        new ClusterStatus.Building("b2", List.of(name()), null, "a majority")),
+                        new ClusterStatus.Building("b2", List.of(name()), reachesB2 ? led : null, "a majority")),
                 new ClusterStatus.Margin(1, 0, List.of())));
     }
 
@@ -132,8 +137,11 @@ final class FakeCoordinator implements Coordinator {
 
     @Override
     public CompletableFuture<Void> createToken(TokenGrant token, String secret, String by) {
+        if (tokens.containsValue(token)) {
+            return failedFuture(new MistakeException("a token has that name"));
+        }
         tokens.put(secret, token);
-        return CompletableFuture.allOf();
+        return losesAnswers ? failedFuture(new UnavailableException("no answer")) : CompletableFuture.allOf();
     }
 
     @Override
@@ -168,7 +176,27 @@ final class FakeCoordinator implements Coordinator {
     }
 
     @Override
-    public CompletableFuture<Void> revokeCertificate(String node, String by) {
+    public CompletableFuture<Void> revokeCertificate(String node, OptionalInt renewalsIssued, String by) {
         return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public Coordinator actingFor(String secret) {
+        return this;
+    }
+
+    @Override
+    public boolean isCutOff() {
+        return cutOff;
+    }
+
+    @Override
+    public Revocations revocations() {
+        return Revocations.getDefaultInstance();
+    }
+
+    @Override
+    public CompletableFuture<Void> restoreRevocations(Revocations revocations, String by) {
+        return completedFuture(null);
     }
 }

@@ -2,10 +2,12 @@ package org.rouse.coordinator;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.rouse.messages.proto.Actions;
 import org.rouse.messages.proto.Recall;
+import org.rouse.messages.proto.Revocations;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Unit;
@@ -19,6 +21,15 @@ import org.rouse.site.SiteFiles;
  */
 public interface Coordinator {
     String name();
+
+    /**
+     * The same cluster for the holder of a secret that {@link #token} has accepted. Once the token is revoked, a request gets the
+     * reply {@code revoked} and a future fails with {@link RevokedException}, whatever this node's copy says.
+     */
+    Coordinator actingFor(String secret);
+
+    /** Whether this node reaches too few of the others to know how things stand. */
+    boolean isCutOff();
 
     /** The buildings of the site, in order, from this node's copy of the directory. */
     List<String> buildings();
@@ -73,13 +84,23 @@ public interface Coordinator {
     /** Adds a token. The caller draws the secret, of which only the hash is kept or sent anywhere. */
     CompletableFuture<Void> createToken(TokenGrant token, String secret, String by);
 
+    /** It completes once the token can change nothing in any shard, and otherwise fails with the names of those in doubt. */
     CompletableFuture<Void> revokeToken(String name, String by);
 
     /** Of every coordinator and gateway, from this node's copy. */
     List<SeenCertificate> certificates();
 
-    /** Shuts out every certificate that the node has been seen with. It completes when each coordinator that is up has done so. */
-    CompletableFuture<Void> revokeCertificate(String node, String by);
+    /**
+     * Shuts out every certificate of the node up to this many renewals or, if the count is not known, that has been issued by now. It
+     * completes when each coordinator that is up, and each shard's leader, has done so.
+     */
+    CompletableFuture<Void> revokeCertificate(String node, OptionalInt renewalsIssued, String by);
+
+    /** For a backup, from this node's copy. */
+    Revocations revocations();
+
+    /** Revokes again what a backup says was revoked. It completes as {@link #revokeToken} does. */
+    CompletableFuture<Void> restoreRevocations(Revocations revocations, String by);
 
     /** Lets the node in. Replicas and leaders then move to it by themselves. */
     CompletableFuture<Void> addCoordinator(String node, String by);

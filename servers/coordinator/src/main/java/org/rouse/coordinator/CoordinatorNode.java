@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -26,11 +27,14 @@ import org.rouse.coordinator.proto.StoredSite;
 import org.rouse.coordinator.proto.StoredToken;
 import org.rouse.messages.proto.Actions;
 import org.rouse.messages.proto.Recall;
+import org.rouse.messages.proto.Revocations;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Unit;
+import org.rouse.messages.proto.Warrant;
 import org.rouse.platform.Transport;
 import org.rouse.rules.Names;
+import org.rouse.shard.clients.Warrants;
 import org.rouse.site.SiteFiles;
 
 /** One coordinator: its replicas of the catalog and of shards, and a way to the leaders of all of them. */
@@ -46,8 +50,10 @@ public final class CoordinatorNode implements Coordinator {
 
     private final Hosting hosting;
     private final Executor background;
+    private final Warrant warrant;
 
-    private CoordinatorNode(Hosting hosting, Executor background) {
+    private CoordinatorNode(Hosting hosting, Executor background, Warrant warrant) {
+        this.warrant = warrant;
         this.hosting = hosting;
         this.background = background;
     }
@@ -62,7 +68,7 @@ public final class CoordinatorNode implements Coordinator {
                 resources,
                 listener);
         hosting.start();
-        CoordinatorNode node = new CoordinatorNode(hosting, resources.background());
+        CoordinatorNode node = new CoordinatorNode(hosting, resources.background(), Warrant.getDefaultInstance());
         hosting.loop().execute(() -> node.recordRenewals(resources.transport()));
         return node;
     }
@@ -70,6 +76,20 @@ public final class CoordinatorNode implements Coordinator {
     @Override
     public String name() {
         return hosting.self();
+    }
+
+    @Override
+    public CoordinatorNode actingFor(String secret) {
+        Warrant known = hosting.warrant(TokenGrant.hash(secret));
+        if (known == null) {
+            throw new RevokedException();
+        }
+        return new CoordinatorNode(hosting, background, known);
+    }
+
+    @Override
+    public boolean isCutOff() {
+        return hosting.isCutOff();
     }
 
     @Override
@@ -105,11 +125,17 @@ public final class CoordinatorNode implements Coordinator {
 
     @Override
     public void request(String building, ShardRequest request, Consumer<ShardReply> reply) {
+        if (Warrants.voids(hosting.tokens(), warrant)) {
+            hosting.loop().execute(() -> reply.accept(Warrants.REVOKED));
+            return;
+        }
         Group group = building.equals(Directories.CATALOG) ? null : hosting.group(building);
         if (group != null) {
             long deadlineUs = Integer.toUnsignedLong(request.getSubmit().getDeadlineMs()) * 1000;
             group.call(
-                    Question.newBuilder().setShard(request).build(),
+                    Question.newBuilder()
+                            .setShard(request.toBuilder().setWarrant(warrant))
+                            .build(),
                     deadlineUs + REQUEST_LIMIT_US,
                     result -> reply.accept(shardReply(result)));
             return;
@@ -220,8 +246,20 @@ public final class CoordinatorNode implements Coordinator {
     }
 
     @Override
-    public CompletableFuture<Void> revokeCertificate(String node, String by) {
-        return change(CatalogRequest.newBuilder().setBy(by).setRevokeCertificate(node));
+    public CompletableFuture<Void> revokeCertificate(String node, OptionalInt renewalsIssued, String by) {
+        CatalogRequest.Builder request = CatalogRequest.newBuilder().setBy(by).setRevokeCertificate(node);
+        renewalsIssued.ifPresent(request::setRenewalsIssued);
+        return change(request);
+    }
+
+    @Override
+    public Revocations revocations() {
+        return hosting.revocations();
+    }
+
+    @Override
+    public CompletableFuture<Void> restoreRevocations(Revocations revocations, String by) {
+        return change(CatalogRequest.newBuilder().setBy(by).setRestoreRevocations(revocations));
     }
 
     /** Has the catalog end the old certificate of each node that has come here with a new one. */
@@ -234,7 +272,9 @@ public final class CoordinatorNode implements Coordinator {
         } else {
             var unused = change(CatalogRequest.newBuilder()
                             .setBy(name())
-                            .setRenewCertificates(CertificateChange.newBuilder().putAllRenewed(news)))
+                            .setRenewCertificates(CertificateChange.newBuilder()
+                                    .putAllRenewed(news)
+                                    .putAllIssuedAfterS(Certificates.issuedAfterS(hosting.directory()))))
                     .whenComplete((done, failure) -> again.run());
         }
     }
@@ -330,12 +370,18 @@ public final class CoordinatorNode implements Coordinator {
                 toFail.completeExceptionally(new UnavailableException(STARTING));
                 return;
             }
+            if (Warrants.voids(hosting.tokens(), warrant)) {
+                toFail.completeExceptionally(new RevokedException());
+                return;
+            }
             Question question = Question.newBuilder()
-                    .setCatalog(request.setId(hosting.randomId()))
+                    .setCatalog(request.setId(hosting.randomId()).setWarrant(warrant))
                     .build();
             catalog.call(question, request.hasApply() ? APPLY_LIMIT_US : CATALOG_LIMIT_US, result -> {
                 if (!result.hasCatalog()) {
                     toFail.completeExceptionally(new UnavailableException(result.getUnavailable()));
+                } else if (result.getCatalog().getRevoked()) {
+                    toFail.completeExceptionally(new RevokedException());
                 } else if (result.getCatalog().getMistakesCount() > 0) {
                     toFail.completeExceptionally(
                             new MistakeException(result.getCatalog().getMistakesList()));

@@ -19,6 +19,8 @@ import org.rouse.coordinator.catalog.CatalogHost;
 import org.rouse.coordinator.catalog.Certificates;
 import org.rouse.coordinator.catalog.ClusterVersions;
 import org.rouse.coordinator.catalog.Directories;
+import org.rouse.coordinator.catalog.Revoked;
+import org.rouse.coordinator.catalog.Tokens;
 import org.rouse.coordinator.history.DecisionHistory;
 import org.rouse.coordinator.history.OtherHistories;
 import org.rouse.coordinator.history.SharedHistory;
@@ -38,7 +40,10 @@ import org.rouse.messages.Release;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.PartId;
+import org.rouse.messages.proto.Revocations;
+import org.rouse.messages.proto.TokenRoll;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.messages.proto.Warrant;
 import org.rouse.platform.Loop;
 import org.rouse.replication.Aides;
 import org.rouse.replication.ReplicaNode;
@@ -79,6 +84,8 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     private volatile Directory directory = Directory.getDefaultInstance();
     private volatile Set<String> coordinators = Set.of();
     private volatile Map<String, StoredToken> tokensByHash = Map.of();
+    private volatile TokenRoll roll = TokenRoll.getDefaultInstance();
+    private volatile long tokensVersion;
     private volatile boolean stopping;
 
     Hosting(Directory founding, Sizes sizes, Release release, NodeResources resources, NodeListener listener) {
@@ -149,6 +156,12 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         return tokensByHash.get(hash);
     }
 
+    /** Null unless {@link #token} knows it. The version is read last, so it is never one from before the token was made. */
+    @Nullable
+    Warrant warrant(String hash) {
+        return token(hash) == null ? null : Tokens.warrant(hash, tokensVersion);
+    }
+
     /** Whether the directory is older than another node's, or this node has not had the time to find out. */
     boolean mayBeBehind() {
         Directory own = directory;
@@ -162,6 +175,24 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         return own.getVersion() == 0
                 || (unheard && loop.nowUs() - startedUs < FINDING_OTHERS_US)
                 || others.stream().anyMatch(beat -> beat.getDirectoryVersion() > own.getVersion());
+    }
+
+    /** Whether this node hears neither a majority of the coordinators nor any shard's leader, as when it has been removed. */
+    boolean isCutOff() {
+        List<Seat> seats = directory.getCoordinatorsList();
+        List<Heartbeat> heard = seats.stream()
+                .map(Seat::getNode)
+                .filter(node -> !node.equals(self()))
+                .map(peers::heartbeat)
+                .filter(Objects::nonNull)
+                .toList();
+        return 2 * (heard.size() + 1) <= seats.size()
+                && leads().isEmpty()
+                && heard.stream().allMatch(beat -> beat.getLeadsCount() == 0);
+    }
+
+    Revocations revocations() {
+        return Revoked.of(directory, founding.getTokens(0).getHash());
     }
 
     /** Only on the loop. */
@@ -191,6 +222,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         coordinators = newer.getCoordinatorsList().stream().map(Seat::getNode).collect(Collectors.toSet());
         Map<String, StoredToken> tokens = new HashMap<>();
         newer.getTokensList().forEach(token -> tokens.put(token.getHash(), token));
+        tokensVersion = newer.getVersion();
         tokensByHash = tokens;
         List<Placement> placements = Directories.placements(newer);
         List<Group> all = new ArrayList<>();
@@ -207,7 +239,8 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         }
         groups = all;
         directory = newer;
-        transport.admitFrom(Certificates.leastGenerations(newer));
+        transport.admitFrom(Certificates.leastGenerations(newer), Certificates.issuedAfterS(newer));
+        roll = Tokens.roll(newer);
         desk.update(newer);
         peers.announce();
     }
@@ -329,6 +362,11 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     @Override
     public long heapBytes() {
         return resources.heapBytes();
+    }
+
+    @Override
+    public TokenRoll tokens() {
+        return roll;
     }
 
     @Override

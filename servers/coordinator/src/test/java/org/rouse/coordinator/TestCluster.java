@@ -2,6 +2,7 @@ package org.rouse.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.rouse.coordinator.proto.Gossip;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
@@ -33,6 +35,9 @@ final class TestCluster {
 
     /** The same, by the node that it is for too. */
     BiPredicate<String, String> losesTo = (node, mailbox) -> false;
+
+    /** This node gets no directory, from its peers or from the catalog's log. */
+    String withholdsDirectoryFrom = "";
 
     /** Moves the nodes' clocks on without running anything, as a pause of their processes does. */
     long skippedUs;
@@ -73,6 +78,22 @@ final class TestCluster {
 
     SimulatedDisk disk(int number) {
         return disks.computeIfAbsent(number, n -> new SimulatedDisk(clock, random.split()));
+    }
+
+    Life life(int number) {
+        return Objects.requireNonNull(lives.get(name(number)));
+    }
+
+    private static boolean bringsDirectory(String mailbox, byte[] message) {
+        try {
+            return mailbox.equals("raft/(catalog)")
+                    || (mailbox.equals("peers")
+                            && Gossip.parser()
+                                    .parseFrom(message, 1, message.length - 1)
+                                    .hasDirectory());
+        } catch (InvalidProtocolBufferException unreadable) {
+            throw new AssertionError(unreadable);
+        }
     }
 
     SpareLoop spareLoop(int number) {
@@ -147,6 +168,8 @@ final class TestCluster {
     /** One life of a node: its loop, and its end of the network. */
     final class Life implements Loop, Transport {
         final List<byte[]> unclaimed = new ArrayList<>();
+        Map<String, Integer> leastGenerations = Map.of();
+        Map<String, Long> issuedAfterS = Map.of();
         private final String name;
         private final Map<String, Receiver> mailboxes = new HashMap<>();
         private boolean dead;
@@ -187,11 +210,21 @@ final class TestCluster {
         @Override
         public void send(String node, String mailbox, byte[] message) {
             Life to = lives.get(node);
-            if (!dead && to != null && !loses.test(mailbox) && !losesTo.test(node, mailbox)) {
+            if (!dead
+                    && to != null
+                    && !loses.test(mailbox)
+                    && !losesTo.test(node, mailbox)
+                    && !(node.equals(withholdsDirectoryFrom) && bringsDirectory(mailbox, message))) {
                 to.after(200, () -> to.mailboxes
                         .getOrDefault(mailbox, (from, bytes) -> to.unclaimed.add(bytes))
                         .receive(name, message));
             }
+        }
+
+        @Override
+        public void admitFrom(Map<String, Integer> generations, Map<String, Long> seconds) {
+            leastGenerations = generations;
+            issuedAfterS = seconds;
         }
 
         @Override

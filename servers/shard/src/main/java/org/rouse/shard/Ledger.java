@@ -9,6 +9,7 @@ import org.rouse.messages.Release;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.messages.proto.KeyAnswer;
 import org.rouse.platform.Loop;
 import org.rouse.shard.clients.RecentDecisions;
 import org.rouse.shard.proto.Decided;
@@ -87,6 +88,9 @@ final class Ledger implements ShardState.Listener {
                 report(fact.getAcknowledged());
             }
             state.apply(fact, entry.getFormat(), this);
+            if (fact.hasMending()) {
+                fact.getMending().getOrder().getLoadPage().getAnswersList().forEach(this::restore);
+            }
             if (fact.getNumbered().hasTxn()) {
                 host.numbered(fact.getNumbered().getTxn(), fact.getNumbered().getPartsList());
             }
@@ -96,6 +100,18 @@ final class Ledger implements ShardState.Listener {
         host.heap().tuples().use(building, state.shelves().heapBytes());
         host.heap().answers().use(building, keys.bytes());
         indexer.poll();
+    }
+
+    /** An answer that this shard has itself given stands. */
+    private void restore(KeyAnswer saved) {
+        if (keys.find(saved.getDecision().getKey()) == null) {
+            keys.add(
+                    Decided.newBuilder()
+                            .setDecision(saved.getDecision())
+                            .setLinesHash(saved.getLinesHash())
+                            .build(),
+                    steadyUs);
+        }
     }
 
     private void report(Acknowledge acknowledgement) {

@@ -114,7 +114,7 @@ public final class Shard implements Replica.Machine {
         } else if (request.hasWatch()) {
             ledger.recent().watch(request.getWatch(), request.getMostBytes(), reply);
         } else if (Overhaul.isOne(request.getMend())) {
-            runner.ask(back, leader -> overhaul(leader, new Overhaul(request.getMend(), back)));
+            runner.ask(back, leader -> overhaul(leader, request, new Overhaul(request.getMend(), back)));
         } else {
             runner.ask(back, leader -> leader.request(request, back));
         }
@@ -197,9 +197,11 @@ public final class Shard implements Replica.Machine {
     }
 
     /** On the leader's loop. */
-    private void overhaul(ShardLeader former, Overhaul order) {
-        ShardReply refusal =
-                order.refusal(building, former.tenure().state(), runner.loop().wallUs());
+    private void overhaul(ShardLeader former, ShardRequest request, Overhaul order) {
+        ShardReply barred = former.refusal(request);
+        ShardReply refusal = barred != null
+                ? barred
+                : order.refusal(building, former.tenure().state(), runner.loop().wallUs());
         if (refusal != null) {
             order.reply().accept(refusal);
             return;

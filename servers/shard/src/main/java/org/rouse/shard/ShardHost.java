@@ -5,6 +5,7 @@ import org.rouse.messages.Release;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.PartId;
+import org.rouse.messages.proto.TokenRoll;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.state.Heap;
 
@@ -14,6 +15,11 @@ public interface ShardHost {
     List<String> members(String building);
 
     Heap heap();
+
+    /** The tokens in this node's copy of the directory. Any thread may ask. */
+    default TokenRoll tokens() {
+        return TokenRoll.getDefaultInstance();
+    }
 
     default Release release() {
         return Release.CURRENT;

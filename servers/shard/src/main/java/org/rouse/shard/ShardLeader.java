@@ -2,6 +2,7 @@ package org.rouse.shard;
 
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.FromGateway;
@@ -16,6 +17,7 @@ import org.rouse.shard.clients.LeaderHealth;
 import org.rouse.shard.clients.Reads;
 import org.rouse.shard.clients.Replies;
 import org.rouse.shard.clients.Submissions;
+import org.rouse.shard.clients.Warrants;
 import org.rouse.shard.firing.ClockBag;
 import org.rouse.shard.firing.Feeds;
 import org.rouse.shard.firing.Firings;
@@ -59,6 +61,7 @@ final class ShardLeader {
     private final Feeds feeds;
     private final ClockBag clock;
     private final HealthBag healthBag;
+    private final Warrants warrants;
     private final Submissions submissions;
     private final Reads reads;
     private final LeaderHealth health;
@@ -104,8 +107,10 @@ final class ShardLeader {
         feeds = new Feeds(tenure, peers, firings);
         clock = new ClockBag(tenure, participant, firings);
         healthBag = new HealthBag(tenure, cells, participant);
-        mender = new Mender(tenure, cells, healthBag, participant::hasForeignBranches);
-        submissions = new Submissions(tenure, home, ledger::keys);
+
+        warrants = new Warrants(tenure, host);
+        submissions = new Submissions(tenure, home, warrants, ledger::keys);
+        mender = new Mender(tenure, cells, healthBag, participant::hasForeignBranches, submissions::answers);
         reads = new Reads(tenure);
         explainer = new Explainer(tenure, participant, home, ledger.recent());
         inspector = new Inspector(tenure, participant, firings, cells);
@@ -135,6 +140,17 @@ final class ShardLeader {
 
     Tenure tenure() {
         return tenure;
+    }
+
+    /** Null unless the request's token has been revoked, or it brings what this shard's log may not hold yet. */
+    @Nullable
+    ShardReply refusal(ShardRequest request) {
+        if (warrants.isVoid(request.getWarrant())) {
+            return Warrants.REVOKED;
+        }
+        return request.hasMend() && !release.isReadableAt(tenure.log().latestVersion(), request.getMend())
+                ? Replies.unavailable(tenure.building() + " has yet to reach the backup's cluster version")
+                : null;
     }
 
     long term() {
@@ -188,7 +204,12 @@ final class ShardLeader {
     void request(ShardRequest request, Consumer<ShardReply> untracked) {
         Consumer<ShardReply> reply = replies.track(untracked);
         tenure.agenda().run(() -> {
-            if (request.hasStatus()) {
+            ShardReply refusal = refusal(request);
+            if (refusal != null) {
+                reply.accept(refusal);
+            } else if (request.hasRoll()) {
+                warrants.follow(request.getRoll(), submissions, reply);
+            } else if (request.hasStatus()) {
                 reply.accept(ShardReply.newBuilder()
                         .setStatus(health.status().setLeader(transport.self()))
                         .build());
@@ -198,7 +219,7 @@ final class ShardLeader {
                 reply.accept(Replies.unavailable(tenure.building() + " takes no transactions: " + tenure.halted()));
             } else {
                 switch (request.getKindCase()) {
-                    case SUBMIT -> submissions.submit(request.getSubmit(), reply);
+                    case SUBMIT -> submissions.submit(request.getSubmit(), request.getWarrant(), reply);
                     case LOOK_UP -> submissions.lookUp(request.getLookUp(), reply);
                     case READ -> reads.read(request.getRead(), request.getMostBytes(), reply);
                     case EXPLAIN -> explainer.explain(request.getExplain(), reply);

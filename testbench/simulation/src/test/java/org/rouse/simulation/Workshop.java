@@ -375,6 +375,10 @@ final class Workshop {
                 .filter(line -> line.event() == event);
     }
 
+    ShardReply ask(String building, ShardRequest.Builder request) {
+        return await(campus.request(building, request.build()));
+    }
+
     private CompletableFuture<ShardReply> send(String lines, Urgency urgency) {
         Submit.Builder submit = Submit.newBuilder()
                 .setKey("key-" + ++keys)

@@ -4,9 +4,16 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
 
 /** Tries a request on one server after another until one answers, and stays with the one that did. */
 final class Failover {
@@ -31,6 +38,84 @@ final class Failover {
 
     /** Patience begins to run out only after {@code work}, the time that the request may take once a server has it. */
     <T> T run(Duration work, Attempt<T> attempt) {
+        return run(work, attempt, true);
+    }
+
+    /** For a change that the cluster refuses to make twice, so that a refusal may be the work of an earlier try. */
+    <T> T runChange(Attempt<T> attempt) {
+        return run(Duration.ZERO, attempt, false);
+    }
+
+    /**
+     * A coordinator that is cut off from some of the others answers with only a part. Then every other is asked once, and their
+     * answers are merged until they make a whole.
+     */
+    <T> T runForWhole(Attempt<T> attempt, Predicate<T> isWhole, BinaryOperator<T> merge) {
+        T best = run(Duration.ZERO, attempt);
+        if (isWhole.test(best)) {
+            return best;
+        }
+        BlockingQueue<Reply<T>> replies = askOthers(preferred.get(), attempt);
+        for (int left = servers.size() - 1; left > 0 && !isWhole.test(best); left--) {
+            Reply<T> reply = next(replies);
+            T answer = reply.answer;
+            if (answer != null) {
+                best = merge.apply(best, answer);
+                if (isWhole.test(answer)) {
+                    preferred.set(reply.server);
+                }
+            }
+        }
+        return best;
+    }
+
+    /** A server other than this one that passes the test. */
+    Optional<Server> otherThat(Server present, Attempt<Boolean> test) {
+        BlockingQueue<Reply<Boolean>> replies = askOthers(servers.indexOf(present), test);
+        for (int left = servers.size() - 1; left > 0; left--) {
+            Reply<Boolean> reply = next(replies);
+            if (Boolean.TRUE.equals(reply.answer)) {
+                return Optional.of(servers.get(reply.server));
+            }
+        }
+        return Optional.empty();
+    }
+
+    void prefer(Server server) {
+        preferred.set(servers.indexOf(server));
+    }
+
+    private <T> BlockingQueue<Reply<T>> askOthers(int asked, Attempt<T> attempt) {
+        BlockingQueue<Reply<T>> replies = new LinkedBlockingQueue<>();
+
+        IntStream.range(0, servers.size())
+                .filter(index -> index != asked)
+                .forEach(index -> inBackground(() -> {
+                    try {
+                        replies.add(new Reply<>(index, attempt.on(servers.get(index))));
+                    } catch (IOException | RuntimeException noAnswer) {
+                        replies.add(new Reply<>(index, null));
+                    }
+                }));
+        return replies;
+    }
+
+    private static <T> Reply<T> next(BlockingQueue<Reply<T>> replies) {
+        try {
+            return replies.take();
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+            throw new NoAnswerException("interrupted while waiting for an answer");
+        }
+    }
+
+    static void inBackground(Runnable task) {
+        Thread thread = new Thread(task, "rouse-client");
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    private <T> T run(Duration work, Attempt<T> attempt, boolean isSafeToRepeat) {
         long startedNs = System.nanoTime();
         Duration allowed = patience;
         long pauseMs = FIRST_PAUSE_MS;
@@ -49,6 +134,10 @@ final class Failover {
                     // A node that is catching up may not know a new token or building yet.
                     doubted = rejected;
                 } else if (rejected.status() < 500 && rejected.status() != 429) {
+                    if (mayHaveRun && !isSafeToRepeat) {
+                        throw new NoAnswerException(
+                                "an earlier try got no answer, and may have made the change (" + trouble + ")");
+                    }
                     throw rejected;
                 } else {
                     mayHaveRun = true;
@@ -84,6 +173,8 @@ final class Failover {
             throw new NoAnswerException("interrupted while waiting for an answer");
         }
     }
+
+    private record Reply<T>(int server, @Nullable T answer) {}
 
     interface Attempt<T> {
         T on(Server server) throws IOException;

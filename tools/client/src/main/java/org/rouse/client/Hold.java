@@ -25,6 +25,7 @@ public record Hold(
 
     /** The line that ends it, in a transaction of its priority. */
     public String release() {
-        return "release " + device + " (\"" + point + "\")" + (owner == null ? "" : " as " + owner);
+        return "release " + device + " (\"" + point.replace("\\", "\\\\").replace("\"", "\\\"") + "\")"
+                + (owner == null ? "" : " as " + owner);
     }
 }

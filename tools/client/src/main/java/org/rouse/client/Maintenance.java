@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An admin's calls for backups, restores, pauses and replaced devices. They throw as those of {@link RouseClient} do. */
@@ -41,11 +42,18 @@ public final class Maintenance {
 
     /** Gives the buildings, which are now paused. */
     public List<Paused> restore(Path file) {
+        return restore(file, lacks -> {});
+    }
+
+    /** The same, and tells what the backup is too old to hold. */
+    public List<Paused> restore(Path file, Consumer<List<String>> lacks) {
         return failover.run(WORK, server -> {
             HttpURLConnection http = server.open("PUT", "/v1/backup", TRY);
             Upload.gzip(http, file);
             try (InputStream answer = Server.body(http)) {
-                return Json.read(answer.readAllBytes(), Pauses.class).paused();
+                Pauses restored = Json.read(answer.readAllBytes(), Pauses.class);
+                lacks.accept(restored.lacks());
+                return restored.paused();
             }
         });
     }
@@ -79,7 +87,7 @@ public final class Maintenance {
         return client.callPatiently("POST", path, body, Pauses.class).paused();
     }
 
-    private record Pauses(List<Paused> paused) {}
+    private record Pauses(List<Paused> paused, List<String> lacks) {}
 
     private record Unit(int unit) {}
 }

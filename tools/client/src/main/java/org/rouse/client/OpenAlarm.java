@@ -41,9 +41,13 @@ public record OpenAlarm(
                         alarm.since(),
                         alarm.count()));
             }
-            own.forEach(
-                    alarm -> alarms.putIfAbsent(alarm.id != null ? alarm.id : alarm.kind + " " + alarm.subject, alarm));
+            own.forEach(alarm -> alarms.putIfAbsent(alarm.key(), alarm));
         }
         return alarms;
+    }
+
+    /** A bag may wait for several transactions, and the text names each. */
+    private String key() {
+        return id != null ? id : kind + " " + subject + (kind.equals("waiting") ? " " + text : "");
     }
 }

@@ -8,7 +8,11 @@ import java.io.InputStreamReader;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -22,24 +26,33 @@ final class OutcomeReader {
     private final RouseClient.Watcher watcher;
     private String lastId = "";
 
+    /** For another server, which reaches a building that the present one does not. */
+    private CompletableFuture<Optional<Server>> search = CompletableFuture.completedFuture(Optional.empty());
+
+    /** The buildings that the present server has said that it does not reach, since the last search began. */
+    private final Set<String> unreachable = new HashSet<>();
+
     OutcomeReader(String path, RouseClient.Watcher watcher) {
         this.path = path;
         this.watcher = watcher;
     }
 
     void follow(Failover failover) {
-        while (failover.run(Duration.ZERO, this::read)) {
+        while (failover.run(Duration.ZERO, server -> read(server, failover))) {
+            search.getNow(Optional.empty()).ifPresent(failover::prefer);
             Failover.pause(PAUSE_MS);
         }
     }
 
     /** Whether to go on. */
-    private boolean read(Server server) throws IOException {
+    private boolean read(Server server, Failover failover) throws IOException {
+        search = CompletableFuture.completedFuture(Optional.empty());
+        unreachable.clear();
         HttpURLConnection http = server.open("GET", path, SILENCE);
         http.setRequestProperty("Last-Event-ID", lastId);
         BufferedReader lines = new BufferedReader(new InputStreamReader(Server.body(http), UTF_8));
         try {
-            return read(lines);
+            return read(lines, server, failover);
         } catch (IOException broken) {
             return true;
         } finally {
@@ -47,12 +60,15 @@ final class OutcomeReader {
         }
     }
 
-    private boolean read(BufferedReader lines) throws IOException {
+    private boolean read(BufferedReader lines, Server server, Failover failover) throws IOException {
         List<BooleanSupplier> held = new ArrayList<>();
         String event = "";
         for (String line = lines.readLine(); line != null; line = lines.readLine()) {
             if (Thread.currentThread().isInterrupted()) {
                 return false;
+            }
+            if (isBetterElsewhere(server, failover)) {
+                return true;
             }
             String value = line.substring(line.indexOf(':') + 1).strip();
             if (line.startsWith("event:")) {
@@ -63,6 +79,11 @@ final class OutcomeReader {
             } else if (line.startsWith("data:") && event.equals("missed")) {
                 Gap gap = Json.read(value.getBytes(UTF_8), Gap.class);
                 held.add(() -> watcher.missed(gap.building(), gap.missed()));
+            } else if (line.startsWith("data:") && event.equals("position")) {
+                Place place = Json.read(value.getBytes(UTF_8), Place.class);
+                held.add(() -> watcher.following(place.building()));
+            } else if (line.startsWith("data:") && event.equals("unreachable")) {
+                unreachable.add(Json.read(value.getBytes(UTF_8), Place.class).building());
             } else if (line.startsWith("id:")) {
                 lastId = value;
                 if (!held.stream().allMatch(BooleanSupplier::getAsBoolean)) {
@@ -73,6 +94,21 @@ final class OutcomeReader {
         }
         return true;
     }
+
+    /** The other buildings' outcomes go on coming while it looks. */
+    private boolean isBetterElsewhere(Server present, Failover failover) {
+        if (search.isDone() && search.join().isEmpty() && !unreachable.isEmpty()) {
+            Set<String> wanted = Set.copyOf(unreachable);
+            unreachable.clear();
+            search = CompletableFuture.supplyAsync(
+                    () -> failover.otherThat(present, server -> RouseClient.status(server).buildings().stream()
+                            .anyMatch(building -> building.leader() != null && wanted.contains(building.name()))),
+                    Failover::inBackground);
+        }
+        return search.getNow(Optional.empty()).isPresent();
+    }
+
+    private record Place(String building) {}
 
     private record Gap(String building, long missed) {}
 }

@@ -14,7 +14,7 @@ public record Paused(
         int waiting,
         List<Finding> findings) {
 
-    /** {@code kind} is differs, blank, unheard or refuses. {@code stored} is the store's value as a rule would write it. */
+    /** {@code kind} is differs, blank, unheard, refuses or held. {@code stored} is the store's value as a rule would write it. */
     public record Finding(
             String device,
             String kind,

@@ -114,8 +114,13 @@ public final class RouseClient {
         new OutcomeReader("/v1/outcomes" + parameter("?building=", building), watcher).follow(failover);
     }
 
+    /** Of each building, it has what any coordinator can learn. */
     public Status status() {
-        return get("/v1/status", Status.class);
+        return failover.runForWhole(RouseClient::status, Status::isWhole, Status::with);
+    }
+
+    static Status status(Server server) throws IOException {
+        return exchange(server.open("GET", "/v1/status", TRY), null, Status.class);
     }
 
     /** Makes these files, by their names in the site folder, the site. */
@@ -194,7 +199,7 @@ public final class RouseClient {
     }
 
     public void acknowledge(String building, String alarm) {
-        callPatiently("POST", "/v1/alarms/acknowledge", Map.of("building", building, "id", alarm), Object.class);
+        change("/v1/alarms/acknowledge", Map.of("building", building, "id", alarm), Object.class);
     }
 
     /** The devices that drain fastest, of those that have all the words of {@code search} in their name or rule. */
@@ -224,7 +229,7 @@ public final class RouseClient {
     }
 
     public Token createToken(String name, String role, boolean safety) {
-        return callPatiently("POST", "/v1/tokens", new Token(name, role, safety, null), Token.class);
+        return change("/v1/tokens", new Token(name, role, safety, null), Token.class);
     }
 
     public void revokeToken(String name) {
@@ -238,6 +243,11 @@ public final class RouseClient {
     /** Shuts out a coordinator or gateway until it has a renewed certificate. */
     public void revokeCertificate(String node) {
         callPatiently("DELETE", "/v1/certificates/" + encode(node), null, Object.class);
+    }
+
+    /** The same, given how often the authority has renewed it. That needs no clock to tell earlier renewals from later ones. */
+    public void revokeCertificate(String node, int generation) {
+        callPatiently("DELETE", "/v1/certificates/" + encode(node) + "?generation=" + generation, null, Object.class);
     }
 
     public void addCoordinator(String name) {
@@ -257,10 +267,23 @@ public final class RouseClient {
     }
 
     private <T> Rows<T> page(String path, Class<T> row) {
-        Rows<?> page = get(path, Rows.class);
+        Rows<?> page = failover.<Rows<?>>runForWhole(
+                server -> exchange(server.open("GET", path, TRY), null, Rows.class),
+                rows -> rows.missing().isEmpty(),
+                (one, other) -> other.missing().size() < one.missing().size() ? other : one);
         List<T> rows =
                 page.rows().stream().map(fields -> Json.convert(fields, row)).toList();
         return new Rows<>(rows, page.total(), page.more(), page.missing());
+    }
+
+    /** For a change that is refused the second time. The JDK would quietly send it again, were it not streamed. */
+    private <T> T change(String path, Object body, Class<T> type) {
+        byte[] json = Json.write(body);
+        return failover.runChange(server -> {
+            HttpURLConnection http = server.open("POST", path, CATALOG_TRY);
+            http.setFixedLengthStreamingMode(json.length);
+            return exchange(http, json, type);
+        });
     }
 
     /** For what changes the catalog, or may take as long. */
@@ -296,6 +319,11 @@ public final class RouseClient {
     /** Takes outcomes. Each method says whether to go on. */
     public interface Watcher {
         boolean outcome(Answer answer);
+
+        /** From here on it gets every outcome of the building. */
+        default boolean following(String building) {
+            return true;
+        }
 
         /** The watcher fell so far behind that some outcomes were skipped. */
         default boolean missed(String building, long count) {

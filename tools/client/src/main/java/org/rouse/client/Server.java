@@ -3,6 +3,7 @@ package org.rouse.client;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
+import java.net.HttpRetryException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
@@ -82,6 +83,10 @@ final class Server {
         http.connect();
         try {
             return http.getResponseCode();
+        } catch (HttpRetryException streamed) {
+            // The JDK hides the answer 401 to a request whose body it has not kept.
+            throw new RejectedException(
+                    streamed.responseCode(), "this token is unknown or has been revoked", List.of());
         } catch (ConnectException | SSLHandshakeException secondTry) {
             throw new IOException("the connection broke before an answer came", secondTry);
         }

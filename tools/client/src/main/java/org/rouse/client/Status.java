@@ -1,5 +1,6 @@
 package org.rouse.client;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,38 @@ public record Status(
         int failuresToSpare,
         List<Coordinator> coordinators,
         List<Building> buildings) {
+
+    /** Whether no other coordinator could have more to say. */
+    boolean isWhole() {
+        return catalogLeader != null && leaderless() == 0;
+    }
+
+    /** The better informed of the two, with the buildings that only the other could reach. */
+    Status with(Status other) {
+        boolean isWorse = Comparator.comparingLong(Status::siteVersion)
+                        .thenComparing(status -> status.catalogLeader != null)
+                        .thenComparingLong(status -> -status.leaderless())
+                        .compare(this, other)
+                < 0;
+        return isWorse ? other.filledFrom(this) : filledFrom(other);
+    }
+
+    private Status filledFrom(Status other) {
+        List<Building> filled = buildings.stream()
+                .map(own -> own.leader != null
+                        ? own
+                        : other.buildings.stream()
+                                .filter(theirs -> theirs.name.equals(own.name) && theirs.leader != null)
+                                .findAny()
+                                .orElse(own))
+                .toList();
+        return new Status(
+                node, siteVersion, clusterVersion, catalogLeader, replicas, failuresToSpare, coordinators, filled);
+    }
+
+    private long leaderless() {
+        return buildings.stream().filter(building -> building.leader == null).count();
+    }
 
     /** A coordinator, with how many shards it holds and leads. */
     public record Coordinator(

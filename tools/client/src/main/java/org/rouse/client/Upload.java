@@ -57,25 +57,19 @@ final class Upload {
             step.run();
             return true;
         });
-        inBackground(task);
+        Failover.inBackground(task);
         try {
             task.get(2L * http.getReadTimeout(), TimeUnit.MILLISECONDS);
         } catch (ExecutionException failed) {
             throw failed.getCause() instanceof IOException cause ? cause : new IOException(failed.getCause());
         } catch (TimeoutException stuck) {
-            inBackground(http::disconnect);
+            Failover.inBackground(http::disconnect);
             throw new SocketTimeoutException("it does not take the request");
         } catch (InterruptedException interrupted) {
-            inBackground(http::disconnect);
+            Failover.inBackground(http::disconnect);
             Thread.currentThread().interrupt();
             throw new NoAnswerException("interrupted while sending a request");
         }
-    }
-
-    private static void inBackground(Runnable task) {
-        Thread thread = new Thread(task, "rouse-upload");
-        thread.setDaemon(true);
-        thread.start();
     }
 
     private interface Step {

@@ -119,8 +119,8 @@ public final class Mesh implements Transport {
     }
 
     @Override
-    public void admitFrom(Map<String, Integer> leastGenerations) {
-        wire.admitFrom(leastGenerations);
+    public void admitFrom(Map<String, Integer> leastGenerations, Map<String, Long> issuedAfterS) {
+        wire.admitFrom(leastGenerations, issuedAfterS);
     }
 
     @Override

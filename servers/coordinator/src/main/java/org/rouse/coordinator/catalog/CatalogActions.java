@@ -28,6 +28,9 @@ final class CatalogActions {
             String rights = token.getRole().toLowerCase(Locale.ROOT) + (token.getSafety() ? ", safety" : "");
             return ActionLog.action(wallUs, request.getBy(), verb, token.getName(), rights);
         }
+        if (request.hasRestoreRevocations()) {
+            return ActionLog.action(wallUs, request.getBy(), verb, "a backup", "");
+        }
         if (request.hasRenewCertificates()) {
             String nodes = String.join(
                     " ",

@@ -3,6 +3,7 @@ package org.rouse.coordinator.catalog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -10,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.rouse.coordinator.RevokedException;
 import org.rouse.coordinator.peers.LeaderCaller;
 import org.rouse.coordinator.proto.CatalogFact;
 import org.rouse.coordinator.proto.CatalogReply;
@@ -23,7 +25,9 @@ import org.rouse.coordinator.proto.Seat;
 import org.rouse.coordinator.proto.SiteChange;
 import org.rouse.coordinator.proto.StoredSite;
 import org.rouse.messages.proto.Action;
+import org.rouse.messages.proto.Warrant;
 import org.rouse.platform.Loop;
+import org.rouse.shard.clients.Warrants;
 
 /**
  * The catalog's leader for one term.
@@ -38,6 +42,8 @@ import org.rouse.platform.Loop;
  */
 final class CatalogLeader {
     private static final int MOST_QUEUED = 64;
+    private static final long REACH_US = 5_000_000;
+    private static final long SECOND_US = 1_000_000;
     private static final long TICK_US = 250_000;
     private static final long BUSY_TICK_US = 10_000;
 
@@ -46,10 +52,15 @@ final class CatalogLeader {
     private final Loop loop;
     private final CatalogHost host;
     private final Installer installer;
+    private final RollCall rollCall;
     private final LoadWatch loadWatch;
     private final SiteEditor editor;
     private final Deque<Change> queue = new ArrayDeque<>();
     private final List<Waiter> waiters = new ArrayList<>();
+
+    /** By its id, the warrant of each request that is open. */
+    private final Map<Long, Warrant> warrants = new HashMap<>();
+
     private @Nullable Change proposed;
     private Loop.Timer ticker = () -> {};
     private boolean stopped;
@@ -60,6 +71,7 @@ final class CatalogLeader {
         this.loop = loop;
         this.host = host;
         installer = new Installer(state, host);
+        rollCall = new RollCall(state, host);
         loadWatch = new LoadWatch(host);
         editor = new SiteEditor(state, this, host, loop, background);
     }
@@ -79,6 +91,19 @@ final class CatalogLeader {
     }
 
     void answer(CatalogRequest request, Consumer<Result> result) {
+        warrants.put(request.getId(), request.getWarrant());
+        Consumer<Result> once = answer -> {
+            warrants.remove(request.getId());
+            result.accept(answer);
+        };
+        if (isVoid(request.getWarrant()) && !state.hasServed(request.getId())) {
+            once.accept(revoked());
+        } else {
+            serve(request, once);
+        }
+    }
+
+    private void serve(CatalogRequest request, Consumer<Result> result) {
         switch (request.getKindCase()) {
             case APPLY -> editor.apply(request.getId(), request.getApply(), result);
             case VERSIONS -> result.accept(versions());
@@ -86,15 +111,15 @@ final class CatalogLeader {
             case ACTIONS ->
                 result.accept(reply(CatalogReply.newBuilder().setActions(state.actions(request.getActions()))));
             case CREATE_TOKEN -> change(request, d -> Directories.withToken(d, request.getCreateToken()), result);
-            case REVOKE_TOKEN -> change(request, d -> Directories.withoutToken(d, request.getRevokeToken()), result);
-            case REVOKE_CERTIFICATE ->
-                change(request, d -> Certificates.withRevoked(d, request.getRevokeCertificate()), result);
-            case RENEW_CERTIFICATES ->
-                change(
+            case REVOKE_TOKEN -> revokeToken(request, result);
+            case REVOKE_CERTIFICATE -> revokeCertificate(request, result);
+            case RESTORE_REVOCATIONS ->
+                revoke(
                         request,
-                        d -> Certificates.withRenewals(
-                                d, request.getRenewCertificates().getRenewedMap()),
+                        d -> Revoked.restored(d, request.getRestoreRevocations(), request.getWarrant()),
                         result);
+            case RENEW_CERTIFICATES ->
+                change(request, d -> Certificates.withRenewals(d, request.getRenewCertificates()), result);
             case ADD_COORDINATOR ->
                 change(request, d -> Directories.withCoordinator(d, request.getAddCoordinator()), result);
             case REMOVE_COORDINATOR ->
@@ -155,11 +180,74 @@ final class CatalogLeader {
         }));
     }
 
+    /** One that has been revoked already is only taken to the shards, so that asking again is safe. */
+    private void revokeToken(CatalogRequest request, Consumer<Result> answer) {
+        if (state.hasRevoked(request.getRevokeToken())) {
+            // A leader that has been deposed may lack a newer token of that name, and cannot log.
+            change(request.getId(), UnaryOperator.identity(), null, result -> whenReached(result, answer));
+        } else {
+            revoke(request, d -> Directories.withoutToken(d, request.getRevokeToken()), answer);
+        }
+    }
+
+    /** Certificates are dated to the second, and one that is issued after the answer must count as later. */
+    private void revokeCertificate(CatalogRequest request, Consumer<Result> answer) {
+        String node = request.getRevokeCertificate();
+        if (request.hasRenewalsIssued()) {
+            revoke(request, d -> Certificates.withRevoked(d, node, request.getRenewalsIssued(), 0), answer);
+        } else {
+            revoke(
+                    request,
+                    d -> Certificates.withRevoked(d, node, 0, RollCall.isLogged(d) ? loop.wallUs() / SECOND_US : 0),
+                    result -> loop.after(isSuccess(result) ? SECOND_US : 0, () -> answer.accept(result)));
+        }
+    }
+
+    private void revoke(CatalogRequest request, UnaryOperator<Directory> edit, Consumer<Result> answer) {
+        change(new Change(
+                request.getId(),
+                d -> RollCall.withRevocation(edit.apply(d)),
+                null,
+                CatalogActions.of(request, loop.wallUs()),
+                result -> whenReached(result, answer)));
+    }
+
+    private void whenReached(Result logged, Consumer<Result> answer) {
+        if (!isSuccess(logged)) {
+            answer.accept(logged);
+            return;
+        }
+        long version = rollCall.demand();
+        long dueUs = loop.nowUs() + REACH_US;
+        await(() -> rollCall.unreached(version).isEmpty() || loop.nowUs() >= dueUs, () -> {
+            List<String> unreached = rollCall.unreached(version);
+            answer.accept(
+                    unreached.isEmpty()
+                            ? logged
+                            : LeaderCaller.unavailable(
+                                    "the revocation is on record, but may not hold yet in "
+                                            + String.join(", ", unreached)
+                                            + ", which did not confirm it. It will once they can be reached; ask again to find out"));
+        });
+    }
+
+    private boolean isVoid(Warrant warrant) {
+        return Warrants.voids(Tokens.roll(state.directory()), warrant);
+    }
+
+    private static Result revoked() {
+        return reply(CatalogReply.newBuilder().addMistakes(RevokedException.WHY).setRevoked(true));
+    }
+
     private void proposeNext() {
         while (!stopped && proposed == null && !queue.isEmpty()) {
             Change change = queue.remove();
             if (state.hasServed(change.request)) {
                 change.logged.accept(reply(CatalogReply.newBuilder()));
+                continue;
+            }
+            if (isVoid(warrants.getOrDefault(change.request, Warrant.getDefaultInstance()))) {
+                change.logged.accept(revoked());
                 continue;
             }
             CatalogFact.Builder fact = CatalogFact.newBuilder().setRequest(change.request);
@@ -218,6 +306,7 @@ final class CatalogLeader {
 
     private void tick() {
         installer.push();
+        rollCall.push();
         for (Waiter waiter : List.copyOf(waiters)) {
             if (waiter.condition.getAsBoolean()) {
                 waiters.remove(waiter);

@@ -94,6 +94,20 @@ final class CatalogState {
         return actions.select(recall);
     }
 
+    /** Whether no token has this name, and the audit trail shows why. */
+    boolean hasRevoked(String token) {
+        return directory.getTokensList().stream()
+                        .noneMatch(kept -> kept.getName().equals(token))
+                && actions
+                        .select(Recall.newBuilder()
+                                .setName("revoke-token")
+                                .setLimit(ActionLog.KEPT)
+                                .build())
+                        .getActionsList()
+                        .stream()
+                        .anyMatch(action -> action.getSubject().equals(token));
+    }
+
     boolean hasServed(long request) {
         return requests.contains(request);
     }

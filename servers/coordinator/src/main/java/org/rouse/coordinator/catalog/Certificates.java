@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.rouse.coordinator.proto.CertificateChange;
 import org.rouse.coordinator.proto.CertificateStanding;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Placement;
@@ -17,11 +18,16 @@ public final class Certificates {
     /** By node, the lowest generation that is good. */
     public static Map<String, Integer> leastGenerations(Directory directory) {
         Map<String, Integer> least = new TreeMap<>();
-        directory
-                .getCertificatesMap()
-                .forEach((node, standing) ->
-                        least.put(node, standing.getGeneration() + (standing.getRevoked() ? 1 : 0)));
+        directory.getCertificatesMap().forEach((node, standing) -> least.put(node, least(standing)));
         return least;
+    }
+
+    /** By node, the second since 1970 after which its certificate must have been issued. */
+    public static Map<String, Long> issuedAfterS(Directory directory) {
+        Map<String, Long> seconds = new TreeMap<>();
+        directory.getCertificatesMap().forEach((node, standing) -> seconds.put(node, standing.getIssuedAfterS()));
+        seconds.values().removeIf(second -> second == 0);
+        return seconds;
     }
 
     /** Those of the generations that are news to the directory. */
@@ -51,7 +57,12 @@ public final class Certificates {
         return directory.getCertificatesOrDefault(node, CertificateStanding.getDefaultInstance());
     }
 
-    static Directory withRenewals(Directory directory, Map<String, Integer> seen) {
+    /** A node that had not heard of a revocation may have let in a certificate that it ended. That is no renewal. */
+    static Directory withRenewals(Directory directory, CertificateChange change) {
+        Map<String, Integer> seen = new TreeMap<>(change.getRenewedMap());
+        seen.keySet()
+                .removeIf(node -> change.getIssuedAfterSOrDefault(node, 0)
+                        != standing(directory, node).getIssuedAfterS());
         Directory.Builder next = directory.toBuilder();
         unrecorded(directory, seen)
                 .forEach((node, generation) -> next.putCertificates(
@@ -62,17 +73,24 @@ public final class Certificates {
         return next.build();
     }
 
-    static Directory withRevoked(Directory directory, String node) {
+    /** The cluster has not seen a renewal that was never used. It is ended by the authority's count, or else by its date. */
+    static Directory withRevoked(Directory directory, String node, int renewalsIssued, long issuedAfterS) {
         List<String> nodes = nodes(directory);
         if (!nodes.contains(node)) {
             throw new Directories.Objection(
                     Names.quoted(node) + " is neither a coordinator of this cluster nor a gateway of its site"
                             + Names.suggestion(node, nodes));
         }
+        CertificateStanding before = standing(directory, node);
         Directory next = directory.toBuilder()
                 .putCertificates(
                         node,
-                        standing(directory, node).toBuilder().setRevoked(true).build())
+                        CertificateStanding.newBuilder()
+                                .setGeneration(Math.max(before.getGeneration(), renewalsIssued))
+                                .setRevoked(true)
+                                .setIssuedAfterS(
+                                        issuedAfterS == 0 ? 0 : Math.max(before.getIssuedAfterS(), issuedAfterS))
+                                .build())
                 .build();
         for (Placement group : Directories.placements(next)) {
             long revoked = group.getWantedList().stream()
@@ -84,5 +102,9 @@ public final class Certificates {
             }
         }
         return next;
+    }
+
+    static int least(CertificateStanding standing) {
+        return standing.getGeneration() + (standing.getRevoked() ? 1 : 0);
     }
 }

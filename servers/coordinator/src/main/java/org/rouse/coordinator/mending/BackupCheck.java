@@ -103,6 +103,9 @@ final class BackupCheck {
                 checkPoint(device, hold.getEntry());
             }
         }
+        require(
+                image.getOversight().getEpoch() >= 0 && image.getOversight().getEpoch() < Integer.MAX_VALUE,
+                "an epoch is out of range");
         image.getFiredList()
                 .forEach(fired -> fired.getSignature().getFieldsList().forEach(Protos::value));
     }

@@ -3,6 +3,9 @@ package org.rouse.coordinator.mending;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,13 +16,17 @@ import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.UnavailableException;
 import org.rouse.messages.ActionLog;
+import org.rouse.messages.Release;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.BackupPiece;
 import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.Mend;
 import org.rouse.messages.proto.Mended;
+import org.rouse.messages.proto.Pause;
+import org.rouse.messages.proto.Revocations;
 import org.rouse.messages.proto.StorePage;
 import org.rouse.messages.proto.Unit;
+import org.rouse.shard.state.Epoch;
 import org.rouse.site.SiteFiles;
 
 /**
@@ -67,7 +74,9 @@ public final class Backups {
                         return Shards.all(
                                 images.keySet(), building -> fetch(requireNonNull(images.get(building)), 0, pages));
                     }))
-                    .thenApply(images -> backup.addAllBuildings(images.values()).build());
+                    .thenApply(images -> backup.addAllBuildings(images.values())
+                            .setRevocations(coordinator.revocations())
+                            .build());
         });
     }
 
@@ -88,8 +97,19 @@ public final class Backups {
                 .map(BuildingImage.Device::getUnit)
                 .toList();
         String why = "restoring a backup of version " + backup.getSiteVersion();
-        return makeShards(buildings, who)
-                .thenCompose(made -> new Repairs(coordinator).pause(buildings, who, why))
+        int epoch = backup.getBuildingsList().stream()
+                .mapToInt(image -> image.getOversight().getEpoch())
+                .reduce(Epoch.at(backup.getTakenWallUs()), Math::max);
+        Pause pause = Pause.newBuilder()
+                .setBy(who)
+                .setWhy(why)
+                .setEpoch(epoch + 1)
+                .setSinceWallUs(backup.getTakenWallUs())
+                .build();
+        return checkVersion(backup)
+                .thenCompose(fits -> revokeAgain(backup.getRevocations(), who))
+                .thenCompose(revoked -> makeShards(buildings, who))
+                .thenCompose(made -> new Repairs(coordinator).pause(buildings, pause))
                 .thenCompose(paused -> coordinator
                         .apply(SiteFiles.of(backup.getFilesMap()), who, why, 0, units, true)
                         .thenCompose(applied -> loadPages(pieces, paused))
@@ -100,6 +120,44 @@ public final class Backups {
                                         Mend.newBuilder().setBy(who).setLoad(requireNonNull(images.get(building))),
                                         paused,
                                         MOST_TRIES))));
+    }
+
+    /** A new epoch is a time, so a clock that is behind the backup would give out the lost cluster's numbers again. */
+    public static void checkClock(Backup backup, long wallUs) {
+        if (Epoch.isBehind(wallUs, backup.getTakenWallUs())) {
+            throw new MistakeException(
+                    "the backup was taken at " + Instant.EPOCH.plus(backup.getTakenWallUs(), ChronoUnit.MICROS)
+                            + ", which this coordinator's clock has yet to reach; set the coordinators' clocks, and restore again");
+        }
+    }
+
+    /** What a backup of an earlier release, or from the middle of an upgrade, does not hold. */
+    public static List<String> lacks(Backup backup) {
+        List<String> lacks = new ArrayList<>();
+        if (!backup.getBuildingsList().stream().allMatch(BuildingImage::hasOversight)) {
+            lacks.addAll(List.of("timed holds", "disabled rules", "open alarms", "the answers for keys"));
+        }
+        if (!backup.hasRevocations()) {
+            lacks.add("revocations");
+        }
+        return lacks;
+    }
+
+    /** A new cluster too has an older version until it has heard from all of its coordinators. */
+    private CompletableFuture<Void> checkVersion(Backup backup) {
+        return coordinator.status().thenAccept(status -> {
+            if (!backup.getBuildingsList().stream()
+                    .allMatch(image -> Release.CURRENT.isReadableAt(status.clusterVersion(), image))) {
+                throw new UnavailableException(
+                        "not every coordinator is known to read this backup; start or upgrade them all, or remove those that are gone");
+            }
+        });
+    }
+
+    private CompletableFuture<Void> revokeAgain(Revocations revocations, String who) {
+        return revocations.equals(Revocations.getDefaultInstance())
+                ? CompletableFuture.completedFuture(null)
+                : coordinator.restoreRevocations(revocations, who);
     }
 
     private CompletableFuture<BuildingImage> fetch(

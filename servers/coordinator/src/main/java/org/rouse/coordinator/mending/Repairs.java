@@ -22,8 +22,12 @@ public final class Repairs {
 
     /** Starts a new epoch in each building, and leaves it paused. */
     public CompletableFuture<Map<String, Mended>> pause(List<String> buildings, String who, String why) {
-        return new Shards(coordinator, buildings).order(building -> Mend.newBuilder()
-                .setPause(Pause.newBuilder().setBy(who).setWhy(why)));
+        return pause(buildings, Pause.newBuilder().setBy(who).setWhy(why).build());
+    }
+
+    CompletableFuture<Map<String, Mended>> pause(List<String> buildings, Pause order) {
+        return new Shards(coordinator, buildings)
+                .order(building -> Mend.newBuilder().setPause(order));
     }
 
     /** How each building's comparison stands. One that has none starts it, if it is paused. */

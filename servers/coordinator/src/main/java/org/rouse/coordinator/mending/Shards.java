@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.MistakeException;
+import org.rouse.coordinator.RevokedException;
 import org.rouse.coordinator.UnavailableException;
 import org.rouse.messages.proto.Mend;
 import org.rouse.messages.proto.Mended;
@@ -44,6 +45,7 @@ record Shards(Coordinator coordinator, List<String> buildings) {
         return switch (reply.getKindCase()) {
             case MENDED -> reply.getMended();
             case MISTAKE -> throw new MistakeException(reply.getMistake());
+            case REVOKED -> throw new RevokedException();
             case NOT_FOUND -> throw new MistakeException(reply.getNotFound());
             default -> throw new UnavailableException(reply.getUnavailable());
         };

@@ -67,6 +67,11 @@ public final class GatewayDesk {
                 answer.putLeastGenerations(node, least);
             }
         });
+        Certificates.issuedAfterS(directory).forEach((node, second) -> {
+            if (Transport.isCoordinator(node)) {
+                answer.putIssuedAfterS(node, second);
+            }
+        });
         return answer.build();
     }
 }

@@ -96,8 +96,8 @@ public final class GuardedTransport implements Transport {
     }
 
     @Override
-    public void admitFrom(Map<String, Integer> leastGenerations) {
-        transport.admitFrom(leastGenerations);
+    public void admitFrom(Map<String, Integer> leastGenerations, Map<String, Long> issuedAfterS) {
+        transport.admitFrom(leastGenerations, issuedAfterS);
     }
 
     @Override

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +22,14 @@ import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.Submit;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
+import org.rouse.messages.proto.Warrant;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.RuleText;
 import org.rouse.rules.SyntaxException;
 import org.rouse.shard.home.Home;
+import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.home.Program;
 import org.rouse.shard.home.Work;
 import org.rouse.shard.leading.Tenure;
@@ -51,23 +54,30 @@ public final class Submissions {
 
     private final Tenure tenure;
     private final Home home;
+    private final Warrants warrants;
     private final Supplier<KeyBook> keys;
     private final KeyRoom room;
     private final Map<String, Running> running = new LinkedHashMap<>();
+
+    private final Map<HomeTransaction, Warrant> undecided = new LinkedHashMap<>();
+
+    /** The answers that are in the log, and may not be in the key book yet. */
+    private final Map<String, Decided> uncommitted = new LinkedHashMap<>();
 
     private long drainingSinceUs;
     private long drainingUntilUs = Long.MIN_VALUE;
 
     private record Running(long linesHash, Urgency urgency, ArrayDeque<Consumer<ShardReply>> waiting) {}
 
-    public Submissions(Tenure tenure, Home home, Supplier<KeyBook> keys) {
+    public Submissions(Tenure tenure, Home home, Warrants warrants, Supplier<KeyBook> keys) {
+        this.warrants = warrants;
         this.tenure = tenure;
         this.home = home;
         this.keys = keys;
         room = new KeyRoom(tenure, keys);
     }
 
-    public void submit(Submit submit, Consumer<ShardReply> reply) {
+    public void submit(Submit submit, Warrant warrant, Consumer<ShardReply> reply) {
         String key = submit.getKey();
         if (key.isEmpty() || key.length() > Limits.KEY_CHARS) {
             reply.accept(ShardReply.newBuilder()
@@ -89,20 +99,38 @@ public final class Submissions {
             if (under.waiting.size() > MOST_WAITING_ON_A_KEY) {
                 under.waiting.remove().accept(Replies.unavailable("too many requests are waiting for this key"));
             }
+        } else if (warrants.isVoid(warrant)) {
+            reply.accept(Warrants.REVOKED);
         } else if (isDraining()) {
             // If the leadership goes meanwhile, the request is passed to the next leader.
-            tenure.agenda().after(DRAIN_POLL_US, () -> submit(submit, reply));
+            tenure.agenda().after(DRAIN_POLL_US, () -> submit(submit, warrant, reply));
         } else if (!room.admits(submit.getUrgency())) {
             reply.accept(Replies.unavailable("the shard of " + tenure.building() + " is too busy to take a new key"));
         } else {
             running.put(key, new Running(linesHash, submit.getUrgency(), new ArrayDeque<>(List.of(reply))));
             start(
                     submit,
+                    warrant,
                     Decided.newBuilder()
                             .setLinesHash(linesHash)
                             .setDecision(Decision.newBuilder().setKey(key).setBy(submit.getBy()))
                             .build());
         }
+    }
+
+    /** For a backup: the answer for every key that has been decided by this moment. One may come twice. */
+    public List<Iterator<Decided>> answers() {
+        return List.of(
+                keys.get().answersSince(tenure.steadyUs() - KeyBook.KEPT_US),
+                List.copyOf(uncommitted.values()).iterator());
+    }
+
+    void abortRevoked() {
+        new LinkedHashMap<>(undecided).forEach((transaction, warrant) -> {
+            if (warrants.isVoid(warrant)) {
+                transaction.withdraw("its token was revoked");
+            }
+        });
     }
 
     /** Only a transaction that has reached devices is aborted by a change of leader. Rules fire again by themselves. */
@@ -131,7 +159,7 @@ public final class Submissions {
         }
     }
 
-    private void start(Submit submit, Decided cause) {
+    private void start(Submit submit, Warrant warrant, Decided cause) {
         Duration deadline = submit.getDeadlineMs() == 0
                 ? Limits.DEFAULT_DEADLINE
                 : Duration.ofMillis(Integer.toUnsignedLong(submit.getDeadlineMs()));
@@ -150,8 +178,11 @@ public final class Submissions {
         } else if (home.undecided() >= mostUndecided(submit.getUrgency())) {
             refuse(cause, Reason.OVERLOAD, "too many transactions are waiting in " + tenure.building());
         } else {
-            Work.Owner owner = (transaction, decision) -> decided(requireNonNull(decision));
-            home.begin(
+            Work.Owner owner = (transaction, decision) -> {
+                undecided.remove(transaction);
+                decided(requireNonNull(decision));
+            };
+            HomeTransaction begun = home.begin(
                     new Work(
                             new Program(List.of(), lines),
                             Map.of(),
@@ -161,6 +192,9 @@ public final class Submissions {
                             cause,
                             owner),
                     null);
+            if (!begun.hasEnded()) {
+                undecided.put(begun, warrant);
+            }
         }
     }
 
@@ -191,7 +225,14 @@ public final class Submissions {
 
     private void decided(Decision decision) {
         room.decided(requireNonNull(running.get(decision.getKey())).urgency, decision);
+        uncommitted.put(
+                decision.getKey(),
+                Decided.newBuilder()
+                        .setDecision(decision)
+                        .setLinesHash(requireNonNull(running.get(decision.getKey())).linesHash)
+                        .build());
         tenure.log().afterCommit(() -> {
+            uncommitted.remove(decision.getKey());
             ShardReply answer = answer(decision);
             requireNonNull(running.remove(decision.getKey())).waiting.forEach(reply -> reply.accept(answer));
         });

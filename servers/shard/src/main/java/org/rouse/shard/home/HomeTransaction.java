@@ -137,6 +137,16 @@ public final class HomeTransaction {
         }
     }
 
+    /** Aborts a client's transaction, which always has a record. */
+    public void withdraw(String why) {
+        worthRecording = true;
+        cancel(why);
+    }
+
+    public boolean hasEnded() {
+        return ended;
+    }
+
     /** Whether it can go on although this variable of its match has a new value. */
     public boolean outlasts(String variable) {
         return sent.contains(variable);

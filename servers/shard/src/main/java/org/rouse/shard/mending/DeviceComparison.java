@@ -77,6 +77,14 @@ final class DeviceComparison {
                         .add(new Inquiry(device, questions));
             }
         }
+        tenure.state().epoch().droppedHolds().stream()
+                .map(hold -> Finding.newBuilder()
+                        .setDevice(hold.getBag())
+                        .setKind(Finding.Kind.HELD)
+                        .setPoint(hold.getEntry().getTuple().getFields(0).getText())
+                        .build())
+                .distinct()
+                .forEach(findings::add);
         for (int started = 0; started < AT_ONCE_IN_A_CELL; started++) {
             queuedByCell.keySet().forEach(this::startNext);
         }

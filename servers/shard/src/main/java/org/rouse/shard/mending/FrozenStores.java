@@ -1,24 +1,28 @@
 package org.rouse.shard.mending;
 
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.EntryData;
 import org.rouse.messages.proto.StorePage;
+import org.rouse.shard.proto.Decided;
 import org.rouse.tuples.Entry;
 
-/** The store bags as they were at one moment, which a backup fetches a page at a time while the shard goes on. */
+/** The store bags and the answers for keys as they were at one moment, which a backup fetches a page at a time while the shard goes on. */
 final class FrozenStores {
     /** A page is one message, and in a restore one entry of the log. Neither may hold up a firing. */
     private static final int PAGE_BYTES = 128 << 10;
 
     private final String building;
     private final List<Map.Entry<String, List<Entry>>> bags;
+    private final List<Iterator<Decided>> answers;
     private int bag;
     private int position;
     private StorePage latest;
 
-    FrozenStores(String building, Map<String, List<Entry>> bags) {
+    FrozenStores(String building, Map<String, List<Entry>> bags, List<Iterator<Decided>> answers) {
+        this.answers = answers;
         this.building = building;
         this.bags = List.copyOf(bags.entrySet());
         latest = next(0);
@@ -34,7 +38,8 @@ final class FrozenStores {
 
     private StorePage next(int number) {
         StorePage.Builder page = StorePage.newBuilder().setBuilding(building).setNumber(number);
-        for (int bytes = 0; bag < bags.size() && bytes < PAGE_BYTES; ) {
+        int bytes = 0;
+        while (bag < bags.size() && bytes < PAGE_BYTES) {
             String name = bags.get(bag).getKey();
             List<Entry> entries = bags.get(bag).getValue();
             StorePage.Bag.Builder share = StorePage.Bag.newBuilder().setName(name);
@@ -50,6 +55,14 @@ final class FrozenStores {
                 position = 0;
             }
         }
-        return page.setLast(bag == bags.size()).build();
+        for (Iterator<Decided> some : answers) {
+            while (bytes < PAGE_BYTES && some.hasNext()) {
+                Decided answer = some.next();
+                bytes += answer.getSerializedSize();
+                page.addAnswersBuilder().setDecision(answer.getDecision()).setLinesHash(answer.getLinesHash());
+            }
+        }
+        return page.setLast(bag == bags.size() && answers.stream().noneMatch(Iterator::hasNext))
+                .build();
     }
 }

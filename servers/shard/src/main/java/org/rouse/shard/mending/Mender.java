@@ -1,9 +1,11 @@
 package org.rouse.shard.mending;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Effort;
@@ -17,6 +19,7 @@ import org.rouse.messages.proto.ShardReply;
 import org.rouse.rules.Names;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Fenced;
 import org.rouse.shard.state.DeviceState;
@@ -47,13 +50,18 @@ public final class Mender implements Cells.Listener {
     private @Nullable DeviceComparison comparison;
     private long soughtUs = Long.MIN_VALUE / 2;
 
-    public Mender(Tenure tenure, Cells cells, Cells.Listener serving, BooleanSupplier hasForeignBranches) {
+    public Mender(
+            Tenure tenure,
+            Cells cells,
+            Cells.Listener serving,
+            BooleanSupplier hasForeignBranches,
+            Supplier<List<Iterator<Decided>>> answers) {
         this.tenure = tenure;
         this.cells = cells;
         this.serving = serving;
         this.hasForeignBranches = hasForeignBranches;
         pause = tenure.state().epoch().pause();
-        pages = new StorePages(tenure);
+        pages = new StorePages(tenure, answers);
     }
 
     public void followPlan() {

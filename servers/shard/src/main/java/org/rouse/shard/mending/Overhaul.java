@@ -41,7 +41,10 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply) {
     static @Nullable ShardReply refusal(Mend order, String building, ShardState state, long wallUs) {
         Epoch epoch = state.epoch();
         if (order.hasPause()) {
-            return Epoch.at(wallUs) == 0 ? mistake("the clock of " + building + "'s leader is wrong; set it") : null;
+            return Epoch.at(wallUs) == 0
+                            || Epoch.isBehind(wallUs, order.getPause().getSinceWallUs())
+                    ? mistake("the clock of " + building + "'s leader is wrong; set it")
+                    : null;
         }
         if (order.getEpoch() != epoch.number()) {
             return mistake(building + " has been paused again meanwhile; compare it afresh");
@@ -77,7 +80,9 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply) {
     public LogEntry entry(String building, int clusterVersion, long logTerm, long steadyUs, long wallUs) {
         Mend.Builder logged = order.toBuilder();
         if (order.hasPause()) {
-            logged.getPauseBuilder().setEpoch(Epoch.at(wallUs)).setSinceWallUs(wallUs);
+            logged.getPauseBuilder()
+                    .setEpoch(Math.max(order.getPause().getEpoch(), Epoch.at(wallUs)))
+                    .setSinceWallUs(wallUs);
         }
         return LogEntry.newBuilder()
                 .setFormat(clusterVersion)

@@ -1,5 +1,8 @@
 package org.rouse.shard.mending;
 
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Mend;
 import org.rouse.messages.proto.Mended;
@@ -7,6 +10,7 @@ import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.StorePage;
 import org.rouse.shard.clients.Replies;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Mending;
 import org.rouse.shard.state.BuildingImages;
@@ -16,11 +20,13 @@ final class StorePages {
     private static final long KEPT_IDLE_US = 30_000_000;
 
     private final Tenure tenure;
+    private final Supplier<List<Iterator<Decided>>> answers;
     private @Nullable FrozenStores frozen;
     private long ticket;
     private long askedUs;
 
-    StorePages(Tenure tenure) {
+    StorePages(Tenure tenure, Supplier<List<Iterator<Decided>>> answers) {
+        this.answers = answers;
         this.tenure = tenure;
     }
 
@@ -32,11 +38,16 @@ final class StorePages {
 
     /** Takes the building's image, and keeps its store bags of the same moment in place of any earlier backup's. */
     void freeze(Mended.Builder answer) {
-        BuildingImages.Moment now = BuildingImages.of(tenure.state(), tenure::uniqueId);
-        frozen = new FrozenStores(tenure.building(), now.stores());
+        BuildingImages.Moment now = BuildingImages.of(tenure.state(), tenure.steadyUs(), tenure::uniqueId);
+        // A backup from the middle of an upgrade must be one that the same cluster can load.
+        boolean isWhole = tenure.log().latestVersion() >= 3;
+        frozen = new FrozenStores(tenure.building(), now.stores(), isWhole ? answers.get() : List.of());
         ticket = tenure.uniqueId();
         askedUs = tenure.steadyUs();
         answer.setImage(now.image()).setTicket(ticket);
+        if (isWhole) {
+            answer.getImageBuilder().setOversight(BuildingImages.oversight(tenure.state(), tenure.steadyUs()));
+        }
     }
 
     /** Null if the page is in the answer. */

@@ -14,11 +14,14 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.messages.proto.Unit;
 import org.rouse.messages.proto.Verb;
+import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Holding;
 import org.rouse.shard.proto.Mark;
+import org.rouse.shard.proto.Served;
 import org.rouse.shard.proto.StagedPart;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.HoldTerms;
 
 /** What a backup keeps of a shard. */
 public final class BuildingImages {
@@ -28,12 +31,12 @@ public final class BuildingImages {
     public record Moment(BuildingImage image, Map<String, List<Entry>> stores) {}
 
     /** What a commit still owes after {@code then} is in it as if carried out, so that the commit is whole. */
-    public static Moment of(ShardState state, LongSupplier storeIds) {
+    public static Moment of(ShardState state, long steadyUs, LongSupplier storeIds) {
         List<StagedPart> owed = state.staged.all().stream()
                 .filter(part -> part.getOpsCount() > 0)
                 .toList();
         if (owed.isEmpty()) {
-            return of(state);
+            return of(state, steadyUs);
         }
         Set<String> changing = owed.stream()
                 .flatMap(part -> part.getOpsList().stream())
@@ -50,20 +53,37 @@ public final class BuildingImages {
                             .setId(device == null ? storeIds.getAsLong() : DeviceTupleIds.put(device.nextNumber++, 0));
                 }
                 TransactionFacts.commit(
-                        later, part.getStage().getTxn(), null, List.of(now.build()), part.getUrgency(), 0, true);
+                        later, part.getStage().getTxn(), null, List.of(now.build()), part.getUrgency(), steadyUs, true);
             }
         }
-        return of(later);
+        return of(later, steadyUs);
     }
 
-    private static Moment of(ShardState state) {
+    /** What its operators have ordered or have yet to see, and a floor for its epoch. */
+    public static BuildingImage.Oversight oversight(ShardState state, long steadyUs) {
+        BuildingImage.Oversight.Builder oversight = BuildingImage.Oversight.newBuilder()
+                .setEpoch(state.cells.values().stream()
+                        .mapToInt(Served::getEpoch)
+                        .reduce(state.epoch.number(), Math::max));
+        for (Disabled order : state.notes.disabled(steadyUs)) {
+            oversight
+                    .addDisabledBuilder()
+                    .setRule(order.getRule())
+                    .setLeftUs(order.getUntilSteadyUs() - steadyUs)
+                    .setBy(order.getBy());
+        }
+        state.alarms.writeTo(oversight);
+        return oversight.build();
+    }
+
+    private static Moment of(ShardState state, long steadyUs) {
         BuildingImage.Builder image =
                 BuildingImage.newBuilder().setBuilding(state.plan.source().getBuilding());
         Map<String, List<Entry>> stores = new LinkedHashMap<>();
         for (StoreBagSpec spec : state.plan.source().getBagsList()) {
             stores.put(spec.getName(), state.shelves.entries(spec.getName()));
         }
-        state.plan.devices().values().forEach(device -> image.addDevices(of(state, device)));
+        state.plan.devices().values().forEach(device -> image.addDevices(of(state, device, steadyUs)));
         for (Mark mark : state.marks.values()) {
             if (mark.getFired()) {
                 image.addFiredBuilder().setRule(mark.getRule()).setSignature(mark.getSignature());
@@ -72,7 +92,22 @@ public final class BuildingImages {
         return new Moment(image.build(), stores);
     }
 
-    private static BuildingImage.Device.Builder of(ShardState state, DeviceSpec spec) {
+    /** A timed hold goes on from a restore for what is left of it now, since nothing says how long the backup has lain. */
+    private static Op remainder(Holding hold, long steadyUs) {
+        return ActuatorHolds.isTimed(hold)
+                ? hold.getOp().toBuilder()
+                        .setLastsMs(
+                                HoldTerms.leftOfLong((ActuatorHolds.endsUs(hold, steadyUs) - steadyUs + 999) / 1000))
+                        .build()
+                : hold.getOp();
+    }
+
+    /** A brief hold ends when its device joins again, as every device does after a restore. */
+    static boolean outlastsAJoin(Holding hold, long steadyUs) {
+        return !ActuatorHolds.isBrief(hold) && ActuatorHolds.endsUs(hold, steadyUs) > steadyUs;
+    }
+
+    private static BuildingImage.Device.Builder of(ShardState state, DeviceSpec spec, long steadyUs) {
         String name = spec.getName();
         BuildingImage.Device.Builder device = BuildingImage.Device.newBuilder()
                 .setUnit(Unit.newBuilder()
@@ -82,8 +117,8 @@ public final class BuildingImages {
                         .setAddress(spec.getAddress()))
                 .setIncarnation(state.device(name).incarnation)
                 .addAllHolds(state.device(name).holds().stream()
-                        .filter(hold -> !ActuatorHolds.isTimed(hold))
-                        .map(Holding::getOp)
+                        .filter(hold -> outlastsAJoin(hold, steadyUs))
+                        .map(hold -> remainder(hold, steadyUs))
                         .toList());
         if (state.device(name).fitting.hasNameplate()) {
             device.setNameplate(state.device(name).fitting.getNameplate());

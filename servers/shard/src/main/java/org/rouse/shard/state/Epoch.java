@@ -2,7 +2,9 @@ package org.rouse.shard.state;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Pause;
 
 /**
@@ -18,6 +20,8 @@ import org.rouse.messages.proto.Pause;
  */
 public record Epoch(int number, long termOffset, @Nullable Pause pause) {
     static final Epoch FIRST = new Epoch(0, 0, null);
+    private static final long CLOCKS_DIFFER_US = 5_000_000;
+
     private static final long ORIGIN_WALL_S = 1_577_836_800;
     /** Leaves room for a cell's epochs to go on growing. */
     private static final long LATEST = Integer.MAX_VALUE - (1 << 26);
@@ -28,9 +32,29 @@ public record Epoch(int number, long termOffset, @Nullable Pause pause) {
         return seconds > 0 && seconds < LATEST ? (int) seconds : 0;
     }
 
+    /** Whether a clock has yet to reach a time that has passed, by more than two right clocks may differ. */
+    public static boolean isBehind(long wallUs, long pastWallUs) {
+        return wallUs < pastWallUs - CLOCKS_DIFFER_US;
+    }
+
     /** Of a restore that has begun and not ended. */
     public int pagesLoaded() {
         return pause == null ? 0 : pause.getPagesLoaded();
+    }
+
+    /** The holds that a restore in this pause has taken from the shard. Their devices keep them until it resumes. */
+    public List<Op> droppedHolds() {
+        return pause == null ? List.of() : pause.getDroppedHoldsList();
+    }
+
+    Epoch withDroppedHolds(List<Op> holds) {
+        return new Epoch(
+                number,
+                termOffset,
+                requireNonNull(pause).toBuilder()
+                        .clearDroppedHolds()
+                        .addAllDroppedHolds(holds)
+                        .build());
     }
 
     Epoch withPagesLoaded(int pages) {

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.shard.proto.Decided;
@@ -109,6 +110,23 @@ public final class KeyBook {
         return pages.stream().map(Page::filled).toList();
     }
 
+    /** The answers that it has now and that were added from this time on, oldest first. Each is read only when it is reached. */
+    public Iterator<Decided> answersSince(long steadyUs) {
+        return pages().stream()
+                .flatMap(page -> answersSince(ByteBuffer.wrap(page), steadyUs).stream())
+                .iterator();
+    }
+
+    private static List<Decided> answersSince(ByteBuffer page, long steadyUs) {
+        List<Decided> answers = new ArrayList<>();
+        for (int offset = 0; offset < page.limit(); offset += HEADER_BYTES + page.getInt(offset + HEADER_BYTES - 4)) {
+            if (page.getLong(offset) >= steadyUs) {
+                answers.add(read(page, offset));
+            }
+        }
+        return answers;
+    }
+
     public static KeyBook restore(List<byte[]> pages) {
         KeyBook book = new KeyBook();
         for (byte[] bytes : pages) {
@@ -179,11 +197,13 @@ public final class KeyBook {
     }
 
     private Decided read(long place) {
-        Page page = page(place);
-        int offset = (int) place;
+        return read(page(place).bytes, (int) place);
+    }
+
+    private static Decided read(ByteBuffer page, int offset) {
         try {
             return Decided.parser()
-                    .parseFrom(page.array, offset + HEADER_BYTES, page.bytes.getInt(offset + HEADER_BYTES - 4));
+                    .parseFrom(page.array(), offset + HEADER_BYTES, page.getInt(offset + HEADER_BYTES - 4));
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("the key book is corrupt", e);
         }

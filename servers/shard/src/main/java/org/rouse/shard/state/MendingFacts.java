@@ -1,12 +1,16 @@
 package org.rouse.shard.state;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.EntryData;
+import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.StorePage;
 import org.rouse.shard.proto.Fitted;
+import org.rouse.shard.proto.Holding;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.Mending;
 
@@ -29,11 +33,21 @@ final class MendingFacts {
                     pause.toBuilder()
                             .setEpoch(number)
                             .setPagesLoaded(epoch.pagesLoaded())
+                            .addAllDroppedHolds(epoch.droppedHolds())
                             .build());
             begin(state, epoch);
         } else if (mending.getOrder().hasLoad()) {
+            List<Op> held = new ArrayList<>(epoch.droppedHolds());
+            state.roll().forEach(device -> device.holds().stream()
+                    .filter(hold -> BuildingImages.outlastsAJoin(hold, mending.getSteadyUs()))
+                    .map(Holding::getOp)
+                    .forEach(held::add));
             load(state, mending.getOrder().getLoad(), mending.getSteadyUs());
             epoch = epoch.withPagesLoaded(0);
+            if (state.factVersion >= 3) {
+                epoch = epoch.withDroppedHolds(
+                        held.stream().filter(hold -> isDropped(state, hold)).toList());
+            }
         } else {
             epoch = new Epoch(epoch.number(), epoch.termOffset(), null);
             for (String device : state.plan.devices().keySet()) {
@@ -54,6 +68,20 @@ final class MendingFacts {
         device.incarnation = Math.max(device.incarnation + 1, leastIncarnation);
         device.mustJoin = true;
         device.loggedSample = 0;
+    }
+
+    private static boolean isDropped(ShardState state, Op hold) {
+        DeviceState device = state.devices.get(hold.getBag());
+        return device != null
+                && device.holds().stream()
+                        .map(Holding::getOp)
+                        .noneMatch(kept -> Ops.replaces(kept, hold)
+                                && kept.getEntry()
+                                        .getTuple()
+                                        .equals(hold.getEntry().getTuple())
+                                && (kept.getLastsMs() == 0
+                                        || kept.getEntry().getId()
+                                                == hold.getEntry().getId()));
     }
 
     /** No rule has followed its bags during the pause, so a match may have ended and begun again unseen. */
@@ -99,6 +127,8 @@ final class MendingFacts {
             }
         }
         state.devices.values().forEach(device -> device.knowsShown = false);
+        image.getOversight().getDisabledList().forEach(order -> state.notes.restore(order, steadyUs));
+        state.alarms.restore(image.getOversight());
         state.staged.forgetAll();
         state.marks.clear();
         for (BuildingImage.Fired fired : image.getFiredList()) {

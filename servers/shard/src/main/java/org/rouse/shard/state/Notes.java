@@ -8,6 +8,7 @@ import org.rouse.messages.ActionLog;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Action;
 import org.rouse.messages.proto.Actions;
+import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.TxnId;
@@ -87,6 +88,20 @@ public final class Notes {
         disabled.values()
                 .removeIf(other -> other.getUntilSteadyUs() <= order.getSinceSteadyUs()
                         || (!other.equals(order) && names(order.getRule(), other.getRule())));
+    }
+
+    /** Of two orders for one name, the longer stands. */
+    void restore(BuildingImage.Disabled saved, long steadyUs) {
+        Disabled order = Disabled.newBuilder()
+                .setRule(saved.getRule())
+                .setSinceSteadyUs(steadyUs)
+                .setUntilSteadyUs(steadyUs + saved.getLeftUs())
+                .setBy(saved.getBy())
+                .build();
+        disabled.merge(
+                order.getRule(),
+                order,
+                (present, old) -> present.getUntilSteadyUs() >= old.getUntilSteadyUs() ? present : old);
     }
 
     void changed(String bag, Fact fact) {

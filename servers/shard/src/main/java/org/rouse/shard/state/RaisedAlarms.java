@@ -7,6 +7,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
 import org.rouse.rules.AlarmText;
@@ -65,6 +66,34 @@ public final class RaisedAlarms {
     void readFrom(StateImage image) {
         image.getRaisedList().forEach(alarm -> open.put(causeOf(alarm), alarm));
         lastId = image.getAlarmsRaised();
+    }
+
+    void writeTo(BuildingImage.Oversight.Builder backup) {
+        backup.setAlarmsRaised(lastId);
+        open.values().forEach(alarm -> backup.addAlarmsBuilder()
+                .setKind(alarm.getKind())
+                .setSubject(alarm.getSubject())
+                .setText(alarm.getText())
+                .setSinceUs(alarm.getSinceUs())
+                .setId(alarm.getId())
+                .setCount(alarm.getCount()));
+    }
+
+    /** Those that are open stay so. One from the backup keeps its id, unless this shard has given that out. */
+    void restore(BuildingImage.Oversight backup) {
+        long givenOut = lastId;
+        lastId = Math.max(lastId, backup.getAlarmsRaised());
+        for (BuildingImage.Raised saved : backup.getAlarmsList()) {
+            open.computeIfAbsent(
+                    new Cause(saved.getKind(), saved.getSubject(), saved.getText()), cause -> Alarm.newBuilder()
+                            .setKind(cause.kind)
+                            .setSubject(cause.subject)
+                            .setText(cause.text)
+                            .setSinceUs(saved.getSinceUs())
+                            .setId(saved.getId() > givenOut ? saved.getId() : ++lastId)
+                            .setCount(saved.getCount())
+                            .build());
+        }
     }
 
     private static Cause causeOf(Alarm alarm) {

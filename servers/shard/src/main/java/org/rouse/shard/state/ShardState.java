@@ -13,6 +13,7 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.EntryData;
+import org.rouse.messages.proto.TokenRoll;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Names;
 import org.rouse.shard.proto.BagChange;
@@ -56,6 +57,7 @@ public final class ShardState {
     final Notes notes = new Notes();
     final StagedParts staged = new StagedParts(this);
     Epoch epoch = Epoch.FIRST;
+    TokenRoll tokens = TokenRoll.getDefaultInstance();
     long committed;
     long aborted;
     /** The cluster version of the fact that is being applied. It must have the effect that it has in that version's release. */
@@ -113,6 +115,7 @@ public final class ShardState {
             case DIAGNOSED -> HealthFacts.diagnose(this, fact.getDiagnosed());
             case RAISED -> alarms.raise(fact.getRaised());
             case ACKNOWLEDGED -> alarms.acknowledge(fact.getAcknowledged().getAlarm());
+            case ROLLED -> tokens = fact.getRolled();
             case ACTED -> notes.acted(fact.getActed());
             case CELL_OUTAGE -> notes.note(fact.getCellOutage());
             case MENDING -> MendingFacts.mend(this, fact.getMending());
@@ -135,6 +138,10 @@ public final class ShardState {
 
     public Epoch epoch() {
         return epoch;
+    }
+
+    public TokenRoll tokens() {
+        return tokens;
     }
 
     public Notes notes() {

@@ -49,6 +49,9 @@ public final class StateImages {
         if (state.epoch.pause() != null) {
             image.setPause(state.epoch.pause());
         }
+        if (state.tokens.getDirectoryVersion() > 0) {
+            image.setRoll(state.tokens);
+        }
         state.shelves.feed().writeTo(image);
         state.takenAbroad.writeTo(image);
         state.alarms.writeTo(image);
@@ -79,6 +82,7 @@ public final class StateImages {
         state.alarms.readFrom(image);
         image.getStagedList().forEach(state.staged::add);
         state.notes.readFrom(image);
+        state.tokens = image.getRoll();
         image.getUndecidedList()
                 .forEach(begun -> state.undecided.put(begun.getAttempt().getTxn(), begun));
         image.getPreparedList().forEach(prepared -> state.prepared.put(prepared.getTxn(), prepared));

@@ -51,7 +51,9 @@ final class Comparisons {
                             one.agreeing(),
                             one.findings().size()));
             for (Paused.Finding found : one.findings()) {
-                String stored = found.stored() != null ? found.stored() : found.point() != null ? "nothing" : "";
+                String stored = found.stored() != null
+                        ? found.stored()
+                        : "held".equals(found.kind()) ? "no such hold" : found.point() != null ? "nothing" : "";
                 rows.add(found.device(), found.kind(), found.point() == null ? "" : found.point(), stored);
             }
         }

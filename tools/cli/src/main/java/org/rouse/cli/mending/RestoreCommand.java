@@ -42,7 +42,13 @@ public final class RestoreCommand implements Callable<Integer> {
                     + " safety rules too, until 'rouse resume'; add --yes to go ahead");
         }
         Maintenance maintenance = cluster.client().maintenance();
-        List<Paused> paused = maintenance.restore(file);
+        List<Paused> paused = maintenance.restore(file, lacks -> {
+            if (!lacks.isEmpty()) {
+                output.progress(
+                        "This backup is too old to hold " + String.join(", ", lacks)
+                                + ". Make good those that matter before 'rouse resume', which ends every hold that the store lacks.");
+            }
+        });
         output.progress("Restored and paused " + Output.count(paused.size(), "building") + ".");
         Comparisons.show(Comparisons.await(maintenance, null, true, output), output);
         return Exit.FINE;

@@ -8,6 +8,7 @@ import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.NodeCertificate;
+import org.rouse.network.Credentials;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -29,7 +30,13 @@ public final class CertificateCommand {
             @Mixin ClusterOptions cluster,
             @Mixin Output output)
             throws IOException {
-        cluster.client().revokeCertificate(node);
+        if (Credentials.exist(cluster.credentials())) {
+            cluster.client()
+                    .revokeCertificate(
+                            node, Credentials.open(cluster.credentials()).renewals(node));
+        } else {
+            cluster.client().revokeCertificate(node);
+        }
         output.result(
                 Map.of("name", node),
                 () -> "Revoked the certificate of " + node + ". 'rouse init --renew " + node + "' issues the next.");

@@ -2,6 +2,7 @@ package org.rouse.cli.nodes;
 
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,12 +68,15 @@ public final class InitCommand implements Callable<Integer> {
         if (coordinators != null && (coordinators < 1 || coordinators > MOST_COORDINATORS)) {
             throw Exit.badInput("--coordinators must be from 1 to " + MOST_COORDINATORS);
         }
-        Set<Integer> wanted = new TreeSet<>(renewals.coordinators());
-        wanted.forEach(Identity::coordinator);
+
         hosts.forEach(Credentials::checkHost);
         Map<String, Set<String>> cells =
                 site == null ? Map.of() : GatewayShell.cellsByGateway(SiteLoader.load(SiteFiles.read(site)));
 
+        renewals.findGateways(
+                node -> cells.containsKey(node) || Files.isDirectory(Credentials.gatewayFolder(folder, node)));
+        Set<Integer> wanted = new TreeSet<>(renewals.coordinators());
+        wanted.forEach(Identity::coordinator);
         boolean created = !Credentials.exist(folder);
         renewals.check(created ? null : Credentials.open(folder), cells);
         Credentials credentials = created ? Credentials.create(folder, TokenGrant::hash) : Credentials.open(folder);

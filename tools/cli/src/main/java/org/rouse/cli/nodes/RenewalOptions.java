@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.network.Credentials;
@@ -36,6 +37,8 @@ final class RenewalOptions {
             description = "Both, for this gateway and every cell that it serves or backs up.")
     private List<String> stolen = new ArrayList<>();
 
+    private final Set<String> namedLikeNumbers = new TreeSet<>();
+
     /** The gateways with new certificates, the cells with new secrets, and the gateways whose folders have changed. */
     record Renewed(Set<String> certificates, Set<String> secrets, Set<String> folders) {
         String steps() {
@@ -50,9 +53,18 @@ final class RenewalOptions {
         }
     }
 
+    /** A bare number means a coordinator, unless a gateway has that name. */
+    void findGateways(Predicate<String> isGateway) {
+        nodes.stream().filter(isGateway).forEach(namedLikeNumbers::add);
+    }
+
+    private boolean isCoordinator(String node) {
+        return node.matches(COORDINATOR) && !namedLikeNumbers.contains(node);
+    }
+
     List<Integer> coordinators() {
         return nodes.stream()
-                .filter(node -> node.matches(COORDINATOR))
+                .filter(this::isCoordinator)
                 .map(node -> Integer.valueOf(node.substring(node.indexOf('-') + 1)))
                 .toList();
     }
@@ -102,7 +114,7 @@ final class RenewalOptions {
 
     private Set<String> gateways() {
         Set<String> gateways = new TreeSet<>(stolen);
-        nodes.stream().filter(node -> !node.matches(COORDINATOR)).forEach(gateways::add);
+        nodes.stream().filter(node -> !isCoordinator(node)).forEach(gateways::add);
         return gateways;
     }
 }

@@ -1,0 +1,98 @@
+package org.rouse.coordinator.catalog;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.rouse.coordinator.proto.Directory;
+import org.rouse.coordinator.proto.Heartbeat;
+import org.rouse.coordinator.proto.Placement;
+import org.rouse.coordinator.proto.Question;
+import org.rouse.coordinator.proto.Result;
+import org.rouse.coordinator.proto.Seat;
+import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.TokenRoll;
+import org.rouse.shard.clients.Warrants;
+
+/** Takes revocations to every shard, and knows which have yet to confirm them. One that does not answer is asked again at the next {@link #push}. */
+final class RollCall {
+    private final CatalogState state;
+    private final CatalogHost host;
+    private final Map<String, Long> confirmed = new HashMap<>();
+    private final Set<String> asking = new HashSet<>();
+    private long demanded;
+
+    RollCall(CatalogState state, CatalogHost host) {
+        this.state = state;
+        this.host = host;
+    }
+
+    /** Marks a change as one that every shard must hear of, whichever node leads the catalog by then. */
+    static Directory withRevocation(Directory edited) {
+        return isLogged(edited)
+                ? edited.toBuilder().setRevokedIn(edited.getVersion() + 1).build()
+                : edited;
+    }
+
+    static boolean isLogged(Directory directory) {
+        return ClusterVersions.of(directory) >= Warrants.LOGGED_FROM_VERSION;
+    }
+
+    /** Has every shard confirm the present directory, and gives its version. */
+    long demand() {
+        demanded = state.directory().getVersion();
+        return demanded;
+    }
+
+    void push() {
+        Directory directory = state.directory();
+        long wanted = Math.max(demanded, directory.getRevokedIn());
+        for (Placement shard : directory.getShardsList()) {
+            String building = shard.getGroup();
+            if (confirmed.getOrDefault(building, 0L) < wanted && asking.add(building)) {
+                TokenRoll roll = Tokens.roll(directory);
+                host.call(
+                        building,
+                        Question.newBuilder()
+                                .setShard(ShardRequest.newBuilder().setRoll(roll))
+                                .build(),
+                        result -> answered(building, directory, result));
+            }
+        }
+    }
+
+    /**
+     * The shards, and the coordinators, through which something that this version has revoked may still act. Until the shards
+     * can log it, that includes a coordinator that is down, since it may lead on its old copy.
+     */
+    List<String> unreached(long version) {
+        Directory directory = state.directory();
+        List<String> unreached = new ArrayList<>();
+        for (Placement shard : directory.getShardsList()) {
+            if (confirmed.getOrDefault(shard.getGroup(), 0L) < version) {
+                unreached.add(shard.getGroup());
+            }
+        }
+        for (Seat seat : directory.getCoordinatorsList()) {
+            Heartbeat beat = host.heartbeat(seat.getNode());
+            boolean mayLeadUnaware = !isLogged(directory)
+                    && !Certificates.standing(directory, seat.getNode()).getRevoked();
+            if (beat == null ? mayLeadUnaware : beat.getDirectoryVersion() < version) {
+                unreached.add(seat.getNode());
+            }
+        }
+        return unreached;
+    }
+
+    private void answered(String building, Directory sent, Result result) {
+        ShardReply reply = result.getShard();
+        // A leader of release 0.2.0 takes the roll for an empty request.
+        if (isLogged(sent) ? reply.getRolled() >= sent.getVersion() : reply.hasRolled() || reply.hasMistake()) {
+            confirmed.put(building, sent.getVersion());
+        }
+        asking.remove(building);
+    }
+}

@@ -1,0 +1,126 @@
+package org.rouse.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rouse.coordinator.mending.BackupReader;
+import org.rouse.coordinator.mending.Backups;
+import org.rouse.knownbugs.KnownBug;
+import org.rouse.messages.proto.Backup;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Disable;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Submit;
+import org.rouse.scenario.Fault.Action;
+
+/** A backup holds what keeps the plant safe, and not only its bags. */
+@SuppressWarnings("NullAway.Init")
+class BackupContentsTest {
+    private Workshop shop;
+
+    @BeforeEach
+    void open(@TempDir Path folder) throws IOException {
+        shop = new Workshop(folder);
+    }
+
+    @Test
+    void aTimedHoldGoesOnInANewClusterForWhatWasLeftOfIt() {
+        shop.commit("hold b1/fan (\"speed\", 7) for 10m as client:permit");
+        shop.pass(295);
+        byte[] backup = shop.backUp();
+        shop.loseCoordinators(Action.WIPE);
+        shop.restore(backup);
+        assertThat(shop.findings()).isEmpty();
+        shop.resume();
+
+        shop.pass(200);
+        assertThat(shop.holds()).containsExactly("b1/fan speed 7 client:permit *");
+        assertThat(shop.moves()).containsOnly("b1/fan 7");
+        shop.pass(120);
+        assertThat(shop.holds()).isEmpty();
+        assertThat(shop.moves()).endsWith("b1/fan 0");
+    }
+
+    @Test
+    void aHoldThatTheBackupLacksIsAFindingUntilTheBuildingResumes() {
+        shop.commit("hold b1/lamp (\"on\", 1) for 1h as client:kept");
+        byte[] backup = shop.backUp();
+        shop.commit("hold b1/fan (\"speed\", 7) as client:permit");
+
+        shop.restore(backup);
+        shop.restore(backup);
+        shop.restartLeaderOf("b1");
+
+        assertThat(shop.findings()).containsExactly("b1/fan HELD");
+    }
+
+    @Test
+    @KnownBug(name = "restore-drops-later-hold", failsWith = "the hold that only the device knows")
+    void aNewClusterFindsAHoldThatWasMadeAfterTheBackup() {
+        byte[] backup = shop.backUp();
+        shop.commit("hold b1/fan (\"speed\", 7) as client:permit");
+        shop.loseCoordinators(Action.WIPE);
+        shop.restore(backup);
+
+        assertThat(shop.findings()).as("the hold that only the device knows").containsExactly("b1/fan HELD");
+    }
+
+    @Test
+    void aNewClusterKeepsDisabledRulesOpenAlarmsAndTheAnswersForKeys() {
+        shop.ask(
+                "b1",
+                ShardRequest.newBuilder()
+                        .setDisable(Disable.newBuilder().setRule("purge").setForMs(3_600_000)));
+        ShardRequest.Builder dose = ShardRequest.newBuilder()
+                .setSubmit(Submit.newBuilder().setKey("dose").setLines("put b1/notes (1); alarm \"dosed\""));
+        Decision first = shop.ask("b1", dose).getAnswer().getDecision();
+        byte[] backup = shop.backUp();
+        shop.loseCoordinators(Action.WIPE);
+        shop.restore(backup);
+        shop.restore(backup);
+        shop.resume();
+        shop.restartLeaderOf("b1");
+        shop.sample("b1/co2", "ppm", 1500);
+
+        assertThat(shop.tuples("b1/purges")).isEmpty();
+        assertThat(shop.alarms("b1")).containsOnlyOnce("raised");
+        assertThat(shop.ask("b1", dose).getAnswer().getDecision()).isEqualTo(first);
+        assertThat(shop.tuples("b1/notes")).containsExactly("(1)");
+        assertThat(Backups.lacks(read(backup).checkWhole())).isEmpty();
+    }
+
+    @Test
+    void aClockThatIsBehindTheBackupRestoresNothing() {
+        byte[] file = shop.backUp();
+        Backup backup = read(file).checkWhole();
+        Backup fromAnHourOn = backup.toBuilder()
+                .setTakenWallUs(backup.getTakenWallUs() + 3_600_000_000L)
+                .build();
+        BackupReader pieces = read(file);
+
+        assertThatThrownBy(() -> shop.await(new Backups(shop.node())
+                        .restore(fromAnHourOn, () -> CompletableFuture.completedFuture(pieces.next()), "ann")))
+                .hasMessageContaining("clock");
+        assertThat(shop.alarms("b1")).doesNotContain("paused");
+    }
+
+    @Test
+    void anOlderBackupSaysWhatItLacks() {
+        Backup.Builder older = read(shop.backUp()).checkWhole().toBuilder().clearRevocations();
+        older.getBuildingsBuilder(0).clearOversight();
+
+        assertThat(Backups.lacks(older.build())).containsAll(List.of("timed holds", "revocations"));
+    }
+
+    private static BackupReader read(byte[] file) {
+        return new BackupReader(new ByteArrayInputStream(file));
+    }
+}
