@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.client.Answer;
@@ -35,7 +36,12 @@ public final class Bridge implements RouseClient.Watcher {
     private final @Nullable PublishedTransactions orders;
     private final Consumer<String> log;
     private final Map<String, Readings> readings = new HashMap<>();
-    private @Nullable Map<String, String> alarmTexts;
+    private final Outbox outbox;
+
+    /** The buildings whose outcomes an earlier run of the bridge may have been publishing. */
+    private final Set<String> startedLate = ConcurrentHashMap.newKeySet();
+
+    private @Nullable Map<String, Shown> shown;
     private String state = "";
     private String trouble = "";
 
@@ -44,12 +50,13 @@ public final class Bridge implements RouseClient.Watcher {
         this.cluster = cluster;
         this.log = log;
         broker = new Broker(settings, log);
+        outbox = new Outbox(broker);
         orders = acceptsTransactions ? new PublishedTransactions(cluster, broker, log) : null;
     }
 
     /** Fails at once if it cannot start. After that it ends only if the cluster turns its token away. */
     public void run() throws IOException, InterruptedException {
-        cluster.status();
+        cluster.status().buildings().forEach(building -> startedLate.add(building.name()));
         connect();
         CompletableFuture<Void> stream = CompletableFuture.completedFuture(null);
         for (; ; Thread.sleep(LOOK_EVERY_MS)) {
@@ -89,6 +96,12 @@ public final class Bridge implements RouseClient.Watcher {
         return publishEvent("missed/" + building, Map.of("missed", count));
     }
 
+    @Override
+    public boolean following(String building) {
+        return !startedLate.remove(building)
+                || publishEvent("missed/" + building, Map.of("missed", 0, "uncounted", true));
+    }
+
     static Thread daemon(Runnable task) {
         Thread thread = new Thread(task, "rouse-mqtt");
         thread.setDaemon(true);
@@ -101,16 +114,17 @@ public final class Bridge implements RouseClient.Watcher {
             broker.subscribe(PublishedTransactions.TOPIC, orders::receive);
         }
         readings.values().forEach(Readings::startAgain);
-        alarmTexts = null;
+        outbox.sendAgain();
+        shown = null;
         state = "";
     }
 
     private void look(Status status) {
         Map<String, OpenAlarm> open = OpenAlarm.of(status);
-        Map<String, String> texts = new HashMap<>();
-        open.forEach((key, alarm) -> texts.put(key, alarm.text()));
-        if (!texts.equals(alarmTexts)) {
-            alarmTexts = texts;
+        Map<String, Shown> now = new HashMap<>();
+        open.forEach((key, alarm) -> now.put(key, new Shown(alarm.text(), alarm.count())));
+        if (!now.equals(shown)) {
+            shown = now;
             broker.publish(
                     "alarms",
                     Payloads.write(new Alarms(
@@ -153,9 +167,11 @@ public final class Bridge implements RouseClient.Watcher {
             Thread.currentThread().interrupt();
             return false;
         }
-        broker.publish(topic, Payloads.write(event), false);
+        outbox.send(topic, Payloads.write(event));
         return true;
     }
+
+    private record Shown(String text, long count) {}
 
     private record Alarms(int total, List<OpenAlarm> alarms) {}
 }

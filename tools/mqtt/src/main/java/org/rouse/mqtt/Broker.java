@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.hivemq.client.mqtt.MqttClientSslConfig;
 import com.hivemq.client.mqtt.datatypes.MqttQos;
+import com.hivemq.client.mqtt.exceptions.ConnectionClosedException;
+import com.hivemq.client.mqtt.exceptions.MqttClientStateException;
+import com.hivemq.client.mqtt.exceptions.MqttSessionExpiredException;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5AsyncClient;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5Client;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5ClientBuilder;
@@ -44,6 +47,7 @@ final class Broker {
     private final Consumer<String> log;
     private final Semaphore room = new Semaphore(MOST_UNACKNOWLEDGED);
     private final AtomicLong lost = new AtomicLong();
+    private final AtomicLong connections = new AtomicLong();
 
     Broker(BrokerSettings settings, Consumer<String> log) throws IOException {
         this(settings, log, PATIENCE);
@@ -81,7 +85,13 @@ final class Broker {
         return client.getState().isConnected();
     }
 
+    /** Another number for each connection. */
+    long connection() {
+        return connections.get();
+    }
+
     void connect() throws IOException, InterruptedException {
+        connections.incrementAndGet();
         CompletableFuture<?> connecting = client.connectWith()
                 .cleanStart(true)
                 .keepAlive(KEEP_ALIVE_S)
@@ -117,11 +127,21 @@ final class Broker {
 
     /** Waits while too many are unacknowledged. One that the broker refuses or never gets is counted. */
     void publish(String topic, byte[] payload, boolean retained) {
+        publish(topic, payload, retained, () -> {});
+    }
+
+    /** The same, and runs {@code settled} unless the message was lost with the connection, and so is worth sending again. */
+    void publish(String topic, byte[] payload, boolean retained, Runnable settled) {
         Mqtt5Publish message = message(topic, payload, retained);
         room.acquireUninterruptibly();
         var unused = client.publish(message).whenComplete((result, failure) -> {
             room.release();
             Throwable error = failure != null ? failure : result.getError().orElse(null);
+            if (!(error instanceof MqttSessionExpiredException
+                    || error instanceof MqttClientStateException
+                    || error instanceof ConnectionClosedException)) {
+                settled.run();
+            }
             if (error != null && Long.bitCount(lost.incrementAndGet()) == 1) {
                 log.accept("Messages that the broker has not taken: " + lost + ", the last on " + prefix + topic + " ("
                         + error.getMessage() + ").");

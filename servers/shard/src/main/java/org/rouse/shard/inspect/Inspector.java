@@ -1,7 +1,10 @@
 package org.rouse.shard.inspect;
 
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -19,6 +22,7 @@ import org.rouse.messages.proto.Inspection;
 import org.rouse.messages.proto.LockRow;
 import org.rouse.messages.proto.RuleRow;
 import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.TupleData;
 import org.rouse.rules.Fitness;
 import org.rouse.rules.Rule;
 import org.rouse.shard.cells.Cells;
@@ -33,6 +37,8 @@ import org.rouse.shard.state.HealthFacts;
 import org.rouse.shard.state.Notes;
 import org.rouse.shard.tracing.Timeline;
 import org.rouse.shard.tracing.Trace;
+import org.rouse.tuples.Entry;
+import org.rouse.tuples.Value;
 import org.rouse.wire.HardwareId;
 
 /** Answers with one page of one list, after one pass over what the leader knows. It wakes no device. */
@@ -113,10 +119,7 @@ public final class Inspector {
                 .setCell(device.getCell())
                 .setHardwareId(device.hasModbus() ? "" : HardwareId.text(Units.hardwareId(device)))
                 .setHealth(health(device))
-                .addAllTuples(tenure.state().shelves().entries(name).stream()
-                        .limit(TUPLES_SHOWN)
-                        .map(entry -> Protos.data(entry.tuple()))
-                        .toList())
+                .addAllTuples(newest(tenure.state().shelves().entries(name)))
                 .setSampledUs(state.loggedSample() == 0 ? 0 : tenure.wallUs(state.sampledUs()))
                 .setLocks(participant.holders(name).size())
                 .setPending(state.pending().size())
@@ -127,6 +130,22 @@ public final class Inspector {
                 .setLossPercent(cells.path(device).getLossPercent())
                 .setSlowerPercent(cells.path(device).getSlowerPercent())
                 .build();
+    }
+
+    /** The newest tuple of every point, and of the others the newest that there is room for. Oldest first. */
+    private static List<TupleData> newest(List<Entry> entries) {
+        Map<Value, Entry> byPoint = new HashMap<>();
+        entries.forEach(entry -> byPoint.put(entry.tuple().get(0), entry));
+        int spare = entries.size() - Math.max(TUPLES_SHOWN, byPoint.size());
+        List<TupleData> shown = new ArrayList<>();
+        for (Entry entry : entries) {
+            if (spare > 0 && !entry.equals(byPoint.get(entry.tuple().get(0)))) {
+                spare--;
+            } else {
+                shown.add(Protos.data(entry.tuple()));
+            }
+        }
+        return shown;
     }
 
     /** A sample may be logged long after it was taken, and a new leader does not know when. */

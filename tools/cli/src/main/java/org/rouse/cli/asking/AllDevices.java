@@ -1,8 +1,8 @@
 package org.rouse.cli.asking;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.rouse.cli.terminal.Exit;
 import org.rouse.client.Device;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Rows;
@@ -14,7 +14,7 @@ public final class AllDevices {
     private AllDevices() {}
 
     /** In order of name. It fails if a building does not answer. */
-    public static List<Device> of(RouseClient client) throws IOException {
+    public static List<Device> of(RouseClient client) {
         List<Device> devices = new ArrayList<>();
         Rows<Device> page;
         do {
@@ -24,7 +24,7 @@ public final class AllDevices {
                     PAGE,
                     null);
             if (!page.missing().isEmpty()) {
-                throw new IOException(
+                throw Exit.failed(
                         "no leader of " + String.join(", ", page.missing()) + " has listed its devices; ask again");
             }
             devices.addAll(page.rows());

@@ -18,6 +18,8 @@ import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.Answer;
 import org.rouse.client.Hold;
+import org.rouse.client.NoAnswerException;
+import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Transaction;
 import picocli.CommandLine.Command;
@@ -76,21 +78,24 @@ public final class HoldsCommand implements Callable<Integer> {
     /** Each goes alone, so that a dead device holds up no other. */
     private boolean release(RouseClient client, List<Hold> holds, String whose) throws IOException {
         List<Answer> answers = new ArrayList<>();
-        for (Hold hold : holds) {
-            if (whose.equals(hold.owner())) {
+        List<Hold> theirs =
+                holds.stream().filter(hold -> whose.equals(hold.owner())).toList();
+        for (Hold hold : theirs) {
+            try {
                 Answer answer = client.submit(new Transaction(
                         UUID.randomUUID().toString(), hold.release(), RELEASE_DEADLINE, hold.priority()));
                 output.progress(
                         hold.release() + ": " + answer.outcome() + (answer.committed() ? "" : ", " + answer.detail()));
                 answers.add(answer);
+            } catch (RejectedException | NoAnswerException failure) {
+                output.progress(hold.release() + ": " + failure.getMessage());
             }
         }
         long released = answers.stream().filter(Answer::committed).count();
         output.result(
                 Map.of("answers", answers),
-                () -> "Released " + released + " of the " + Output.count(answers.size(), "hold") + " of " + whose
-                        + ".");
-        return released == answers.size() && released > 0;
+                () -> "Released " + released + " of the " + Output.count(theirs.size(), "hold") + " of " + whose + ".");
+        return released == theirs.size() && released > 0;
     }
 
     private static String time(@Nullable Long wallUs, String otherwise) {

@@ -1,6 +1,7 @@
 package org.rouse.cli.bags;
 
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.Answer;
 import org.rouse.client.NoAnswerException;
+import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Transaction;
 import org.rouse.rules.RuleText;
@@ -80,6 +82,12 @@ final class Sending {
             }
         } catch (NoAnswerException silence) {
             output.progress(silence.getMessage() + ", so this is the last that was heard.");
+        } catch (RejectedException turnedAway) {
+            // The commit stands, whatever has become of its key or of the token.
+            output.progress((turnedAway.status() == HttpURLConnection.HTTP_NOT_FOUND
+                            ? "Its key is no longer kept"
+                            : turnedAway.getMessage())
+                    + ", so this is the last that was heard.");
         }
         return answer;
     }

@@ -32,7 +32,7 @@ public final class Output {
 
     /** Prints the value, which may be a record, a map or a JSON tree, or else the text. */
     public void result(Object value, Supplier<String> text) {
-        command.commandLine().getOut().println(json ? Json.write(value) : plain(text.get()));
+        command.commandLine().getOut().println(plain(json ? Json.write(value) : text.get()));
     }
 
     public static String json(Object value) {
@@ -65,7 +65,7 @@ public final class Output {
         command.getErr().println("rouse: " + plain(error));
         if (command.getParseResult() != null
                 && command.getParseResult().originalArgs().contains("--json")) {
-            command.getOut().println(Json.write(new Problem(error, mistakes)));
+            command.getOut().println(plain(Json.write(new Problem(error, mistakes))));
         }
     }
 

@@ -7,9 +7,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +34,9 @@ final class Webhook {
     private final Map<String, OpenAlarm> owed = new LinkedHashMap<>();
     private Map<String, OpenAlarm> open = Map.of();
     private Map<String, OpenAlarm> told = Map.of();
+
+    /** Those that a post without an answer said had cleared. It may have arrived all the same. */
+    private final Set<String> mayThinkCleared = new HashSet<>();
 
     Webhook(URI url, Duration patience) {
         if (url.getHost() == null || !List.of("http", "https").contains(url.getScheme())) {
@@ -66,10 +71,16 @@ final class Webhook {
     void post() throws IOException, InterruptedException {
         Map<String, OpenAlarm> all = new LinkedHashMap<>(owed);
         all.putAll(open);
-        List<OpenAlarm> opened = apartFrom(all, told);
-        List<OpenAlarm> cleared = apartFrom(told, all);
+        List<OpenAlarm> opened = all.entrySet().stream()
+                .filter(alarm -> isNews(alarm.getKey(), alarm.getValue()))
+                .map(Map.Entry::getValue)
+                .toList();
+        Map<String, OpenAlarm> cleared = new LinkedHashMap<>(told);
+        cleared.keySet().removeAll(all.keySet());
         if (!opened.isEmpty() || !cleared.isEmpty()) {
-            send(Output.json(Map.of("opened", opened, "cleared", cleared)));
+            mayThinkCleared.addAll(cleared.keySet());
+            send(Output.json(Map.of("opened", opened, "cleared", cleared.values())));
+            mayThinkCleared.clear();
             told = all;
             owed.clear();
         }
@@ -78,10 +89,16 @@ final class Webhook {
     private void follow(Map<String, OpenAlarm> now) {
         open = now;
         now.forEach((key, alarm) -> {
-            if (!told.containsKey(key) && owed.size() < MOST_OWED) {
-                owed.putIfAbsent(key, alarm);
+            if (isNews(key, alarm) && (owed.size() < MOST_OWED || owed.containsKey(key))) {
+                owed.put(key, alarm);
             }
         });
+    }
+
+    /** An alarm that is raised again has a higher count. */
+    private boolean isNews(String key, OpenAlarm alarm) {
+        OpenAlarm known = told.get(key);
+        return known == null || known.count() != alarm.count() || mayThinkCleared.contains(key);
     }
 
     /** The request's own timeout would end with the answer's headers, and its body may never come. */
@@ -103,12 +120,5 @@ final class Webhook {
         } finally {
             answer.cancel(true);
         }
-    }
-
-    private static List<OpenAlarm> apartFrom(Map<String, OpenAlarm> alarms, Map<String, OpenAlarm> others) {
-        return alarms.entrySet().stream()
-                .filter(alarm -> !others.containsKey(alarm.getKey()))
-                .map(Map.Entry::getValue)
-                .toList();
     }
 }

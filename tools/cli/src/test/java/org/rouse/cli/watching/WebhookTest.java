@@ -93,6 +93,26 @@ class WebhookTest {
         assertThat(bodies.get(2)).contains("cluster-down", "\"opened\":[]").doesNotContain("b1/fan");
     }
 
+    @Test
+    void anAlarmThatOpensAgainIsPostedThoughItsClearingGotNoAnswer() throws Exception {
+        tell(SILENT);
+        status = 504;
+        assertThatThrownBy(() -> tell(Map.of())).hasMessageContaining("504");
+        status = 204;
+        tell(SILENT);
+
+        assertThat(bodies).hasSize(3).last().asString().contains("b1/fan", "\"cleared\":[]");
+    }
+
+    @Test
+    void anAlarmThatIsRaisedAgainIsPostedAgain() throws Exception {
+        for (int count : new int[] {1, 2, 2}) {
+            tell(Map.of("b1:1", new OpenAlarm("b1:1", "b1", "raised", "call", "staff call", null, count)));
+        }
+
+        assertThat(bodies).hasSize(2).last().asString().contains("\"count\":2");
+    }
+
     private Webhook webhook(Duration patience) {
         return new Webhook(URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/"), patience);
     }
