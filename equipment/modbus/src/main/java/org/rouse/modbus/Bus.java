@@ -18,9 +18,13 @@ public interface Bus {
 
     record Done(List<Integer> words) implements Reply {}
 
-    /** The equipment answered with an exception. */
-    record Refused(String why) implements Reply {}
+    /** The equipment answered with an exception. One that is {@code busy} asks for the request again. */
+    record Refused(String why, boolean busy) implements Reply {
+        public Refused(String why) {
+            this(why, false);
+        }
+    }
 
-    /** A write may have happened or not. A connection that has broken gives this once, before another is made. */
+    /** A write may have happened or not. A connection that has broken gives this once, before another is made, and nothing of it is sent again. */
     record Unanswered(String why) implements Reply {}
 }

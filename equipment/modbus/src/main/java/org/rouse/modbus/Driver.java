@@ -1,37 +1,29 @@
 package org.rouse.modbus;
 
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.BoardCondition;
+import org.rouse.modbus.OwedWrites.Write;
 import org.rouse.platform.Loop;
 import org.rouse.tuples.Value;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Works the bus of one piece of equipment, a request at a time: the oldest write that is owed, if any, and then a survey.
+ * Works the bus of one piece of equipment, a request at a time: the next write that is owed, if any, and then a survey.
  *
- * <pre>
- * owed --accepted--> written --a survey shows it--> confirmed
- * written --a request goes unanswered--> owed, since the equipment may have restarted
- * written --surveys show something else for 2 s--> unconfirmed --a survey shows it--> confirmed
- * </pre>
- *
- * Only what is owed is ever written. So a register that someone else changes stays as they left it, and is an override.
+ * <p>Only what is owed is ever written, and only after a survey has found no override. So a register that someone else changes stays as
+ * they left it.
  */
 final class Driver {
     private static final Logger LOG = LoggerFactory.getLogger(Driver.class);
     private static final long IDLE_PERIOD_US = 1_000_000;
     private static final long WATCHFUL_PERIOD_US = 250_000;
     private static final long READ_BACK_PERIOD_US = 50_000;
-    /** A controller may show a write only after its next scan. */
-    private static final long READ_BACK_PATIENCE_US = 2_000_000;
     /** The first failure may be an old connection's. */
     private static final int FAILURES_FOR_SILENCE = 2;
-
-    private static final long NOT_WRITTEN = Long.MAX_VALUE;
 
     private final String name;
     private final Loop loop;
@@ -40,13 +32,15 @@ final class Driver {
     private final RegisterPoll survey;
     private final Outputs outputs;
     private final Runnable onRound;
-    private final ArrayDeque<Write> owed = new ArrayDeque<>();
+    private final Supplier<Outputs.Open> open;
 
-    private long writtenUs = NOT_WRITTEN;
     private @Nullable String writeRefusal;
     private List<List<Integer>> words = List.of();
     private BoardCondition fitness = BoardCondition.OK;
     private int failures;
+    /** Whether the last round ended with a whole survey. */
+    private boolean watched;
+
     private long roundsBegun;
     private long roundsEnded;
     private long begunUs;
@@ -55,38 +49,32 @@ final class Driver {
     private boolean stopped;
     private Loop.@Nullable Timer timer;
 
-    private record Write(int point, Value value) {}
-
-    Driver(String name, Loop loop, Bus bus, List<Register> registers, Outputs outputs, Runnable onRound) {
+    Driver(
+            String name,
+            Loop loop,
+            Bus bus,
+            List<Register> registers,
+            Outputs outputs,
+            Supplier<Outputs.Open> open,
+            Runnable onRound) {
         this.name = name;
         this.loop = loop;
-        this.bus = bus;
+        this.bus = new PatientBus(bus, loop);
         this.registers = registers;
         this.survey = new RegisterPoll(registers);
         this.outputs = outputs;
+        this.open = open;
         this.onRound = onRound;
     }
 
     void drive(int point, Value value) {
-        owed.add(new Write(point, value));
-        hurry();
+        outputs.owe(point, value, hurry());
     }
 
-    /** Where the output stands as far as the commits go, which an override does not change. */
-    Optional<Value> position(int point) {
-        return owed.stream()
-                .filter(write -> write.point == point)
-                .reduce((earlier, later) -> later)
-                .map(Write::value)
-                .or(() -> outputs.at(point));
-    }
-
-    /** For a new start, in which every output is written afresh. */
+    /** For a new join. */
     void forget() {
-        owed.clear();
-        writtenUs = NOT_WRITTEN;
         writeRefusal = null;
-        outputs.clear();
+        outputs.forgetWhatIsOwed();
     }
 
     /** Begins a round as soon as the bus is free, and gives its number. */
@@ -121,15 +109,6 @@ final class Driver {
         return failures >= FAILURES_FOR_SILENCE;
     }
 
-    boolean owesWrites() {
-        return !owed.isEmpty();
-    }
-
-    /** Every write so far has been read back. */
-    boolean isSettled() {
-        return owed.isEmpty() && outputs.areConfirmed();
-    }
-
     BoardCondition fitness() {
         return fitness;
     }
@@ -153,8 +132,8 @@ final class Driver {
         if (failures > 0 || writeRefusal != null || fitness == BoardCondition.FAULT) {
             return failures == 1 ? 0 : WATCHFUL_PERIOD_US * 2;
         }
-        if (!owed.isEmpty()) {
-            return writtenUs == NOT_WRITTEN ? 0 : READ_BACK_PERIOD_US;
+        if (outputs.owes() && !outputs.isOverridden()) {
+            return outputs.next() != null ? 0 : READ_BACK_PERIOD_US;
         }
         return watchful ? WATCHFUL_PERIOD_US : IDLE_PERIOD_US;
     }
@@ -166,30 +145,37 @@ final class Driver {
         roundsBegun++;
         begunUs = loop.nowUs();
         hurried = false;
-        Write write = owed.peek();
-        if (write == null || writtenUs != NOT_WRITTEN) {
+        Write write = outputs.next();
+        if (write != null && watched && write.afterRound <= roundsEnded) {
+            outputs.begin(write, () -> send(write));
+        } else {
+            survey.take(bus, this::endRound);
+        }
+    }
+
+    private void send(Write write) {
+        if (write != outputs.next()) {
             survey.take(bus, this::endRound);
             return;
         }
         Register register = registers.get(write.point);
+        boolean wasInDoubt = write.inDoubt;
+        write.inDoubt = true;
         bus.write(register.spec().getTable(), register.address(), register.encode(write.value), reply -> {
             if (reply instanceof Bus.Unanswered) {
                 endRound(new RegisterPoll.Result(reply, List.of()));
-            } else if (!stopped) {
-                noteWrite(write, reply);
-                survey.take(bus, this::endRound);
+                return;
             }
+            if (reply instanceof Bus.Refused refused) {
+                write.inDoubt = wasInDoubt;
+                writeRefusal =
+                        "it refuses " + write.value + " for " + register.spec().getPoint() + ": " + refused.why();
+            } else {
+                write.sentUs = loop.nowUs();
+                writeRefusal = null;
+            }
+            survey.take(bus, this::endRound);
         });
-    }
-
-    private void noteWrite(Write write, Bus.Reply reply) {
-        if (write.equals(owed.peek())) {
-            writeRefusal = reply instanceof Bus.Refused refused
-                    ? "it refuses " + write.value + " for "
-                            + registers.get(write.point).spec().getPoint() + ": " + refused.why()
-                    : null;
-            writtenUs = writeRefusal == null ? loop.nowUs() : NOT_WRITTEN;
-        }
     }
 
     private void endRound(RegisterPoll.Result result) {
@@ -197,8 +183,10 @@ final class Driver {
             return;
         }
         roundsEnded++;
+        boolean afterGap = !watched;
+        watched = result.last() instanceof Bus.Done;
         if (result.last() instanceof Bus.Unanswered unanswered) {
-            writtenUs = NOT_WRITTEN;
+            outputs.sendAllAgain();
             if (++failures == FAILURES_FOR_SILENCE) {
                 LOG.warn("{} does not answer: {}", name, unanswered.why());
             }
@@ -208,34 +196,20 @@ final class Driver {
         } else {
             failures = 0;
             words = result.words();
-            readBack();
-            judge();
+            judge(outputs.surveyed(words, loop.nowUs(), afterGap, open.get()));
         }
         onRound.run();
         schedule();
     }
 
-    private void readBack() {
-        Write write = owed.peek();
-        if (write == null || writtenUs == NOT_WRITTEN) {
-            return;
+    private void judge(List<Integer> changed) {
+        if (outputs.next() == null) {
+            writeRefusal = null;
         }
-        boolean shown = registers.get(write.point).shows(words.get(write.point), write.value);
-        if (shown || loop.nowUs() - writtenUs >= READ_BACK_PATIENCE_US) {
-            owed.remove();
-            writtenUs = NOT_WRITTEN;
-            outputs.set(write.point, write.value, shown);
-        }
-    }
-
-    private void judge() {
-        Optional<Integer> changed = outputs.compare(words).stream()
-                .filter(point -> owed.stream().noneMatch(write -> write.point == point))
-                .findFirst();
         if (writeRefusal != null) {
             become(BoardCondition.FAULT, writeRefusal);
-        } else if (changed.isPresent()) {
-            int point = changed.get();
+        } else if (!changed.isEmpty()) {
+            int point = changed.get(0);
             Register register = registers.get(point);
             become(
                     BoardCondition.OVERRIDE,

@@ -2,6 +2,7 @@ package org.rouse.modbus;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.DevicePoint;
@@ -23,7 +24,11 @@ record Equipment(ModbusSpec modbus, Provisioning provisioning, List<Register> re
 
     static Equipment of(DeviceSpec spec) {
         List<Register> registers = spec.getPointsList().stream()
-                .map(point -> new Register(registerOf(spec, point), point.getType() == PointSpec.Type.BOOLEAN))
+                .map(point -> new Register(
+                        registerOf(spec, point),
+                        point.getType() == PointSpec.Type.BOOLEAN,
+                        number(point.hasMin(), point.getMin()),
+                        number(point.hasMax(), point.getMax())))
                 .toList();
         List<DevicePoint> points = spec.getPointsList().stream()
                 .map(point -> point(point, registerOf(spec, point)))
@@ -48,6 +53,25 @@ record Equipment(ModbusSpec modbus, Provisioning provisioning, List<Register> re
         CRC32 crc = new CRC32();
         crc.update(places.build().toByteArray());
         return crc.getValue() << Integer.SIZE | Integer.toUnsignedLong(provisioning.flashDigest());
+    }
+
+    /** Changes when what is known of the point's register would be about another, and is never zero. */
+    long place(int point) {
+        Register register = registers.get(point);
+        CRC32 crc = new CRC32();
+        crc.update(modbus.toBuilder()
+                .clearRegisters()
+                .addRegisters(register.spec().toBuilder().clearDeadband())
+                .build()
+                .toByteArray());
+        return crc.getValue() << Byte.SIZE | (register.isBoolean() ? 1 : 2);
+    }
+
+    List<Integer> actuators() {
+        return IntStream.range(0, registers.size())
+                .filter(point -> provisioning.points().get(point).role() == DevicePoint.Role.ACTUATOR)
+                .boxed()
+                .toList();
     }
 
     private static RegisterSpec registerOf(DeviceSpec device, PointSpec point) {

@@ -1,80 +1,285 @@
 package org.rouse.modbus;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.WrittenOutputs;
+import org.rouse.messages.proto.WrittenOutputs.Output;
+import org.rouse.modbus.OwedWrites.Write;
 import org.rouse.tuples.Value;
 
 /**
- * What has been written to each actuator. It is on disk, because after a restart nothing else tells a write that is still
- * owed from a register that someone else has changed.
+ * What has been written to each actuator, what is owed to it, and whether someone else has changed it. It is on disk before each
+ * write, because after a restart nothing else tells a write that is in doubt from an override. It outlasts a new join.
  */
 final class Outputs {
-    private final List<Register> registers;
+    /** A controller may show a write only after its next scan. */
+    private static final long READ_BACK_PATIENCE_US = 2_000_000;
+
+    private final Equipment equipment;
+    private final List<Integer> actuators;
     private final EquipmentStore store;
     private final Runnable onSaved;
     private final WrittenOutputs.Builder written;
+    private final OwedWrites owed = new OwedWrites();
+
+    /** Points that changed unseen while a part was open. That is what a drive that restarts looks like, and it gets its commit. */
+    private final Set<Integer> forgotten = new HashSet<>();
+
+    private Open open = Open.NOTHING;
     private int unsaved;
 
-    Outputs(List<Register> registers, EquipmentStore store, Runnable onSaved) {
-        this.registers = registers;
+    /** The furthest that any part has come, of those that are not acknowledged yet. */
+    enum Open {
+        NOTHING,
+        LOCKED,
+        COMMITTED
+    }
+
+    Outputs(Equipment equipment, EquipmentStore store, Runnable onSaved) {
+        this.equipment = equipment;
         this.store = store;
         this.onSaved = onSaved;
-        this.written = store.readOutputs().toBuilder();
-    }
-
-    Optional<Value> at(int point) {
-        return Optional.ofNullable(written.getByPointMap().get(nameOf(point)))
-                .map(output -> Protos.value(output.getValue()));
-    }
-
-    void set(int point, Value value, boolean confirmed) {
-        written.putByPoint(
-                nameOf(point),
-                WrittenOutputs.Output.newBuilder()
-                        .setValue(Protos.data(value))
-                        .setConfirmed(confirmed)
-                        .build());
-        save();
-    }
-
-    void clear() {
-        written.clearByPoint();
-        save();
-    }
-
-    /** Confirms what the survey shows, and gives the points at which it shows something else. */
-    List<Integer> compare(List<List<Integer>> words) {
-        return IntStream.range(0, registers.size())
-                .filter(point -> at(point).isPresent() && !confirm(point, words.get(point)))
-                .boxed()
-                .toList();
-    }
-
-    boolean areConfirmed() {
-        return unsaved == 0 && written.getByPointMap().values().stream().allMatch(WrittenOutputs.Output::getConfirmed);
-    }
-
-    private boolean confirm(int point, List<Integer> words) {
-        Value value = at(point).orElseThrow();
-        boolean shown = registers.get(point).shows(words, value);
-        if (shown && !written.getByPointOrThrow(nameOf(point)).getConfirmed()) {
-            set(point, value, true);
+        actuators = equipment.actuators();
+        WrittenOutputs stored = store.readOutputs();
+        written = WrittenOutputs.newBuilder().setAdopting(stored.getAdopting());
+        for (int point : actuators) {
+            Output output = stored.getByPointMap().get(nameOf(point));
+            if (output != null && (output.getPlace() == 0 || output.getPlace() == equipment.place(point))) {
+                put(point, output.toBuilder());
+            }
         }
-        return shown;
+        for (WrittenOutputs.Owed each : stored.getOwedList()) {
+            actuators.stream()
+                    .filter(point -> nameOf(point).equals(each.getPoint()))
+                    .forEach(point -> {
+                        Write write = new Write(point, Protos.value(each.getValue()), 1);
+                        write.begun = each.getBegun();
+                        write.inDoubt = each.getBegun();
+                        owed.add(write);
+                    });
+        }
+    }
+
+    /** After a start, once all that is owed is known. Of several writes to one point only the last is made. */
+    void resume() {
+        actuators.forEach(point -> owed.lastAt(point).ifPresent(owed::supersedeWith));
+        save();
+    }
+
+    /** Where the output stands as far as the commits go, which an override does not change. */
+    Optional<Value> position(int point) {
+        return owed.lastAt(point).map(write -> write.value).or(() -> at(point));
+    }
+
+    /** What it was last written, apart from what is still owed. */
+    Optional<Value> at(int point) {
+        return output(point).map(output -> Protos.value(output.getValue()));
+    }
+
+    void owe(int point, Value value, long afterRound) {
+        if (written.getAdopting() && at(point).isEmpty()) {
+            put(point, unconfirmed(value).setOverridden(true));
+            save();
+        } else {
+            owed.add(new Write(point, value, afterRound));
+        }
+    }
+
+    boolean owes() {
+        return !owed.isEmpty();
+    }
+
+    boolean owes(int point) {
+        return owed.lastAt(point).isPresent();
+    }
+
+    /** While this is so, nothing is written. */
+    boolean isOverridden() {
+        return written.getByPointMap().values().stream().anyMatch(Output::getOverridden)
+                || (!forgotten.isEmpty() && open != Open.COMMITTED);
+    }
+
+    /** Every write so far has been read back, and the disk knows it. */
+    boolean isSettled() {
+        return owed.isEmpty()
+                && unsaved == 0
+                && written.getByPointMap().values().stream().allMatch(Output::getConfirmed);
+    }
+
+    @Nullable
+    Write next() {
+        return isOverridden() ? null : owed.next();
+    }
+
+    /** Calls back once the disk says that the write may be sent. */
+    void begin(Write write, Runnable then) {
+        owed.supersedeWith(write);
+        if (write.begun && unsaved == 0) {
+            then.run();
+        } else {
+            write.begun = true;
+            save(then);
+        }
+    }
+
+    void sendAllAgain() {
+        owed.sendAllAgain();
+    }
+
+    /** For a new join, whose snapshot says what is owed. What is known of the registers stays true. */
+    void forgetWhatIsOwed() {
+        for (int point : actuators) {
+            if (owed.isInDoubt(point)
+                    && !output(point).map(Output::getOverridden).orElse(false)) {
+                written.removeByPoint(nameOf(point));
+            }
+        }
+        owed.clear();
+        save();
+    }
+
+    /** The shard knows of an override. If nothing here does, the files have been lost, and it must not be written over. */
+    void adoptIfUnknown() {
+        if (written.getByPointCount() == 0) {
+            written.setAdopting(true);
+            save();
+        }
+    }
+
+    void stopAdopting() {
+        if (written.getAdopting()) {
+            written.setAdopting(false);
+            save();
+        }
+    }
+
+    /**
+     * Takes in a survey, and gives the points that do not show what they should.
+     *
+     * @param afterGap whether the equipment has been unwatched since the survey before
+     */
+    List<Integer> surveyed(List<List<Integer>> words, long nowUs, boolean afterGap, Open nowOpen) {
+        open = nowOpen;
+        WrittenOutputs before = written.build();
+        int owedBefore = owed.all().size();
+        readBack(words, nowUs);
+        if (open == Open.NOTHING) {
+            forgotten.clear();
+        }
+        List<Integer> changed = actuators.stream()
+                .filter(point -> differs(point, words.get(point), afterGap && open != Open.NOTHING))
+                .toList();
+        confirmTogether(words);
+        if (owed.all().size() != owedBefore || !written.build().equals(before)) {
+            save();
+        }
+        return changed;
+    }
+
+    private void readBack(List<List<Integer>> words, long nowUs) {
+        for (Write write : List.copyOf(owed.all())) {
+            if (write.sentUs == OwedWrites.UNSENT) {
+                continue;
+            }
+            if (shows(write.point, words.get(write.point), write.value)) {
+                write.seen = true;
+            } else if (write.seen || nowUs - write.sentUs >= READ_BACK_PATIENCE_US) {
+                owed.remove(write);
+                put(
+                        write.point,
+                        unconfirmed(write.value).addAllInstead(write.seen ? List.of() : words.get(write.point)));
+            }
+        }
+        if (owed.all().stream().allMatch(write -> write.seen)) {
+            for (Write write : owed.all()) {
+                put(write.point, unconfirmed(write.value));
+            }
+            owed.clear();
+        }
+    }
+
+    /** An override ends when the register shows what it was last written, or what it is owed. */
+    private boolean differs(int point, List<Integer> words, boolean mayHaveRestarted) {
+        Output output = output(point).orElse(null);
+        if (output == null || (owed.isInDoubt(point) && !output.getOverridden())) {
+            return false;
+        }
+        if (shows(point, words, Protos.value(output.getValue()))) {
+            forgotten.remove(point);
+            put(point, output.toBuilder().clearOverridden().clearInstead());
+            return false;
+        }
+        Value wanted = position(point).orElseThrow();
+        if (output.getOverridden() && shows(point, words, wanted)) {
+            owed.removeAt(point);
+            put(point, unconfirmed(wanted));
+            return false;
+        }
+        if (mayHaveRestarted) {
+            forgotten.add(point);
+        }
+        if (!output.getOverridden() && (forgotten.contains(point) || words.equals(output.getInsteadList()))) {
+            return !owes(point) || isOverridden();
+        }
+        put(point, output.toBuilder().setOverridden(true));
+        return true;
+    }
+
+    /** A part counts as applied only when all of it stands at once. */
+    private void confirmTogether(List<List<Integer>> words) {
+        List<Integer> doubtful = actuators.stream()
+                .filter(point ->
+                        output(point).filter(output -> !output.getConfirmed()).isPresent())
+                .toList();
+        if (owed.isEmpty()
+                && doubtful.stream()
+                        .allMatch(point ->
+                                shows(point, words.get(point), at(point).orElseThrow()))) {
+            doubtful.forEach(
+                    point -> put(point, output(point).orElseThrow().toBuilder().setConfirmed(true)));
+        }
+    }
+
+    private boolean shows(int point, List<Integer> words, Value value) {
+        return equipment.registers().get(point).shows(words, value);
+    }
+
+    private static Output.Builder unconfirmed(Value value) {
+        return Output.newBuilder().setValue(Protos.data(value));
+    }
+
+    private Optional<Output> output(int point) {
+        return Optional.ofNullable(written.getByPointMap().get(nameOf(point)));
+    }
+
+    private void put(int point, Output.Builder output) {
+        written.putByPoint(
+                nameOf(point), output.setPlace(equipment.place(point)).build());
     }
 
     private void save() {
+        save(() -> {});
+    }
+
+    private void save(Runnable then) {
+        WrittenOutputs.Builder all = written.build().toBuilder();
+        owed.all().forEach(write -> all.addOwedBuilder()
+                .setPoint(nameOf(write.point))
+                .setValue(Protos.data(write.value))
+                .setBegun(write.begun));
         unsaved++;
-        store.writeOutputs(written.build(), () -> {
+        store.writeOutputs(all.build(), () -> {
             unsaved--;
+            then.run();
             onSaved.run();
         });
     }
 
     private String nameOf(int point) {
-        return registers.get(point).spec().getPoint();
+        return equipment.registers().get(point).spec().getPoint();
     }
 }

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.RegisterSpec;
@@ -11,7 +12,11 @@ import org.rouse.messages.proto.RegisterSpec.Format;
 import org.rouse.tuples.Value;
 
 /** Where one point is in the equipment, and how its value is written there. */
-record Register(RegisterSpec spec, boolean isBoolean) {
+record Register(
+        RegisterSpec spec,
+        boolean isBoolean,
+        @Nullable BigDecimal min,
+        @Nullable BigDecimal max) {
     private static final int WORD_BITS = 16;
     private static final int WORD_MASK = 0xFFFF;
 
@@ -44,15 +49,37 @@ record Register(RegisterSpec spec, boolean isBoolean) {
         return raw == null ? null : Value.of(raw.multiply(scale()));
     }
 
-    /** The nearest that the register can hold. The site has checked that the point's range fits. */
+    /** The nearest value in the point's range. */
+    Value clamp(Value value) {
+        if (!(value instanceof Value.Decimal decimal)) {
+            return value;
+        }
+        BigDecimal number = min == null ? decimal.number() : decimal.number().max(min);
+        return Value.of(max == null ? number : number.min(max));
+    }
+
+    /** The nearest that the register can hold within the point's range. The site has checked that the range fits. */
     List<Integer> encode(Value value) {
+        return Stream.of(0, -1, 1)
+                .map(steps -> encode(value, steps))
+                .filter(words -> {
+                    Value held = decode(words);
+                    return held != null && held.equals(clamp(held));
+                })
+                .findFirst()
+                .orElseGet(() -> encode(value, 0));
+    }
+
+    /** So many steps from the nearest. */
+    private List<Integer> encode(Value value, int steps) {
         if (!(value instanceof Value.Decimal decimal)) {
             return List.of(value.equals(Value.of(true)) ? 1 : 0);
         }
         BigDecimal raw = decimal.number().divide(scale(), MathContext.DECIMAL128);
-        int bits = spec.getFormat() == Format.FLOAT32
-                ? Float.floatToIntBits(raw.floatValue())
-                : (int) raw.setScale(0, RoundingMode.HALF_UP).longValue();
+        int bits = steps
+                + (spec.getFormat() == Format.FLOAT32
+                        ? Float.floatToIntBits(raw.floatValue())
+                        : (int) raw.setScale(0, RoundingMode.HALF_UP).longValue());
         int high = bits >>> WORD_BITS;
         int low = bits & WORD_MASK;
         if (width() == 1) {
@@ -61,10 +88,10 @@ record Register(RegisterSpec spec, boolean isBoolean) {
         return spec.getLowWordFirst() ? List.of(low, high) : List.of(high, low);
     }
 
-    /** Whether these words are what writing the value leaves. */
+    /** Whether these words are what writing the value leaves, or left under a wider range. */
     boolean shows(List<Integer> words, Value value) {
         Value shown = decode(words);
-        return shown != null && shown.equals(decode(encode(value)));
+        return shown != null && (shown.equals(decode(encode(value))) || shown.equals(decode(encode(value, 0))));
     }
 
     private int highIndex() {

@@ -23,7 +23,8 @@ import org.rouse.wire.Uplink;
 
 /**
  * What a wired device tells its shard. Nothing leaves before the changes behind it are on disk, and samples go before
- * votes. Any word counts there as a sign of life, so while the equipment is silent, "silent" is always said last.
+ * votes. Any word counts there as a sign of life, so until the equipment has answered, and while it is silent,
+ * nothing is said but "silent".
  */
 final class ShardTalk {
     private static final long REPEAT_US = Uptime.SECOND;
@@ -34,6 +35,7 @@ final class ShardTalk {
     private final Journal journal;
     private final Sampler sampler;
     private final Driver driver;
+    private final Outputs outputs;
     private final Consumer<GatewayItem.Builder> shard;
     private final Set<Long> toVote = new TreeSet<>();
     private final List<Vote.Builder> declined = new ArrayList<>();
@@ -43,11 +45,15 @@ final class ShardTalk {
     /** The samples up to this one were taken before this process began. */
     private long cut;
 
+    /** How many applied parts are on their way to the disk. */
+    private int unwritten;
+
     private long reported;
     private long repeatUs;
     private long soughtAfterRound = NOT_SOUGHT;
     private boolean probed;
     private boolean toldSilent;
+    private boolean answered;
 
     ShardTalk(
             WiredBoard board,
@@ -55,12 +61,14 @@ final class ShardTalk {
             Journal journal,
             Sampler sampler,
             Driver driver,
+            Outputs outputs,
             Consumer<GatewayItem.Builder> shard) {
         this.board = board;
         this.memory = memory;
         this.journal = journal;
         this.sampler = sampler;
         this.driver = driver;
+        this.outputs = outputs;
         this.shard = shard;
         cut = memory.backlog().newest();
     }
@@ -68,6 +76,7 @@ final class ShardTalk {
     void startOver() {
         repeatUs = 0;
         reported = 0;
+        toldSilent &= !driver.isSilent();
         sought(driver.hurry(), true);
     }
 
@@ -105,11 +114,22 @@ final class ShardTalk {
     /** Once the part is on disk its writes are owed, and it is acknowledged when none is. */
     void applied(long number) {
         int incarnation = memory.incarnation();
+        unwritten++;
         journal.afterWrites(() -> {
+            unwritten--;
             if (memory.incarnation() == incarnation) {
                 toAcknowledge.add(number);
             }
         });
+    }
+
+    boolean owesAcknowledgement() {
+        return unwritten > 0 || !toAcknowledge.isEmpty();
+    }
+
+    /** Whether some committed part has yet to reach the registers. */
+    boolean awaitsWrites() {
+        return unwritten > 0 || (!toAcknowledge.isEmpty() && outputs.owes());
     }
 
     void speak(long nonce) {
@@ -122,9 +142,12 @@ final class ShardTalk {
                 items.add(item().setJoin(nonce).setNameplate(nameplate()));
             }
         }
-        addSamples(items);
-        addVotes(items);
-        addAcknowledgements(items);
+        answered |= driver.answers();
+        if (answered && !driver.isSilent()) {
+            addSamples(items);
+            addVotes(items);
+            addAcknowledgements(items);
+        }
         addReach(items);
         if (!items.isEmpty()) {
             journal.afterWrites(() -> items.forEach(shard));
@@ -159,7 +182,7 @@ final class ShardTalk {
     }
 
     private void addAcknowledgements(List<GatewayItem.Builder> items) {
-        if (driver.isSettled()) {
+        if (outputs.isSettled()) {
             for (long number : toAcknowledge) {
                 long tookUs = board.uptimeUs() - commitCameUs.getOrDefault(number, board.uptimeUs());
                 items.add(item().setApplied(number).setDeliveredAfterUs(tookUs));
@@ -171,7 +194,7 @@ final class ShardTalk {
 
     private void addReach(List<GatewayItem.Builder> items) {
         boolean due = soughtAfterRound <= driver.roundsEnded() && (driver.isSilent() || driver.answers());
-        if (driver.isSilent() && (due || !toldSilent || !items.isEmpty())) {
+        if (driver.isSilent() && (due || !toldSilent)) {
             items.add(item().setSilent(true));
             toldSilent = true;
         } else if (driver.answers() && (toldSilent || (due && probed))) {

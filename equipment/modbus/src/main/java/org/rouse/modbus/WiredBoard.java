@@ -16,14 +16,17 @@ final class WiredBoard implements Chassis {
     private final Equipment equipment;
     private final Loop loop;
     private final Driver driver;
+    private final Outputs outputs;
     private final EquipmentStore store;
     private final Runnable onWritten;
     private final long bootUs;
 
-    WiredBoard(Equipment equipment, Loop loop, Driver driver, EquipmentStore store, Runnable onWritten) {
+    WiredBoard(
+            Equipment equipment, Loop loop, Driver driver, Outputs outputs, EquipmentStore store, Runnable onWritten) {
         this.equipment = equipment;
         this.loop = loop;
         this.driver = driver;
+        this.outputs = outputs;
         this.store = store;
         this.onWritten = onWritten;
         this.bootUs = loop.nowUs();
@@ -67,17 +70,16 @@ final class WiredBoard implements Chassis {
         });
     }
 
-    /** A snapshot may hold a value from before the point's range was narrowed, which the equipment would refuse for ever. */
+    /** A snapshot may hold a value from before the point's range was narrowed, which the equipment would refuse for ever. It gets the nearest. */
     @Override
     public void drive(int point, Value value) {
-        if (provisioning().points().get(point).takes(value)) {
-            driver.drive(point, value);
-        }
+        driver.drive(point, equipment.registers().get(point).clamp(value));
     }
 
+    /** An output that a narrowed range has left outside has to move, whatever it is told. */
     @Override
     public Optional<Value> position(int point) {
-        return driver.position(point);
+        return outputs.position(point).filter(provisioning().points().get(point)::takes);
     }
 
     @Override

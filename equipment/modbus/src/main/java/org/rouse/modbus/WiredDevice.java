@@ -1,10 +1,14 @@
 package org.rouse.modbus;
 
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.DevicePoint;
 import org.rouse.device.Reading;
@@ -17,6 +21,7 @@ import org.rouse.device.flash.FlashImage;
 import org.rouse.device.flash.Journal;
 import org.rouse.device.memory.Change;
 import org.rouse.device.memory.Memory;
+import org.rouse.device.memory.Stored;
 import org.rouse.device.sensing.OwedReadings;
 import org.rouse.device.sensing.Sampler;
 import org.rouse.gateway.cell.Translation;
@@ -28,6 +33,8 @@ import org.rouse.messages.proto.Prepare;
 import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.Welcome;
 import org.rouse.platform.Loop;
+import org.rouse.tuples.Value;
+import org.rouse.wire.Op;
 import org.rouse.wire.Uplink.Answer;
 
 /**
@@ -43,9 +50,11 @@ final class WiredDevice {
     /** Far more than a device can lock. */
     private static final int MOST_ASKED = 1_024;
 
+    private final Equipment equipment;
     private final Loop loop;
     private final RandomGenerator random;
     private final EquipmentStore store;
+    private final Outputs outputs;
     private final Driver driver;
     private final WiredBoard board;
     private final Memory memory;
@@ -57,6 +66,9 @@ final class WiredDevice {
     private final TreeMap<Long, Asked> asked = new TreeMap<>();
     private final Map<Integer, Reading> sensed = new HashMap<>();
     private long nonce;
+    /** A part that the shard has not seen the end of was applied here before this process began, and is not all written yet. */
+    private boolean resumesPart;
+
     private Loop.@Nullable Timer holdTimer;
 
     private record Asked(Prepare prepare, long afterRound) {}
@@ -71,10 +83,17 @@ final class WiredDevice {
         this.loop = loop;
         this.random = random;
         this.store = store;
-        Outputs outputs = new Outputs(equipment.registers(), store, () -> turn(() -> {}));
+        this.equipment = equipment;
+        outputs = new Outputs(equipment, store, () -> turn(() -> {}));
         driver = new Driver(
-                equipment.provisioning().name(), loop, bus, equipment.registers(), outputs, () -> turn(this::surveyed));
-        board = new WiredBoard(equipment, loop, driver, store, this::flashWritten);
+                equipment.provisioning().name(),
+                loop,
+                bus,
+                equipment.registers(),
+                outputs,
+                this::open,
+                () -> turn(this::surveyed));
+        board = new WiredBoard(equipment, loop, driver, outputs, store, this::flashWritten);
         FlashImage image = new FlashImage(equipment.provisioning(), board::readFlash);
         memory = image.memory();
         journal = new Journal(board, image);
@@ -82,7 +101,7 @@ final class WiredDevice {
         voter = new Voter(memory, journal, board::isFit, owed::has);
         sampler = new Sampler(board, memory, journal, voter, owed);
         holdTimers = new HoldTimers(board, memory, journal, sampler);
-        talk = new ShardTalk(board, memory, journal, sampler, driver, shard);
+        talk = new ShardTalk(board, memory, journal, sampler, driver, outputs, shard);
         nonce = random.nextLong();
     }
 
@@ -92,8 +111,14 @@ final class WiredDevice {
         }
         if (memory.isBlank() || isBehind(member)) {
             forget();
+            if (member.getOverridden()) {
+                outputs.adoptIfUnknown();
+            }
         } else {
-            journal.redoLastRecord();
+            resumesPart = LongStream.range(Math.max(memory.floor(), member.getFloor()), memory.nextNumber())
+                    .limit(MOST_ASKED)
+                    .anyMatch(memory::isOver);
+            resumeWrites();
             sampler.start();
         }
         driver.hurry();
@@ -131,6 +156,36 @@ final class WiredDevice {
         driver.stop();
         store.close();
         cancelHoldTimer();
+    }
+
+    /** The flash may be ahead of the list of what is owed. A tuple's id grows with its part and its line, which gives the order. */
+    private void resumeWrites() {
+        Map<Integer, Stored> wanted = new TreeMap<>();
+        equipment.actuators().forEach(point -> wanted.compute(point, (same, none) -> memory.output(point)));
+        wanted.entrySet().stream()
+                .sorted(Comparator.comparingLong(each -> each.getValue().id()))
+                .forEach(each -> {
+                    int point = each.getKey();
+                    Value value = equipment
+                            .registers()
+                            .get(point)
+                            .clamp(each.getValue().value());
+                    if (!outputs.position(point).equals(Optional.of(value))) {
+                        driver.drive(point, value);
+                    }
+                });
+        outputs.stopAdopting();
+        outputs.resume();
+        holdTimers.startAfresh(hold -> resumesPart
+                && outputs.owes(hold.op().point())
+                && hold.tuple().equals(wanted.get(hold.op().point())));
+    }
+
+    private Outputs.Open open() {
+        if (resumesPart || talk.owesAcknowledgement()) {
+            return Outputs.Open.COMMITTED;
+        }
+        return memory.locks().isEmpty() ? Outputs.Open.NOTHING : Outputs.Open.LOCKED;
     }
 
     private void obey(ShardItem item) {
@@ -174,7 +229,9 @@ final class WiredDevice {
 
     private void forget() {
         journal.write(Change.Joined.BLANK);
+        driver.forget();
         journal.afterWrites(driver::forget);
+        resumesPart = false;
         asked.clear();
         nonce = random.nextLong();
         talk.forget();
@@ -182,11 +239,13 @@ final class WiredDevice {
 
     private void join(int address, Welcome welcome, long floor) {
         journal.write(new Change.Joined(address, welcome.getIncarnation(), floor, Translation.tuples(welcome)));
+        journal.afterWrites(outputs::stopAdopting);
         talk.startOver();
         sampler.start();
     }
 
     private void surveyed() {
+        resumesPart &= outputs.owes();
         for (int point = 0; point < memory.points().size(); point++) {
             if (memory.points().get(point).role() == DevicePoint.Role.SENSOR) {
                 board.sense(point)
@@ -196,15 +255,17 @@ final class WiredDevice {
         }
         sampler.fitnessChanged();
         // While a write is owed the equipment is not yet as the bag says, so only a refusal can be given.
-        if (driver.answers() && (!driver.owesWrites() || !board.isFit())) {
+        if (driver.answers() && (!outputs.owes() || !board.isFit())) {
             asked.values().removeIf(part -> part.afterRound <= driver.roundsEnded() && judge(part.prepare));
         }
     }
 
     /** False if it is to be judged again. */
     private boolean judge(Prepare prepare) {
-        Verdict verdict =
-                voter.prepare(prepare.getNumber(), prepare.getAsk(), Translation.ops(prepare.getOpsList()), true);
+        List<Op> ops = Translation.ops(prepare.getOpsList());
+        Verdict verdict = readsWhatCannotStand(ops)
+                ? new Verdict.Declined(Answer.NOK)
+                : voter.prepare(prepare.getNumber(), prepare.getAsk(), ops, true);
         if (verdict instanceof Verdict.Declined declined) {
             if (declined.answer() == Answer.RETRY) {
                 return false;
@@ -216,16 +277,20 @@ final class WiredDevice {
         return true;
     }
 
+    /** Whether the part reads an actuator's tuple from before its range was narrowed, which the register never held. */
+    private boolean readsWhatCannotStand(List<Op> ops) {
+        return ops.stream()
+                .filter(op -> !op.writes() && equipment.actuators().contains(op.point()))
+                .anyMatch(op -> memory.bag().of(op.point()).stream()
+                        .anyMatch(tuple -> !memory.points().get(op.point()).takes(tuple.value())));
+    }
+
     private void flashWritten() {
         turn(journal::written);
     }
 
     private void turn(Runnable work) {
         work.run();
-        holdTimers.tick();
-        if (!memory.isBlank() && driver.answers()) {
-            sampler.tick();
-        }
         for (Notice notice : voter.takeNotices()) {
             if (notice instanceof Notice.Applied applied) {
                 talk.applied(applied.number());
@@ -233,12 +298,20 @@ final class WiredDevice {
                 talk.vote(withdrawn.number());
             }
         }
+        // A hold's time begins when its register has it.
+        boolean timesHolds = !talk.awaitsWrites() && !(resumesPart && outputs.owes());
+        if (timesHolds) {
+            holdTimers.tick();
+        }
+        if (!memory.isBlank() && driver.answers()) {
+            sampler.tick();
+        }
         asked.headMap(memory.floor()).clear();
         talk.speak(nonce);
         journal.flush();
         driver.setWatchful(!memory.locks().isEmpty() || !asked.isEmpty());
         cancelHoldTimer();
-        if (holdTimers.nextUs() != Uptime.NEVER) {
+        if (timesHolds && holdTimers.nextUs() != Uptime.NEVER) {
             holdTimer = loop.after(Math.max(0, holdTimers.nextUs() - board.uptimeUs()), () -> turn(() -> {}));
         }
     }

@@ -10,7 +10,8 @@ public interface Wiring {
     /**
      * Throws {@link java.io.UncheckedIOException} if there is nowhere to keep it.
      *
-     * @param layout stands for all that gives the stored bytes their meaning; with another, the store begins empty
+     * @param layout stands for all that gives the stored bytes their meaning; with another, the flash begins empty, and of the outputs only
+     *     those stay that say where their registers are
      */
     EquipmentStore open(DeviceSpec device, long layout);
 }

@@ -29,7 +29,7 @@ final class FakeDrive {
     final List<String> writes = new ArrayList<>();
 
     final List<Long> readsUs = new ArrayList<>();
-    final Map<String, Files> disk = new HashMap<>();
+    final Map<Integer, Files> disk = new HashMap<>();
     boolean answers = true;
     boolean refusesReads;
     boolean refusesWrites;
@@ -39,6 +39,7 @@ final class FakeDrive {
     static final class Files {
         final byte[] flash = new byte[Board.FLASH_BYTES];
         WrittenOutputs outputs = WrittenOutputs.getDefaultInstance();
+        long layout;
     }
 
     Wiring wiredTo(String gateway, Loop loop) {
@@ -50,8 +51,12 @@ final class FakeDrive {
 
             @Override
             public EquipmentStore open(DeviceSpec device, long layout) {
-                return new FakeStore(
-                        disk.computeIfAbsent(device.getAddress() + "-" + layout, first -> new Files()), loop);
+                Files files = disk.computeIfAbsent(device.getAddress(), first -> new Files());
+                if (files.layout != layout) {
+                    files.layout = layout;
+                    Arrays.fill(files.flash, (byte) 0);
+                }
+                return new FakeStore(files, loop);
             }
         };
     }

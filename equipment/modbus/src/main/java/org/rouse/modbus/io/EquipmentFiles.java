@@ -9,6 +9,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -22,7 +23,9 @@ import org.rouse.platform.Loop;
 
 /** The files {@code STEM.flash} and {@code STEM.outputs} of one piece of equipment. */
 final class EquipmentFiles implements EquipmentStore {
-    private static final int FORMAT = 1;
+    private static final int FIRST_FORMAT = 1;
+    /** Used only while something is owed, so that the release before can still take over equipment that is at rest. */
+    private static final int FORMAT = 2;
 
     private final Path flashFile;
     private final Path outputsFile;
@@ -56,6 +59,25 @@ final class EquipmentFiles implements EquipmentStore {
         }
     }
 
+    /** What is known of a register stays true when another point, or its own range, is edited. */
+    static void carryOutputsOver(Path folder, String prefix, String stem) throws IOException {
+        Path file = folder.resolve(stem + ".outputs");
+        try (DirectoryStream<Path> earlier = Files.newDirectoryStream(folder, prefix + "*.outputs")) {
+            for (Path other : earlier) {
+                if (!Files.exists(file)) {
+                    WrittenOutputs known = WrittenOutputs.parseFrom(Files.readAllBytes(other));
+                    WrittenOutputs.Builder kept = known.toBuilder().clearByPoint();
+                    known.getByPointMap().forEach((point, output) -> {
+                        if (output.getPlace() != 0) {
+                            kept.putByPoint(point, output);
+                        }
+                    });
+                    replace(file, kept.build().toByteArray());
+                }
+            }
+        }
+    }
+
     @Override
     public byte[] readFlash(int offset, int length) {
         return Arrays.copyOfRange(flash, offset, offset + length);
@@ -84,7 +106,10 @@ final class EquipmentFiles implements EquipmentStore {
                 done,
                 () -> replace(
                         outputsFile,
-                        written.toBuilder().setFormat(FORMAT).build().toByteArray()));
+                        written.toBuilder()
+                                .setFormat(written.getOwedCount() > 0 ? FORMAT : FIRST_FORMAT)
+                                .build()
+                                .toByteArray()));
     }
 
     @Override

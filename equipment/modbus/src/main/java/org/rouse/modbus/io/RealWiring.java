@@ -59,6 +59,7 @@ public final class RealWiring implements Wiring {
         String stem = prefix + "%016x".formatted(layout);
         try {
             lockFolder();
+            EquipmentFiles.carryOutputsOver(folder, prefix, stem);
             try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, prefix + "*")) {
                 for (Path file : files) {
                     if (!file.getFileName().toString().startsWith(stem)) {

@@ -11,6 +11,7 @@ import com.digitalpetri.modbus.pdu.WriteMultipleRegistersRequest;
 import com.digitalpetri.modbus.pdu.WriteSingleCoilRequest;
 import com.digitalpetri.modbus.pdu.WriteSingleRegisterRequest;
 import com.digitalpetri.modbus.tcp.client.NettyTcpClientTransport;
+import io.netty.channel.ChannelOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -31,19 +32,22 @@ import org.rouse.platform.Loop;
 
 /**
  * One Modbus TCP connection. It is dropped at the first request that goes unanswered, so that a late answer meets no later
- * request, and the next request makes another.
+ * request, and the next request makes another. It is dropped with a reset: after an orderly close the kernel would go on sending an
+ * abandoned write, which could land after a later one.
  */
 final class TcpBus implements Bus {
     /** With the time between two surveys, this keeps a locked reading within the 2 s that a vote may be old. */
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     private static final int COIL_ON = 0xFF00;
+    private static final int BUSY = 0x06;
     /** How a bridge to a serial line says that the equipment behind it is silent. */
     private static final Set<Integer> NOT_REACHED = Set.of(0x0A, 0x0B);
 
     private final ModbusSpec equipment;
     private final Loop loop;
     private @Nullable ModbusTcpClient client;
+    private CompletionStage<?> dropped = CompletableFuture.completedFuture(true);
 
     TcpBus(ModbusSpec equipment, Loop loop) {
         this.equipment = equipment;
@@ -77,7 +81,7 @@ final class TcpBus implements Bus {
     @Override
     public void close() {
         if (client != null) {
-            var unused = client.disconnectAsync();
+            dropped = client.disconnectAsync().handle((done, failure) -> true);
             client = null;
         }
     }
@@ -119,11 +123,12 @@ final class TcpBus implements Bus {
                 NettyTcpClientTransport.create(config -> config.setHostname(equipment.getHost())
                         .setPort(equipment.getPort())
                         .setConnectTimeout(TIMEOUT)
+                        .setBootstrapCustomizer(socket -> socket.option(ChannelOption.SO_LINGER, 0))
                         .setConnectPersistent(false)
                         .setReconnectLazy(true)),
                 config -> config.requestTimeout = TIMEOUT);
         client = fresh;
-        return fresh.connectAsync().thenApply(open -> fresh);
+        return dropped.thenCompose(gone -> fresh.connectAsync()).thenApply(open -> fresh);
     }
 
     private static Reply replyFor(Throwable failure) {
@@ -135,7 +140,7 @@ final class TcpBus implements Bus {
         int code = refusal.getExceptionCode();
         String why = "exception " + code
                 + ExceptionCode.from(code).map(name -> ", " + name).orElse("");
-        return NOT_REACHED.contains(code) ? new Unanswered(why) : new Refused(why);
+        return NOT_REACHED.contains(code) ? new Unanswered(why) : new Refused(why, code == BUSY);
     }
 
     private static List<Integer> bits(byte[] bytes, int count) {

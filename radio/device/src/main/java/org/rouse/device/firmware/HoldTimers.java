@@ -3,6 +3,7 @@ package org.rouse.device.firmware;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.rouse.device.Chassis;
 import org.rouse.device.Uptime;
 import org.rouse.device.memory.Change;
@@ -47,6 +48,11 @@ public final class HoldTimers {
                 .toList();
         dueUsById.keySet().retainAll(timed.stream().map(Change.Holding::id).toList());
         timed.forEach(this::tick);
+    }
+
+    /** For holds that had yet to move their outputs when the power failed. */
+    public void startAfresh(Predicate<Change.Holding> unbegun) {
+        memory.holds().all().stream().filter(unbegun).forEach(hold -> dueUsById.remove(hold.id()));
     }
 
     public long nextUs() {

@@ -22,6 +22,7 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.platform.TokenBucket;
+import org.rouse.rules.Fitness;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Expired;
@@ -104,6 +105,7 @@ public final class Devices implements Cells.Listener {
                 .setIncarnation(state.incarnation())
                 .setFloor(claims.floor(device.getName()))
                 .setLoggedSample(state.loggedSample())
+                .setOverridden(device.hasModbus() && state.condition() == Fitness.OVERRIDE && !state.mustJoin())
                 .build();
     }
 

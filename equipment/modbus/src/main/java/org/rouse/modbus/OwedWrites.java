@@ -1,0 +1,106 @@
+package org.rouse.modbus;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.rouse.tuples.Value;
+
+/**
+ * The writes that one piece of equipment is owed, oldest first. They leave together, once one survey shows them all.
+ *
+ * <pre>
+ * unsent --accepted--> sent --a survey shows it--> seen
+ * sent or seen --a request goes unanswered--> unsent, since the equipment may have restarted
+ * </pre>
+ */
+final class OwedWrites {
+    static final long UNSENT = Long.MAX_VALUE;
+
+    private final List<Write> writes = new ArrayList<>();
+
+    /** One value for one point. */
+    static final class Write {
+        final int point;
+        final Value value;
+
+        /** It is not sent before this round's survey has looked for an override. */
+        final long afterRound;
+
+        /** Whether the disk says, or is about to, that it may be sent. */
+        boolean begun;
+
+        /** Whether this or an earlier value may have reached the register, which then tells nothing of an override. */
+        boolean inDoubt;
+
+        long sentUs = UNSENT;
+        boolean seen;
+
+        Write(int point, Value value, long afterRound) {
+            this.point = point;
+            this.value = value;
+            this.afterRound = afterRound;
+        }
+    }
+
+    List<Write> all() {
+        return Collections.unmodifiableList(writes);
+    }
+
+    boolean isEmpty() {
+        return writes.isEmpty();
+    }
+
+    void add(Write write) {
+        writes.add(write);
+    }
+
+    void remove(Write write) {
+        writes.remove(write);
+    }
+
+    void removeAt(int point) {
+        writes.removeIf(write -> write.point == point);
+    }
+
+    void clear() {
+        writes.clear();
+    }
+
+    Optional<Write> lastAt(int point) {
+        return writes.stream().filter(write -> write.point == point).reduce((earlier, later) -> later);
+    }
+
+    boolean isInDoubt(int point) {
+        return writes.stream().anyMatch(write -> write.point == point && write.inDoubt);
+    }
+
+    /** The one to send now, or null if there is none or the last that was sent has yet to be seen. */
+    @Nullable
+    Write next() {
+        return writes.stream()
+                .filter(write -> !write.seen)
+                .findFirst()
+                .filter(write -> write.sentUs == UNSENT)
+                .orElse(null);
+    }
+
+    /** Takes the place of the earlier writes to its point, so that none of them can follow it. */
+    void supersedeWith(Write later) {
+        for (Write earlier : List.copyOf(writes.subList(0, writes.indexOf(later)))) {
+            if (earlier.point == later.point) {
+                later.begun |= earlier.begun;
+                later.inDoubt |= earlier.inDoubt;
+                writes.remove(earlier);
+            }
+        }
+    }
+
+    void sendAllAgain() {
+        for (Write write : writes) {
+            write.sentUs = UNSENT;
+            write.seen = false;
+        }
+    }
+}

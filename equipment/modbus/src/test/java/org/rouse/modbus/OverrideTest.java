@@ -1,0 +1,121 @@
+package org.rouse.modbus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.modbus.WiredRig.RUN;
+import static org.rouse.modbus.WiredRig.SPEED;
+import static org.rouse.modbus.WiredRig.hold;
+import static org.rouse.modbus.WiredRig.put;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.proto.WrittenOutputs;
+
+/** A fan that runs at 80 is stopped at its panel, and nothing starts it again. */
+class OverrideTest {
+    private final WiredRig rig = new WiredRig();
+
+    OverrideTest() {
+        rig.perform(put(SPEED, 80));
+        rig.snapshot[SPEED] = 80;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1_000, 18_950})
+    void theEndOfAHoldWaitsUntilTheOverrideIsOver(int stoppedAfterMs) {
+        rig.perform(hold(SPEED, 20, 20_000));
+        rig.pass(stoppedAfterMs);
+        stopAtThePanel();
+        rig.pass(30_000);
+        assertStopped();
+
+        rig.registers[SPEED] = 20;
+        rig.pass(2_000);
+        assertThat(rig.writes).containsExactly("speed 80");
+        assertThat(rig.member.getOverridden()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHoldThatARestartEndsIsNotWrittenOverWhatChangedMeanwhile(boolean locked) {
+        rig.perform(hold(SPEED, 20, 20_000));
+        if (locked) {
+            rig.prepare(put(RUN, 1));
+        }
+        stopAtThePanel();
+        rig.restart();
+        rig.pass(30_000);
+
+        assertStopped();
+    }
+
+    @Test
+    void aCommitThatComesLateStaysPendingUntilTheRegisterShowsItsValue() {
+        long part = rig.prepare(put(SPEED, 50));
+        stopAtThePanel();
+        rig.pass(1_000);
+        rig.commit(part);
+        rig.pass(1_000);
+        rig.restart();
+        rig.pass(5_000);
+        assertStopped();
+        assertThat(rig.isApplied(part)).isFalse();
+
+        rig.registers[SPEED] = 50;
+        rig.pass(2_000);
+        assertThat(rig.isApplied(part)).isTrue();
+    }
+
+    @Test
+    void anEditOfARangeKeepsWhatIsKnownOfTheRegister() {
+        stopAtThePanel();
+        rig.max = 70;
+        rig.restartWithBlankFlash();
+        rig.pass(5_000);
+
+        assertStopped();
+    }
+
+    @Test
+    void aNewEpochDoesSoToo() {
+        stopAtThePanel();
+        rig.member.setIncarnation(5);
+        rig.restart();
+        rig.pass(5_000);
+
+        assertStopped();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {22, 27, 32, 37, 42, 5_000})
+    void aGatewayWithoutItsFilesTakesItsShardsWordForIt(int restartsAgainAfterMs) {
+        stopAtThePanel();
+        rig.pass(2_000);
+        rig.outputs = WrittenOutputs.getDefaultInstance();
+        rig.restartWithBlankFlash();
+        rig.pass(restartsAgainAfterMs);
+        rig.restart();
+        rig.pass(5_000);
+
+        assertStopped();
+    }
+
+    @Test
+    void aValueThatTheDriveCapsIsNoOtherWritersSoItsHoldStillEnds() {
+        rig.ceiling = 90;
+        rig.perform(hold(SPEED, 100, 20_000));
+        rig.pass(30_000);
+
+        assertThat(rig.registers[SPEED]).isEqualTo(80);
+    }
+
+    private void stopAtThePanel() {
+        rig.registers[SPEED] = 0;
+        rig.writes.clear();
+    }
+
+    private void assertStopped() {
+        assertThat(rig.writes).isEmpty();
+        assertThat(rig.member.getOverridden()).isTrue();
+    }
+}

@@ -1,0 +1,325 @@
+package org.rouse.modbus;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.rouse.device.Board;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Commit;
+import org.rouse.messages.proto.DeviceOp;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Member;
+import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.Prepare;
+import org.rouse.messages.proto.RegisterSpec;
+import org.rouse.messages.proto.Sample;
+import org.rouse.messages.proto.ShardItem;
+import org.rouse.messages.proto.Verb;
+import org.rouse.messages.proto.Vote;
+import org.rouse.messages.proto.Welcome;
+import org.rouse.messages.proto.WrittenOutputs;
+import org.rouse.platform.Loop;
+import org.rouse.platform.VirtualClock;
+import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.Value;
+
+/** One {@link WiredDevice} on a virtual clock, between a pretend drive, disk and shard. Each point is the register of its index. */
+final class WiredRig {
+    static final int RUN = 0;
+    static final int SPEED = 1;
+
+    private static final long STEP_US = 5_000;
+
+    final VirtualClock clock = new VirtualClock(0);
+    final int[] registers = new int[2];
+    /** As "run 1" or "speed 80". */
+    final List<String> writes = new ArrayList<>();
+
+    final List<GatewayItem> said = new ArrayList<>();
+    boolean answers = true;
+    boolean refusesWrites;
+    int busyFor;
+    int ceiling = Integer.MAX_VALUE;
+    int requests;
+    Runnable afterWrite = () -> {};
+
+    int max = 100;
+    int scale = 1;
+    /** What the shard would give a device that joins. */
+    final long[] snapshot = new long[2];
+
+    final Member.Builder member = Member.newBuilder().setFloor(1);
+    byte[] flash = new byte[Board.FLASH_BYTES];
+    WrittenOutputs outputs = WrittenOutputs.getDefaultInstance();
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final List<Long> committed = new ArrayList<>();
+    private @Nullable WiredDevice device;
+    private int process;
+    private long nonce;
+    private long nextNumber = 1;
+
+    WiredRig() {
+        restart();
+        pass(1_000);
+        writes.clear();
+    }
+
+    void pass(long ms) {
+        clock.advance(ms * 1_000);
+    }
+
+    /** Kills the gateway, with all that it had under way, and starts another. */
+    void restart() {
+        process++;
+        said.clear();
+        Loop loop = new Life();
+        device = new WiredDevice(
+                Equipment.of(spec()),
+                loop,
+                random,
+                new Drive(loop),
+                new Disk(loop),
+                item -> loop.execute(() -> hear(item.build())));
+        device.boot(member.build());
+        for (long number = member.getFloor(); number < nextNumber && member.getIncarnation() > 0; number++) {
+            if (committed.contains(number)) {
+                tell(ShardItem.newBuilder().setCommit(Commit.newBuilder().setNumber(number)));
+            }
+        }
+    }
+
+    void stop() {
+        requireNonNull(device).stop();
+    }
+
+    /** As an edit of a range does. */
+    void restartWithBlankFlash() {
+        flash = new byte[Board.FLASH_BYTES];
+        restart();
+    }
+
+    static DeviceOp put(int point, long value) {
+        return DeviceOp.newBuilder()
+                .setVerb(Verb.PUT)
+                .setPoint(point)
+                .setValue(Protos.data(Value.of(value)))
+                .build();
+    }
+
+    static DeviceOp hold(int point, long value, long lastsMs) {
+        return put(point, value).toBuilder()
+                .setVerb(Verb.HOLD)
+                .setLevel(3)
+                .setLastsMs(lastsMs)
+                .build();
+    }
+
+    long prepare(DeviceOp... ops) {
+        long number = nextNumber++;
+        tell(ShardItem.newBuilder()
+                .setPrepare(Prepare.newBuilder().setNumber(number).addAllOps(List.of(ops))));
+        pass(100);
+        return number;
+    }
+
+    void commit(long number) {
+        committed.add(number);
+        tell(ShardItem.newBuilder().setCommit(Commit.newBuilder().setNumber(number)));
+    }
+
+    /** Prepares and commits a part, and lets a second pass. */
+    long perform(DeviceOp... ops) {
+        long number = prepare(ops);
+        commit(number);
+        pass(1_000);
+        return number;
+    }
+
+    boolean isApplied(long number) {
+        return said.stream().anyMatch(item -> item.hasApplied() && item.getApplied() == number);
+    }
+
+    Vote.Answer vote(long number) {
+        return said.stream()
+                .filter(item -> item.hasVote() && item.getVote().getNumber() == number)
+                .findFirst()
+                .orElseThrow()
+                .getVote()
+                .getAnswer();
+    }
+
+    private void tell(ShardItem.Builder item) {
+        requireNonNull(device)
+                .take(item.setDevice(1).setFloor(member.getFloor()).build());
+    }
+
+    private void hear(GatewayItem item) {
+        said.add(item);
+        if (item.hasJoin()) {
+            welcome(item.getJoin());
+        } else if (item.hasApplied()) {
+            member.setFloor(Math.max(member.getFloor(), item.getApplied() + 1));
+        } else if (item.hasSample() && item.getSample().getNumber() > member.getLoggedSample()) {
+            member.setLoggedSample(item.getSample().getNumber())
+                    .setOverridden(item.getSample().getKind() == Sample.Kind.OVERRIDDEN);
+            tell(ShardItem.newBuilder().setLogged(member.getLoggedSample()));
+        }
+    }
+
+    private void welcome(long joining) {
+        if (joining != nonce) {
+            nonce = joining;
+            member.setIncarnation(member.getIncarnation() + 1)
+                    .setLoggedSample(0)
+                    .setOverridden(false)
+                    .setFloor(nextNumber);
+        }
+        Welcome.Builder welcome = Welcome.newBuilder().setNonce(nonce).setIncarnation(member.getIncarnation());
+        for (int point : List.of(RUN, SPEED)) {
+            welcome.addTuplesBuilder()
+                    .setPoint(point)
+                    .setId(DeviceTupleIds.initial(point))
+                    .setValue(Protos.data(Value.of(snapshot[point])));
+        }
+        tell(ShardItem.newBuilder().setWelcome(welcome));
+    }
+
+    private DeviceSpec spec() {
+        DeviceSpec.Builder spec =
+                DeviceSpec.newBuilder().setName("b1/fan").setAddress(1).setWakePeriodMs(1_000);
+        for (int point : List.of(RUN, SPEED)) {
+            spec.addPointsBuilder()
+                    .setName(nameOf(point))
+                    .setRole(PointSpec.Role.ACTUATOR)
+                    .setMax(Protos.data(Value.of(max)))
+                    .setInitial(Protos.data(Value.of(0)));
+            spec.getModbusBuilder()
+                    .addRegistersBuilder()
+                    .setPoint(nameOf(point))
+                    .setAddress(point)
+                    .setScale(Protos.data(Value.of(scale)));
+        }
+        return spec.build();
+    }
+
+    private static String nameOf(int point) {
+        return point == RUN ? "run" : "speed";
+    }
+
+    /** Runs nothing once its gateway has been killed. */
+    private final class Life implements Loop {
+        private final int number = process;
+
+        @Override
+        public long nowUs() {
+            return clock.nowUs();
+        }
+
+        @Override
+        public long wallUs() {
+            return clock.wallUs();
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            after(0, task);
+        }
+
+        @Override
+        public Timer after(long delayUs, Runnable action) {
+            return clock.after(delayUs, () -> {
+                if (number == process) {
+                    action.run();
+                }
+            });
+        }
+    }
+
+    private final class Drive implements Bus {
+        private final Loop loop;
+
+        Drive(Loop loop) {
+            this.loop = loop;
+        }
+
+        @Override
+        public void read(RegisterSpec.Table table, int address, int count, Consumer<Reply> then) {
+            serve(
+                    then,
+                    () -> new Done(Arrays.stream(registers, address, address + count)
+                            .boxed()
+                            .toList()));
+        }
+
+        @Override
+        public void write(RegisterSpec.Table table, int address, List<Integer> words, Consumer<Reply> then) {
+            serve(then, () -> {
+                if (refusesWrites) {
+                    return new Refused("exception 4");
+                }
+                writes.add(nameOf(address) + " " + words.get(0));
+                registers[address] = Math.min(ceiling, words.get(0));
+                afterWrite.run();
+                return new Done(words);
+            });
+        }
+
+        @Override
+        public void close() {}
+
+        private void serve(Consumer<Reply> then, Supplier<Reply> work) {
+            requests++;
+            loop.after(STEP_US, () -> {
+                Reply reply = !answers
+                        ? new Unanswered("timed out")
+                        : busyFor-- > 0 ? new Refused("exception 6", true) : work.get();
+                loop.after(reply instanceof Unanswered ? 1_000_000 : STEP_US, () -> then.accept(reply));
+            });
+        }
+    }
+
+    private final class Disk implements EquipmentStore {
+        private final Loop loop;
+
+        Disk(Loop loop) {
+            this.loop = loop;
+        }
+
+        @Override
+        public byte[] readFlash(int offset, int length) {
+            return Arrays.copyOfRange(flash, offset, offset + length);
+        }
+
+        @Override
+        public void writeFlash(int offset, byte[] bytes, Runnable done) {
+            loop.after(STEP_US, () -> {
+                System.arraycopy(bytes, 0, flash, offset, bytes.length);
+                done.run();
+            });
+        }
+
+        @Override
+        public WrittenOutputs readOutputs() {
+            return outputs;
+        }
+
+        @Override
+        public void writeOutputs(WrittenOutputs written, Runnable done) {
+            loop.after(STEP_US, () -> {
+                outputs = written;
+                done.run();
+            });
+        }
+
+        @Override
+        public void close() {}
+    }
+}
