@@ -48,6 +48,9 @@ final class ShardTalk {
     /** How many applied parts are on their way to the disk. */
     private int unwritten;
 
+    /** The samples that are each the first after a silence, and that the log may lack. */
+    private final TreeSet<Long> afterGaps = new TreeSet<>();
+
     private long reported;
     private long repeatUs;
     private long soughtAfterRound = NOT_SOUGHT;
@@ -82,6 +85,7 @@ final class ShardTalk {
 
     void forget() {
         cut = 0;
+        afterGaps.clear();
         repeatUs = 0;
         toVote.clear();
         declined.clear();
@@ -93,6 +97,20 @@ final class ShardTalk {
     void sought(long round, boolean byProbe) {
         soughtAfterRound = Math.min(soughtAfterRound, round);
         probed |= byProbe;
+    }
+
+    /** After each round, before its readings are numbered. The first sample after a silence says that there was one. */
+    void surveyed() {
+        if (memory.isBlank()) {
+            return;
+        }
+        afterGaps.headSet(memory.backlog().logged(), true).clear();
+        long next = memory.backlog().newest() + 1;
+        if (driver.isSilent()) {
+            afterGaps.add(next);
+        } else if (driver.answers() && afterGaps.contains(next)) {
+            sampler.repeatCondition();
+        }
     }
 
     void vote(long number) {
@@ -157,12 +175,8 @@ final class ShardTalk {
     private void addSamples(List<GatewayItem.Builder> items) {
         while (Math.max(reported, memory.backlog().logged()) < memory.backlog().newest()) {
             for (Sample sample : Translation.samples(memory.backlog().report(reported, cut, sampler.nowMs()))) {
-                items.add(item().setSample(
-                                sample.getKind() == Sample.Kind.BOOT
-                                        ? sample.toBuilder()
-                                                .setValue(nameplate())
-                                                .build()
-                                        : sample));
+                Sample.Builder told = sample.toBuilder().setFollowsGap(afterGaps.contains(sample.getNumber()));
+                items.add(item().setSample(sample.getKind() == Sample.Kind.BOOT ? told.setValue(nameplate()) : told));
                 reported = sample.getNumber();
             }
         }

@@ -246,6 +246,7 @@ final class WiredDevice {
 
     private void surveyed() {
         resumesPart &= outputs.owes();
+        talk.surveyed();
         for (int point = 0; point < memory.points().size(); point++) {
             if (memory.points().get(point).role() == DevicePoint.Role.SENSOR) {
                 board.sense(point)

@@ -2,6 +2,7 @@ package org.rouse.modbus;
 
 import static java.util.Objects.requireNonNull;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,6 +26,7 @@ import org.rouse.messages.proto.Verb;
 import org.rouse.messages.proto.Vote;
 import org.rouse.messages.proto.Welcome;
 import org.rouse.messages.proto.WrittenOutputs;
+import org.rouse.modbus.io.RealWiring;
 import org.rouse.platform.Loop;
 import org.rouse.platform.VirtualClock;
 import org.rouse.tuples.DeviceTupleIds;
@@ -65,6 +67,21 @@ final class WiredRig {
     private int process;
     private long nonce;
     private long nextNumber = 1;
+
+    /** A gateway that starts on files, with a shard that has given out the numbers below {@code nextNumber}. */
+    WiredRig(Path folder, Member known, long nextNumber, int run, int speed) {
+        EquipmentStore files = new RealWiring(folder, clock, Runnable::run, why -> {
+                    throw new AssertionError(why);
+                })
+                .open(spec(), Equipment.of(spec()).layout());
+        flash = files.readFlash(0, Board.FLASH_BYTES);
+        outputs = files.readOutputs();
+        member.mergeFrom(known);
+        this.nextNumber = nextNumber;
+        registers[RUN] = run;
+        registers[SPEED] = speed;
+        restart();
+    }
 
     WiredRig() {
         restart();

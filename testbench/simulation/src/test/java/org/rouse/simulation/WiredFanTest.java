@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.mending.Repairs;
 import org.rouse.hardware.MemoryFlash;
 import org.rouse.messages.proto.Alarm;
@@ -62,6 +63,12 @@ class WiredFanTest {
               put b1/fan ("speed", 55.55)
               put b1/damper ("position", 60)
             end
+            rule cool-down
+            when for 40s
+              rd b1/fan ("celsius", 2)
+            do
+              put b1/damper ("position", 5)
+            end
             rule follow
             when
               rd b1/demand ("percent", ?wanted > 0)
@@ -99,6 +106,21 @@ class WiredFanTest {
         assertThat(drive.writes).containsExactly("b1/gw HOLDING 1 [556]");
         assertThat(site.moves("b1/damper")).containsExactly("(\"position\", 60)");
         assertThat(alarms()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {30, 60})
+    void aTimerBeginsAgainWhenTheDriveHasBeenSilent(int silentSeconds) {
+        drive.registers.put("INPUT 2", Float.floatToIntBits(2) >>> 16);
+        site.pass(3);
+        drive.answers = false;
+        site.pass(silentSeconds);
+        drive.answers = true;
+        site.pass(38);
+        assertThat(site.moves("b1/damper")).isEmpty();
+
+        site.pass(10);
+        assertThat(site.moves("b1/damper")).containsExactly("(\"position\", 5)");
     }
 
     @Test

@@ -107,6 +107,14 @@ public final class Sampler {
         }
     }
 
+    /** Numbers a sample that only repeats the device's condition, if there is room. */
+    public void repeatCondition() {
+        catchUp();
+        if (!owesBoot) {
+            number(board.fitness().sample(), 0, null, board.uptimeUs());
+        }
+    }
+
     public long nowMs() {
         return clockAtBootMs + board.uptimeUs() / MS;
     }

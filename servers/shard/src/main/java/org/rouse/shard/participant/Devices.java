@@ -142,7 +142,8 @@ public final class Devices implements Cells.Listener {
             ballots.showsMoreThanTheLog(device);
         } else if (item.getIncarnation() == state.incarnation() && state.incarnation() > 0) {
             switch (item.getKindCase()) {
-                case SAMPLE -> sample(device, state, filter.sound(device.getName(), item.getSample()));
+                case SAMPLE ->
+                    sample(device, state, filter.sound(device.getName(), item.getSample(), tenure.clusterVersion()));
                 case SPENDING -> tenure.rations().heard(device, item.getSpending());
                 case VOTE -> ballots.vote(device, item.getVote());
                 case OFFER -> {

@@ -21,11 +21,12 @@ final class SampleFilter {
     private long dropped;
 
     /** A copy, since a parsed message also carries any fields that this release does not know. */
-    Sample sound(String device, Sample heard) {
+    Sample sound(String device, Sample heard, int clusterVersion) {
         Sample.Builder sample = Sample.newBuilder()
                 .setNumber(heard.getNumber())
                 .setKindValue(heard.getKindValue())
-                .setPoint(heard.getPoint());
+                .setPoint(heard.getPoint())
+                .setFollowsGap(heard.getFollowsGap() && clusterVersion >= 3);
         if (heard.hasAfterPreviousMs()) {
             sample.setAfterPreviousMs(bounded(heard.getAfterPreviousMs()));
         } else {

@@ -91,7 +91,7 @@ final class DeviceFacts {
         if (sample.getKind() == Sample.Kind.BOOT) {
             interruptHolds(state, sampled.getDevice());
         }
-        if (sample.getKind() == Sample.Kind.BOOT && observes(state, sampled.getDevice())) {
+        if ((sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap()) && observes(state, sampled.getDevice())) {
             state.shelves.noteGap(sampled.getDevice(), state.factVersion);
         }
         switch (sample.getKind()) {

@@ -1,0 +1,11 @@
+# A gateway without its files started a stopped fan
+
+**Showed.** A gateway that was started from another directory started a fan that had been stopped at its panel, and cleared the alarm.
+
+**Cause.** Missing files were taken for a blank device, which is written its snapshot.
+
+**Fix.** A gateway may lose everything, so the roster now says that the equipment was last overridden. A gateway without files then notes the snapshot and writes nothing. The default of `--data` is unchanged, so that existing folders are found.
+
+**Cost.** One field in the roster. An override that began while the gateway was away and had lost its files is known to nobody, and is written over.
+
+**Test.** `OverrideTest.aGatewayWithoutItsFilesTakesItsShardsWordForIt`.
