@@ -203,7 +203,10 @@ public final class KeyBook {
     private static Decided read(ByteBuffer page, int offset) {
         try {
             return Decided.parser()
-                    .parseFrom(page.array(), offset + HEADER_BYTES, page.getInt(offset + HEADER_BYTES - 4));
+                    .parseFrom(
+                            page.array(),
+                            page.arrayOffset() + offset + HEADER_BYTES,
+                            page.getInt(offset + HEADER_BYTES - 4));
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("the key book is corrupt", e);
         }
