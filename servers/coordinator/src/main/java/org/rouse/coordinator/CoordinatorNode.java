@@ -2,7 +2,6 @@ package org.rouse.coordinator;
 
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -205,6 +204,10 @@ public final class CoordinatorNode implements Coordinator {
 
     @Override
     public Optional<TokenGrant> token(String secret) {
+        String apart = hosting.peers().whyApart();
+        if (!apart.isEmpty()) {
+            throw new UnavailableException(apart);
+        }
         String hash = TokenGrant.hash(secret);
         StoredToken known = hosting.token(hash);
         if (known == null) {
@@ -303,13 +306,11 @@ public final class CoordinatorNode implements Coordinator {
     }
 
     /**
-     * An operator's override: each group that waits here for members that will never return goes on from this node's
-     * log alone. Whatever only the others had is lost. It gives the names of those groups.
+     * An operator's override: each group that waits here for members that will never return goes on from the newest
+     * log that is left. Whatever only the others had is lost. It gives the names of those groups.
      */
     public CompletableFuture<List<String>> forceRecovery() {
-        CompletableFuture<List<String>> done = new CompletableFuture<>();
-        hosting.loop().execute(() -> forceRecovery(hosting.groups(), new ArrayList<>(), done));
-        return done;
+        return Forcing.order(hosting);
     }
 
     static ShardReply shardReply(Result result) {
@@ -318,19 +319,6 @@ public final class CoordinatorNode implements Coordinator {
                 : ShardReply.newBuilder()
                         .setUnavailable(result.getUnavailable())
                         .build();
-    }
-
-    private static void forceRecovery(List<Group> rest, List<String> forced, CompletableFuture<List<String>> done) {
-        if (rest.isEmpty()) {
-            done.complete(forced);
-            return;
-        }
-        rest.get(0).forceRecovery(waited -> {
-            if (waited) {
-                forced.add(rest.get(0).name());
-            }
-            forceRecovery(rest.subList(1, rest.size()), forced, done);
-        });
     }
 
     private void awaitHandOver(int pollsLeft, CompletableFuture<Void> done) {

@@ -58,9 +58,10 @@ final class DirectoryFile {
         return newest.getVersion() == 0 ? null : newest;
     }
 
-    /** Stores the directory and passes it on, unless a newer one is known or turns up first. */
+    /** Stores the directory and passes it on, unless it is of another cluster, or a newer one is known or turns up first. */
     void offer(Directory directory) {
-        if (directory.getVersion() > newest.getVersion()) {
+        if (directory.getVersion() > newest.getVersion()
+                && (newest.getVersion() == 0 || directory.getCluster() == newest.getCluster())) {
             newest = directory;
             if (!writing) {
                 write(directory);

@@ -2,7 +2,9 @@ package org.rouse.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +14,13 @@ import org.rouse.coordinator.peers.LeaderCaller;
 import org.rouse.coordinator.peers.NodeHeartbeats;
 import org.rouse.coordinator.peers.ReplicatedService;
 import org.rouse.coordinator.proto.Lead;
+import org.rouse.coordinator.proto.Leaderless;
 import org.rouse.coordinator.proto.Placement;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.platform.Loop;
 import org.rouse.replication.Member;
+import org.rouse.replication.MemberStatus;
 import org.rouse.replication.Replica;
 import org.rouse.replication.ReplicaNode;
 
@@ -42,11 +46,12 @@ final class Group {
     private volatile @Nullable Steering steering;
     private volatile @Nullable ReplicatedService service;
     private volatile @Nullable Member member;
+    private final Map<String, Long> holdersSince = new HashMap<>();
     private long directoryVersion;
     private long appliedBytes;
 
-    /** What the groups of one node share. */
-    record Node(GuardedTransport transport, ReplicaNode replicas, NodeHeartbeats peers) {}
+    /** What the groups of one node share. {@code listed} are the coordinators that it was told of at its start. */
+    record Node(GuardedTransport transport, ReplicaNode replicas, NodeHeartbeats peers, List<String> listed) {}
 
     Group(Placement placement, Loop loop, Node node, long firstCallId, Supplier<ReplicatedService> services) {
         this.name = placement.getGroup();
@@ -63,6 +68,8 @@ final class Group {
         placement = newer;
         loop.execute(() -> {
             directoryVersion = version;
+            holdersSince.keySet().retainAll(newer.getHoldersList());
+            newer.getHoldersList().forEach(holder -> holdersSince.putIfAbsent(holder, version));
             boolean holds = newer.getHoldersList().contains(self());
             if (member == null && (holds || onDisk)) {
                 open(newer);
@@ -77,23 +84,61 @@ final class Group {
     }
 
     void call(Question question, long limitUs, Consumer<Result> answer) {
-        loop.execute(() -> caller.call(question, limitUs, answer));
+        loop.execute(() -> {
+            String apart = node.peers.whyApart();
+            if (apart.isEmpty()) {
+                caller.call(question, limitUs, answer);
+            } else {
+                answer.accept(LeaderCaller.unavailable(apart));
+            }
+        });
     }
 
     void heardLeader(String leader, long term) {
         loop.execute(() -> caller.heardLeader(leader, term));
     }
 
-    /** Tells {@code forced} whether this member was waiting, and now goes on alone. */
-    void forceRecovery(Consumer<Boolean> forced) {
+    /** Makes this member go on alone, unless it has a leader. */
+    void forceRecovery() {
         loop.execute(() -> {
             Member held = member;
-            boolean waited = held != null && held.forceRecovery();
-            if (waited) {
-                requireNonNull(service).overridden();
+            if (held != null) {
+                held.forceRecovery();
             }
-            forced.accept(waited);
         });
+    }
+
+    /** Whether this node has a replica, and that knows of no leader. */
+    boolean isLeaderless() {
+        Member held = member;
+        return held != null && held.status().leader() == null;
+    }
+
+    Leaderless logEnd() {
+        Member held = member;
+        Leaderless.Builder end = Leaderless.newBuilder().setGroup(name);
+        if (held != null) {
+            MemberStatus status = held.status();
+            end.setLastTerm(status.lastTerm())
+                    .setLastIndex(status.lastIndex())
+                    .addAllVoters(status.members())
+                    .setRejoined(hasRejoined());
+        }
+        return end.build();
+    }
+
+    /** Whether this node should have the group's history, and may lack some of it. */
+    boolean isCopying() {
+        Member held = member;
+        ReplicatedService its = service;
+        if (held == null || its == null) {
+            return placement.getHoldersList().contains(self());
+        }
+        return held.status().role() == MemberStatus.Role.REJOINING || its.isCopying();
+    }
+
+    long leaderTerm() {
+        return caller.leaderTerm();
     }
 
     String name() {
@@ -125,6 +170,11 @@ final class Group {
     /** Only on the loop. {@link #placement} may be newer for a moment, and is never older. */
     long directoryVersion() {
         return directoryVersion;
+    }
+
+    /** Only on the loop. A node with a directory of this version or a later one knows that it is a holder. */
+    long holderSince(String holder) {
+        return holdersSince.getOrDefault(holder, Long.MAX_VALUE);
     }
 
     /** Only on the loop. It measures the group's work, whichever node leads and however fast that is. */
@@ -159,8 +209,9 @@ final class Group {
         List<String> others =
                 place.getHoldersList().stream().filter(n -> !n.equals(self())).toList();
         Member opened = founder
-                ? node.replicas.start(name, place.getFoundersList(), loop, new Watched(fresh))
-                : node.replicas.join(name, others, loop, new Watched(fresh));
+                ? node.replicas.start(
+                        name, place.getFoundersList(), loop, new Watched(fresh), new GroupOutlook(this, node))
+                : node.replicas.join(name, others, loop, new Watched(fresh), new GroupOutlook(this, node));
         fresh.attach(opened);
         service = fresh;
         member = opened;
@@ -188,6 +239,16 @@ final class Group {
         @Override
         public void restore(List<byte[]> snapshot) {
             service.restore(snapshot);
+        }
+
+        @Override
+        public void overridden() {
+            service.overridden();
+        }
+
+        @Override
+        public void startsEmpty() {
+            service.startsEmpty();
         }
 
         @Override

@@ -31,6 +31,7 @@ import org.rouse.coordinator.peers.NodeHeartbeats;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.Lead;
+import org.rouse.coordinator.proto.Leaderless;
 import org.rouse.coordinator.proto.Placement;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
@@ -109,7 +110,8 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
                         random.split(),
                         listener::fatal,
                         sizes),
-                peers);
+                peers,
+                founding.getCoordinatorsList().stream().map(Seat::getNode).toList());
         onDisk = new HashSet<>(shared.replicas().groupsOnDisk());
         desk = new GatewayDesk(loop, transport);
         file = new DirectoryFile(resources.disk(), loop, this::adopt, listener::fatal);
@@ -135,6 +137,10 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
 
     String self() {
         return transport.self();
+    }
+
+    NodeHeartbeats peers() {
+        return peers;
     }
 
     long drops() {
@@ -196,7 +202,8 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     }
 
     /** Only on the loop. */
-    long randomId() {
+    @Override
+    public long randomId() {
         return random.nextLong() | 1;
     }
 
@@ -219,6 +226,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
             listener.fatal(release.tooOldFor(ClusterVersions.of(newer), "the cluster"));
             return;
         }
+        transport.belongTo(newer.getCluster());
         coordinators = newer.getCoordinatorsList().stream().map(Seat::getNode).collect(Collectors.toSet());
         Map<String, StoredToken> tokens = new HashMap<>();
         newer.getTokensList().forEach(token -> tokens.put(token.getHash(), token));
@@ -269,11 +277,22 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
                         new Shard(name, own, leaders, transport, this, seeds.split()),
                         new SharedHistory(
                                 new DecisionHistory(name, own, resources.disk(), resources.background(), HISTORY_FILES),
-                                new OtherHistories(name, own, transport, () -> members(name)),
+                                new OtherHistories(name, own, transport, () -> historians(name)),
                                 own),
                         own,
                         leaders,
                         resources.background()));
+    }
+
+    /** The holders, but for those that are dead and being removed, whom nobody should wait for. */
+    private List<String> historians(String building) {
+        List<String> holders = new ArrayList<>(members(building));
+        for (Seat seat : directory.getCoordinatorsList()) {
+            if (seat.getLeaving() && peers.heartbeat(seat.getNode()) == null) {
+                holders.remove(seat.getNode());
+            }
+        }
+        return holders;
     }
 
     // A leader does far more than a follower, so leaders are spread first.
@@ -312,6 +331,30 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     @Override
     public List<String> hung() {
         return groups.stream().filter(Group::isHung).map(Group::name).toList();
+    }
+
+    @Override
+    public List<Leaderless> leaderless() {
+        return groups.stream().filter(Group::isLeaderless).map(Group::logEnd).toList();
+    }
+
+    @Override
+    public List<String> copying() {
+        return groups.stream().filter(Group::isCopying).map(Group::name).toList();
+    }
+
+    @Override
+    public void force(String name) {
+        Group group = group(name);
+        if (group != null && !peers.census().isLed(name)) {
+            group.forceRecovery();
+        }
+    }
+
+    @Override
+    public long leaderTerm(String building) {
+        Group group = group(building);
+        return group == null ? 0 : group.leaderTerm();
     }
 
     @Override

@@ -1,12 +1,12 @@
 package org.rouse.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,13 @@ final class Redundancy {
     private final List<Voters> led = new ArrayList<>();
     private final boolean changingLeader;
 
-    private record Voters(int majority, List<String> ready) {
+    /** {@code whole} are those of the ready that have all of the history too. */
+    private record Voters(int majority, List<String> ready, List<String> whole) {
+        boolean needs(String node) {
+            List<String> keepers = whole.isEmpty() ? ready : whole;
+            return (ready.contains(node) && spare() < 1) || (keepers.contains(node) && whole.size() <= majority);
+        }
+
         int spare() {
             return ready.size() - majority;
         }
@@ -34,7 +40,7 @@ final class Redundancy {
     /** {@code heartbeats} gives null for a node that is down. */
     Redundancy(Directory directory, Function<String, @Nullable Heartbeat> heartbeats) {
         Map<String, Lead> leads = new HashMap<>();
-        Set<String> staying = new HashSet<>();
+        Map<String, Heartbeat> staying = new HashMap<>();
         for (Seat seat : directory.getCoordinatorsList()) {
             Heartbeat beat = heartbeats.apply(seat.getNode());
             if (beat != null) {
@@ -42,19 +48,13 @@ final class Redundancy {
                         .forEach(lead -> leads.merge(
                                 lead.getGroup(), lead, BinaryOperator.maxBy(Comparator.comparingLong(Lead::getTerm))));
                 if (!beat.getStopping()) {
-                    staying.add(seat.getNode());
+                    staying.put(seat.getNode(), beat);
                 }
             }
         }
         for (Placement group : Directories.placements(directory)) {
             Lead lead = leads.get(group.getGroup());
-            Voters voters = lead == null
-                    ? null
-                    : new Voters(
-                            lead.getVotersCount() / 2 + 1,
-                            lead.getReadyList().stream()
-                                    .filter(staying::contains)
-                                    .toList());
+            Voters voters = lead == null ? null : voters(lead, staying);
             if (voters == null || voters.spare() < 0) {
                 stalled.add(group);
             } else {
@@ -62,6 +62,16 @@ final class Redundancy {
             }
         }
         changingLeader = !stalled.isEmpty() || leads.values().stream().anyMatch(Lead::getCounting);
+    }
+
+    private static Voters voters(Lead lead, Map<String, Heartbeat> staying) {
+        List<String> ready =
+                lead.getReadyList().stream().filter(staying::containsKey).toList();
+        List<String> whole = ready.stream()
+                .filter(node ->
+                        !requireNonNull(staying.get(node)).getCopyingList().contains(lead.getGroup()))
+                .toList();
+        return new Voters(lead.getVotersCount() / 2 + 1, ready, whole);
     }
 
     /** Whether the figures may be too low only because a group is between two leaders. */
@@ -74,9 +84,9 @@ final class Redundancy {
         return stalled.isEmpty() ? led.stream().mapToInt(Voters::spare).min().orElse(0) : 0;
     }
 
-    /** A restart counts as a failure, because the node votes again only after a majority of the others has let it in. */
+    /** A restart counts as a failure, because the node votes again only after a majority of the others has let it in. It may also come back with an empty disk. */
     boolean isSafeToRestart(String node) {
         return stalled.stream().noneMatch(group -> group.getHoldersList().contains(node))
-                && led.stream().noneMatch(voters -> voters.ready.contains(node) && voters.spare() < 1);
+                && led.stream().noneMatch(voters -> voters.needs(node));
     }
 }

@@ -115,6 +115,16 @@ final class ShardService implements ReplicatedService {
     }
 
     @Override
+    public void startsEmpty() {
+        history.clear();
+    }
+
+    @Override
+    public boolean isCopying() {
+        return history.isCopying();
+    }
+
+    @Override
     public void attach(Replica member) {
         shard.attach(member);
     }

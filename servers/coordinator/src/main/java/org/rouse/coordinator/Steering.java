@@ -143,7 +143,17 @@ final class Steering {
                 && !member.isChangingMembers()
                 && member.members().size() == wanted.size()
                 && member.members().containsAll(wanted)
-                && member.status().ready().containsAll(others(wanted));
+                && member.status().ready().containsAll(others(wanted))
+                && (placement.getHoldersCount() == wanted.size()
+                        || wanted.stream().allMatch(this::hasHistory));
+    }
+
+    /** The history is in no log, so a former member keeps its copy until the new ones have theirs. */
+    private boolean hasHistory(String node) {
+        return says(
+                node,
+                beat -> beat.getDirectoryVersion() >= group.holderSince(node)
+                        && !beat.getCopyingList().contains(group.name()));
     }
 
     private @Nullable String successor(String preferred) {

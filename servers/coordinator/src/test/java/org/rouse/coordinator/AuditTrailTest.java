@@ -53,6 +53,42 @@ class AuditTrailTest {
     }
 
     @Test
+    void noOtherNodeIsSafeToRestartUntilANewDiskHasTheHistory() {
+        decideMany();
+        for (int node = 1; node <= 3; node++) {
+            cluster.loses = mailbox -> mailbox.startsWith("history/");
+            replaceDisk(node);
+            cluster.clock.advance(10 * SECOND_US);
+            assertThat(cluster.status(2).margin().safeToRestart()).containsExactly(TestCluster.name(node));
+
+            cluster.loses = mailbox -> false;
+            cluster.runUntil(() -> cluster.status(2).margin().safeToRestart().size() == 3, 60);
+        }
+
+        assertThat(recalled()).isEqualTo(keys);
+    }
+
+    @Test
+    void formerMembersKeepTheirCopiesUntilTheNewOnesHaveTheHistory() {
+        decideMany();
+        cluster.loses = mailbox -> mailbox.startsWith("history/");
+        for (int node = 1; node <= 3; node++) {
+            cluster.start(node + 3);
+            cluster.await(cluster.node(1).addCoordinator(TestCluster.name(node + 3), "admin"));
+        }
+        for (int node = 1; node <= 3; node++) {
+            cluster.await(cluster.node(4).removeCoordinator(TestCluster.name(node), "admin"));
+        }
+        cluster.clock.advance(20 * SECOND_US);
+
+        cluster.loses = mailbox -> false;
+        cluster.runUntil(() -> cluster.status(4).coordinators().size() == 3, 60);
+        List.of(1, 2, 3).forEach(cluster::kill);
+
+        assertThat(recalledThrough(4)).isEqualTo(keys);
+    }
+
+    @Test
     void changesToTheCatalogNameTheirTokensAndNoSecret() {
         cluster.await(cluster.node(2)
                 .createToken(new TokenGrant("door", TokenGrant.Role.OPERATOR, true), "its secret", "bo"));
@@ -98,12 +134,16 @@ class AuditTrailTest {
 
     /** The keys, newest first. */
     private List<String> recalled() {
+        return recalledThrough(2);
+    }
+
+    private List<String> recalledThrough(int via) {
         List<String> found = new ArrayList<>();
         Recall.Builder recall = Recall.newBuilder();
         missed = 0;
         do {
             ShardReply reply = cluster.await(
-                    cluster.send(2, "b1", ShardRequest.newBuilder().setRecall(recall)));
+                    cluster.send(via, "b1", ShardRequest.newBuilder().setRecall(recall)));
             assertThat(reply.hasDecisions()).as(reply.getUnavailable()).isTrue();
             reply.getDecisions().getDecisionsList().forEach(decision -> found.add(decision.getKey()));
             missed += reply.getDecisions().getMissed();

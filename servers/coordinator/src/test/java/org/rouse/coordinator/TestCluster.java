@@ -45,7 +45,7 @@ final class TestCluster {
     private final SplittableRandom random = new SplittableRandom(1);
     private final Map<Integer, SpareLoop> spareLoops = new HashMap<>();
     private final boolean hasSpareLoops;
-    private final NodeSettings settings;
+    private NodeSettings settings;
     private final Map<String, Life> lives = new HashMap<>();
     private final Map<Integer, CoordinatorNode> nodes = new HashMap<>();
     private final Map<Integer, SimulatedDisk> disks = new HashMap<>();
@@ -94,6 +94,19 @@ final class TestCluster {
         } catch (InvalidProtocolBufferException unreadable) {
             throw new AssertionError(unreadable);
         }
+    }
+
+    /** For a node that is down. */
+    void swapDisk(int number, SimulatedDisk other) {
+        disks.put(number, other);
+    }
+
+    /** Changes the cluster file, and the option, that nodes start with from now on. */
+    void list(int coordinators, int replicas) {
+        List<String> names = IntStream.rangeClosed(1, coordinators)
+                .mapToObj(TestCluster::name)
+                .toList();
+        settings = new NodeSettings(names, replicas, settings.firstTokenHash());
     }
 
     SpareLoop spareLoop(int number) {

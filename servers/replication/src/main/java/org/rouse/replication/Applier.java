@@ -30,6 +30,7 @@ final class Applier {
     private long snapshotBytes;
     private long bytesSinceSnapshot;
     private long encodedIndex;
+    private boolean overridden;
     private boolean closed;
 
     Applier(Seat seat, Replica.Machine machine, GroupStore store, Boot boot) {
@@ -51,6 +52,7 @@ final class Applier {
         if (entry.hasCommand()) {
             byte[] whole = fragments.concat(entry.getCommand()).toByteArray();
             fragments = ByteString.EMPTY;
+            overridden = false;
             machine.apply(index, entry.getTerm(), whole);
         } else if (entry.hasFragment()) {
             fragments = fragments.concat(entry.getFragment());
@@ -72,6 +74,11 @@ final class Applier {
         return fence;
     }
 
+    /** Snapshots say so from now until an entry is applied. */
+    void override() {
+        overridden = true;
+    }
+
     /** The log is being replaced, so a snapshot that is still being encoded is of no use. */
     void close() {
         closed = true;
@@ -81,7 +88,7 @@ final class Applier {
     Supplier<Snapshot> snapshot(SnapshotHeader.Builder header) {
         ByteString unfinished = fragments;
         Supplier<List<byte[]>> captured = machine.snapshot();
-        header.addAllRejoined(rejoined.values()).setFence(fence);
+        header.addAllRejoined(rejoined.values()).setFence(fence).setOverridden(overridden);
         return () -> {
             List<ByteString> chunks = new ArrayList<>();
             chunks.add(unfinished);
@@ -98,6 +105,10 @@ final class Applier {
         fence = snapshot.header().getFence();
         snapshotBytes = snapshot.bytes();
         machine.restore(chunks.stream().skip(1).map(ByteString::toByteArray).toList());
+        overridden = snapshot.header().getOverridden();
+        if (overridden) {
+            machine.overridden();
+        }
     }
 
     /** The disk keeps its entries until the snapshot is encoded and saved. */

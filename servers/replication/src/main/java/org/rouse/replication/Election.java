@@ -127,7 +127,7 @@ final class Election {
         } else if (!isFirstFounder()) {
             waitFor(patience.silenceUs());
         }
-        if (raft.voters().contains(seat.self())) {
+        if (raft.voters().contains(seat.self()) && againstStanding().isEmpty()) {
             begin(VoteAsk.newBuilder().setTrial(true).setTerm(raft.term() + 1));
         }
     }
@@ -155,7 +155,9 @@ final class Election {
         forsakeLeaderIfGone();
         boolean founding = theirs.getLast().getIndex() == 0;
         boolean granted = (theirs.getInvited() || !isLoyal())
-                && (!founding || raft.voters().contains(seat.self()))
+                && (!founding
+                        || (raft.voters().contains(seat.self())
+                                && againstStanding().isEmpty()))
                 && raft.grants(candidate, theirs);
         if (granted && !theirs.getTrial()) {
             waitFor(patience.silenceUs());
@@ -211,6 +213,10 @@ final class Election {
         if (!voters.contains(seat.self())) {
             return "waiting to hear from the leader of " + String.join(", ", voters);
         }
+        String against = againstStanding();
+        if (!against.isEmpty()) {
+            return against;
+        }
         if (ask == null || silent.isEmpty()) {
             return "electing a leader";
         }
@@ -218,6 +224,13 @@ final class Election {
                 + " members if they have all rejoined since they started, or else "
                 + Quorum.recoverySize(voters.size()) + ", and there is no answer from " + String.join(", ", silent)
                 + ". Start or reconnect them, with an empty disk if need be. Forcing recovery may lose commits";
+    }
+
+    private String againstStanding() {
+        if (raft.lastIndex() == 0) {
+            return seat.outlook().againstFounding();
+        }
+        return raft.voters().size() == 1 ? seat.outlook().againstLeadingAlone(raft.epoch() > 0) : "";
     }
 
     /** Its links may have got worse since the leader was last heard, so this is judged afresh. */

@@ -26,6 +26,10 @@ final class GroupMember implements Member {
     /** More terms than the members that an override leaves behind can have used. */
     private static final int OVERRIDE_TERMS = 1 << 20;
 
+    private static final long DATED_FROM_US = 1_767_225_600_000_000L;
+    private static final long US_A_DATED_TERM = 30_000_000;
+    private static final int MOST_DATED_TERMS = 1 << 25;
+
     private final Seat seat;
     private final Machine machine;
     private final Halt halt;
@@ -154,7 +158,7 @@ final class GroupMember implements Member {
 
     @Override
     public boolean forceRecovery() {
-        if (roles.isClosed() || leader() != null || roles.raft().lastIndex() == 0) {
+        if (roles.isClosed() || leader() != null) {
             return false;
         }
         later(() -> {
@@ -186,7 +190,15 @@ final class GroupMember implements Member {
                 store.remove();
             }
             status = new MemberStatus(
-                    MemberStatus.Role.STOPPED, term(), null, members(), List.of(), status.appliedIndex(), "stopped");
+                    MemberStatus.Role.STOPPED,
+                    term(),
+                    null,
+                    members(),
+                    List.of(),
+                    status.appliedIndex(),
+                    status.lastIndex(),
+                    status.lastTerm(),
+                    "stopped");
             onStop.run();
         }
     }
@@ -255,7 +267,9 @@ final class GroupMember implements Member {
 
     /** The new epoch's log starts with a snapshot, so every other member's machine is restored, not added to. */
     private void override() {
-        int term = Math.addExact(roles.raft().term(), OVERRIDE_TERMS);
+        // The date tells two overrides apart that start from one term, and lets the later one win.
+        long late = Math.max(0, Math.min(MOST_DATED_TERMS, (seat.loop().wallUs() - DATED_FROM_US) / US_A_DATED_TERM));
+        int term = Math.addExact(roles.raft().term(), OVERRIDE_TERMS + (int) late);
         LOG.warn("{}: forcing recovery from the log of {}, in term {}.", seat.group(), seat.self(), term);
         Snapshot snapshot = roles.seize(term);
         Standing standing = Standing.newBuilder().setEpoch(term).setTerm(term).build();

@@ -44,7 +44,7 @@ public interface Member extends Replica {
      * An operator's override for a group that waits for members that will never return: go on from this member's log,
      * with it as the only voter, in a term above every earlier one. Entries that only the others had are lost.
      *
-     * @return false, with nothing changed, if this member has a leader or an empty log
+     * @return false, with nothing changed, if this member has a leader
      */
     boolean forceRecovery();
 

@@ -23,8 +23,10 @@ final class MemberChange {
             learners.remove(caughtUp.get());
             voters.add(caughtUp.get());
         } else if (learners.isEmpty()) {
+            // A member that works is not given up in favour of one that does not.
             voters.stream()
                     .filter(voter -> !wanted.contains(voter) && !voter.equals(leader))
+                    .filter(voter -> !ready.contains(voter) || ready.containsAll(wanted))
                     .min(Comparator.comparing(ready::contains))
                     .ifPresent(voters::remove);
         }

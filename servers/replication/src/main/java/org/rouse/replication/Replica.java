@@ -35,6 +35,15 @@ public interface Replica {
 
         void restore(List<byte[]> snapshot);
 
+        /**
+         * Follows the restore of a state that an operator's override left, if no entry has been applied to that since. So
+         * whichever member leads next is told, after any restart, until an entry is committed.
+         */
+        default void overridden() {}
+
+        /** The member has no log, or has dropped it. Whatever the machine keeps beside the log may be of another past. */
+        default void startsEmpty() {}
+
         /** This member leads, and has applied every entry of earlier terms. */
         void startedLeading(long term);
 

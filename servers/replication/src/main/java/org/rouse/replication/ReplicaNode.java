@@ -51,24 +51,36 @@ public final class ReplicaNode {
      * removed the group only joins. The machine is first called in a later task of the loop.
      */
     public Member start(String group, List<String> founders, Loop loop, Replica.Machine machine) {
+        return start(group, founders, loop, machine, Outlook.NONE);
+    }
+
+    /** The same, for a host that can say when founding the group, or leading it alone, would be wrong. */
+    public Member start(String group, List<String> founders, Loop loop, Replica.Machine machine, Outlook outlook) {
         checkMembers(group, founders);
-        return log.hasLeft(group) ? join(group, founders, loop, machine) : open(group, founders, loop, machine);
+        return log.hasLeft(group)
+                ? join(group, founders, loop, machine, outlook)
+                : open(group, founders, loop, machine, outlook);
     }
 
     /** Like {@link #start}, but never founds the group: with nothing on disk, it waits for a leader to add it. */
     public Member join(String group, List<String> members, Loop loop, Replica.Machine machine) {
+        return join(group, members, loop, machine, Outlook.NONE);
+    }
+
+    public Member join(String group, List<String> members, Loop loop, Replica.Machine machine, Outlook outlook) {
         checkMembers(group, members);
         List<String> others =
                 members.stream().filter(node -> !node.equals(transport.self())).toList();
-        return open(group, others.isEmpty() ? List.of("an unknown node") : others, loop, machine);
+        return open(group, others.isEmpty() ? List.of("an unknown node") : others, loop, machine, outlook);
     }
 
-    private synchronized Member open(String group, List<String> voters, Loop loop, Replica.Machine machine) {
+    private synchronized Member open(
+            String group, List<String> voters, Loop loop, Replica.Machine machine, Outlook outlook) {
         if (!running.add(group)) {
             throw new IllegalStateException(group + " already runs on " + transport.self() + ". Stop it first.");
         }
         Members initial = Members.newBuilder().addAllVoters(voters).build();
-        Seat seat = new Seat(group, initial, loop, transport, random.split(), sizes, aides);
+        Seat seat = new Seat(group, initial, loop, transport, random.split(), sizes, aides, outlook);
         return new GroupMember(seat, machine, log, halt, () -> stopped(group));
     }
 

@@ -62,6 +62,8 @@ final class Roles {
         Snapshot snapshot = raft.snapshot();
         if (snapshot != null) {
             applier.restore(raft, snapshot);
+        } else if (raft.lastIndex() == 0) {
+            machine.startsEmpty();
         }
         raft.resume(commitIndex);
     }
@@ -170,6 +172,7 @@ final class Roles {
         store.flush(raft.standing());
         close();
         long index = raft.lastIndex() + 1;
+        applier.override();
         return applier.snapshot(SnapshotHeader.newBuilder()
                         .setLast(Models.position(index, term))
                         .setMembers(Members.newBuilder().addVoters(seat.self()))
@@ -200,7 +203,16 @@ final class Roles {
             waitingFor = "catching up, until the other members have committed its record";
         }
         List<String> ready = serving && leader != null ? List.copyOf(leader.ready()) : List.of();
-        return new MemberStatus(role(), raft.term(), raft.leader(), voters, ready, raft.commitIndex(), waitingFor);
+        return new MemberStatus(
+                role(),
+                raft.term(),
+                raft.leader(),
+                voters,
+                ready,
+                raft.commitIndex(),
+                raft.lastIndex(),
+                raft.last().getTerm(),
+                waitingFor);
     }
 
     private MemberStatus.Role role() {

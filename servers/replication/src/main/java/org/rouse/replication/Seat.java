@@ -17,7 +17,8 @@ record Seat(
         Transport transport,
         RandomGenerator random,
         Sizes sizes,
-        Aides aides) {
+        Aides aides,
+        Outlook outlook) {
     String self() {
         return transport.self();
     }

@@ -102,7 +102,8 @@ public final class Shard implements Replica.Machine {
         return !isLeading() || loop.nowUs() < drainedUntilUs;
     }
 
-    /** This member has been forced to go on alone. It starts a new epoch before it serves anybody. */
+    /** The next leader starts a new epoch before it serves anybody, so that is the next entry. */
+    @Override
     public void overridden() {
         overridden = true;
     }
@@ -126,6 +127,7 @@ public final class Shard implements Replica.Machine {
             throw new IllegalStateException(
                     "the leader of " + building + " in term " + leadingTerm + " was given an entry of term " + term);
         }
+        overridden = false;
         Epoch before = ledger.state().epoch();
         LogEntry own = proposed.poll();
         ledger.apply(own != null ? own : Ledger.parse(LogEntry.parser(), entry));
@@ -143,7 +145,6 @@ public final class Shard implements Replica.Machine {
         Overhaul logged = overhaul;
         if (logged != null && ledger.state().epoch().termOffset() != before.termOffset()) {
             overhaul = null;
-            overridden = false;
             startedLeading(term);
             logged.reply().accept(Overhaul.done(ledger.state()));
         }
@@ -156,6 +157,7 @@ public final class Shard implements Replica.Machine {
 
     @Override
     public void restore(List<byte[]> snapshot) {
+        overridden = false;
         ledger.restore(snapshot);
     }
 

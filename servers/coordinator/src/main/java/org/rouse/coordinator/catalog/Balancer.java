@@ -23,11 +23,13 @@ final class Balancer {
     private final List<String> nodes;
     private final int replicas;
     private final boolean countsLeads;
+    private final Predicate<String> isUp;
     private final List<List<String>> shards = new ArrayList<>();
     private final Map<String, Integer> held = new HashMap<>();
     private final Map<String, Integer> led = new HashMap<>();
 
-    private Balancer(List<String> nodes, int replicas, boolean countsLeads) {
+    private Balancer(List<String> nodes, int replicas, boolean countsLeads, Predicate<String> isUp) {
+        this.isUp = isUp;
         this.countsLeads = countsLeads;
         this.nodes = nodes;
         this.replicas = replicas;
@@ -35,10 +37,11 @@ final class Balancer {
 
     /** A shard that has no founders yet is given them. */
     static Directory balance(Directory directory) {
-        return balance(directory, directory.getCatalog().getWantedCount());
+        return balance(directory, directory.getCatalog().getWantedCount(), node -> true);
     }
 
-    static Directory balance(Directory directory, int replicas) {
+    /** A node that is down is the first to be dropped, and is given nothing that another could take. */
+    static Directory balance(Directory directory, int replicas, Predicate<String> isUp) {
         boolean measured = directory.getShardsList().stream().anyMatch(shard -> shard.getLoad() > 0);
         Balancer balancer = new Balancer(
                 directory.getCoordinatorsList().stream()
@@ -46,7 +49,8 @@ final class Balancer {
                         .map(Seat::getNode)
                         .toList(),
                 replicas,
-                !measured);
+                !measured,
+                isUp);
         directory.getShardsList().forEach(shard -> balancer.shards.add(balancer.staying(shard)));
         balancer.spread();
         List<String> catalog = balancer.staying(directory.getCatalog());
@@ -97,15 +101,21 @@ final class Balancer {
         }
     }
 
-    /** To the number of replicas, up or down. The leader stays. */
+    /** To the number of replicas, up or down. The leader stays, if it is up. */
     private void fill(List<String> members) {
         while (members.size() > replicas) {
-            members.remove(Collections.max(members.subList(1, members.size()), Comparator.comparingInt(this::held)));
+            members.remove(members.stream()
+                    .filter(isUp.negate())
+                    .findFirst()
+                    .orElseGet(() ->
+                            Collections.max(members.subList(1, members.size()), Comparator.comparingInt(this::held))));
         }
         while (members.size() < replicas) {
             members.add(nodes.stream()
                     .filter(node -> !members.contains(node))
-                    .min(Comparator.comparingInt(this::held).thenComparingInt(this::led))
+                    .min(Comparator.comparing((String node) -> !isUp.test(node))
+                            .thenComparingInt(this::held)
+                            .thenComparingInt(this::led))
                     .orElseThrow());
         }
     }
@@ -113,7 +123,7 @@ final class Balancer {
     private boolean moveReplica() {
         Comparator<String> load = Comparator.comparingInt(this::held).thenComparingInt(this::led);
         String fullest = Collections.max(nodes, load);
-        String emptiest = Collections.min(nodes, load);
+        String emptiest = nodes.stream().filter(isUp).min(load).orElse(fullest);
         if (held(fullest) - held(emptiest) < 2) {
             return false;
         }

@@ -23,6 +23,7 @@ public final class Catalog implements ReplicatedService {
     private final Executor background;
     private final CatalogHost host;
     private CatalogState state;
+    private boolean overridden;
     private @Nullable Replica replica;
     private @Nullable CatalogLeader leader;
 
@@ -44,6 +45,7 @@ public final class Catalog implements ReplicatedService {
             CatalogFact fact = CatalogFact.parseFrom(entry);
             host.release().requireReadable(fact.getFormat(), "the catalog");
             state.apply(fact);
+            overridden = false;
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("entry " + index + " of the catalog's log cannot be read", e);
         }
@@ -66,6 +68,7 @@ public final class Catalog implements ReplicatedService {
                     snapshot.stream().map(ByteString::copyFrom).toList()));
             host.release().requireReadable(image.getFormat(), "the catalog");
             state = new CatalogState(image);
+            overridden = false;
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("the catalog's snapshot cannot be read", e);
         }
@@ -73,10 +76,15 @@ public final class Catalog implements ReplicatedService {
     }
 
     @Override
+    public void overridden() {
+        overridden = true;
+    }
+
+    @Override
     public void startedLeading(long term) {
         Replica member = Objects.requireNonNull(replica);
         leader = new CatalogLeader(state, fact -> member.propose(term, fact.toByteArray()), loop, background, host);
-        leader.start();
+        leader.start(overridden);
     }
 
     @Override
@@ -89,7 +97,7 @@ public final class Catalog implements ReplicatedService {
 
     @Override
     public boolean isLeading() {
-        return leader != null;
+        return leader != null && !overridden;
     }
 
     @Override

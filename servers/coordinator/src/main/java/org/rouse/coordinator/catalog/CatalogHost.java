@@ -17,6 +17,15 @@ public interface CatalogHost {
 
     long heapBytes();
 
+    /** The node's own copy, which another node may have supplied. */
+    Directory directory();
+
+    /** Never zero. */
+    long randomId();
+
+    /** The term of the building's leader that was last heard of, or zero. */
+    long leaderTerm(String building);
+
     /** The node's last heartbeat, or null if it is down. */
     @Nullable
     Heartbeat heartbeat(String node);

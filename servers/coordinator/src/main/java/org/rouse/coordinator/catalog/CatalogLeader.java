@@ -76,9 +76,13 @@ final class CatalogLeader {
         editor = new SiteEditor(state, this, host, loop, background);
     }
 
-    void start() {
-        if (state.directory().getVersion() == 0) {
-            change(0, UnaryOperator.identity(), null, result -> {});
+    void start(boolean overridden) {
+        long wallUs = loop.wallUs();
+        if (overridden && state.directory().getVersion() + host.directory().getVersion() > 0) {
+            Directory forced = Lineage.forced(state.directory(), host.directory(), wallUs);
+            change(0, logged -> forced, Lineage.renumbered(state, forced.getSiteVersion(), wallUs), result -> {});
+        } else if (state.directory().getVersion() == 0) {
+            change(0, founding -> Lineage.founded(founding, host, wallUs), null, result -> {});
         }
         tick();
     }
@@ -123,8 +127,9 @@ final class CatalogLeader {
             case ADD_COORDINATOR ->
                 change(request, d -> Directories.withCoordinator(d, request.getAddCoordinator()), result);
             case REMOVE_COORDINATOR ->
-                change(request, d -> Directories.withLeaving(d, request.getRemoveCoordinator()), result);
-            case SET_REPLICAS -> change(request, d -> Directories.withReplicas(d, request.getSetReplicas()), result);
+                change(request, d -> Directories.withLeaving(d, request.getRemoveCoordinator(), this::isUp), result);
+            case SET_REPLICAS ->
+                change(request, d -> Directories.withReplicas(d, request.getSetReplicas(), this::isUp), result);
             case KIND_NOT_SET -> result.accept(mistakes(List.of("the catalog's leader does not know this request")));
         }
     }
@@ -252,8 +257,10 @@ final class CatalogLeader {
             }
             CatalogFact.Builder fact = CatalogFact.newBuilder().setRequest(change.request);
             try {
-                fact.setDirectory(change.edit.apply(state.directory()).toBuilder()
-                        .setVersion(state.directory().getVersion() + 1));
+                Directory edited = change.edit.apply(state.directory());
+                fact.setDirectory(edited.toBuilder()
+                        .setVersion(
+                                Math.max(edited.getVersion(), state.directory().getVersion()) + 1));
             } catch (Directories.Objection objection) {
                 change.logged.accept(mistakes(List.of(String.valueOf(objection.getMessage()))));
                 continue;
@@ -294,6 +301,10 @@ final class CatalogLeader {
                 task);
     }
 
+    boolean isUp(String node) {
+        return host.heartbeat(node) != null;
+    }
+
     private boolean isInformed(String node, long version) {
         Heartbeat beat = host.heartbeat(node);
         return beat == null || beat.getDirectoryVersion() >= version;
@@ -313,8 +324,10 @@ final class CatalogLeader {
                 waiter.task.run();
             }
         }
-        if (proposed == null && queue.isEmpty() && isMoving()) {
-            Directory tidy = tidied(state.directory());
+        if (proposed == null && queue.isEmpty()) {
+            Directory tidy = Lineage.withFoundings(
+                    isMoving() ? tidied(state.directory()) : state.directory(),
+                    building -> host.leaderTerm(building) > 0);
             if (!tidy.equals(state.directory())) {
                 change(0, directory -> tidy, null, result -> {});
             }

@@ -53,7 +53,8 @@ public final class Directories {
                 .toList();
     }
 
-    static Directory withSite(Directory directory, long version, Set<String> buildings, CompiledSite site) {
+    static Directory withSite(
+            Directory directory, long version, Set<String> buildings, CompiledSite site, Predicate<String> isUp) {
         Directory.Builder next = directory.toBuilder()
                 .setSiteVersion(version)
                 .clearBuildings()
@@ -67,7 +68,19 @@ public final class Directories {
                 next.addShardsBuilder().setGroup(plan.getBuilding());
             }
         }
-        return Balancer.balance(next.build());
+        Directory.Builder balanced = Balancer.balance(next.build()).toBuilder();
+        for (int i = directory.getShardsCount(); i < balanced.getShardsCount(); i++) {
+            balanced.setShards(i, foundedByTheLiving(balanced.getShards(i), isUp));
+        }
+        return balanced.build();
+    }
+
+    /** A founding takes more than a majority of the founders, so a majority that is short of that begins by itself. */
+    private static Placement foundedByTheLiving(Placement shard, Predicate<String> isUp) {
+        List<String> up = shard.getFoundersList().stream().filter(isUp).toList();
+        return up.size() == shard.getFoundersCount() / 2 + 1
+                ? shard.toBuilder().clearFounders().addAllFounders(up).build()
+                : shard;
     }
 
     static Directory withToken(Directory directory, StoredToken token) {
@@ -123,10 +136,17 @@ public final class Directories {
         if (directory.getCoordinatorsCount() >= MOST_COORDINATORS) {
             throw new Objection("a cluster has at most " + MOST_COORDINATORS + " coordinators; remove one first");
         }
-        return Balancer.balance(directory.toBuilder().addCoordinators(seat).build());
+        List<String> removed = directory.getRemovedList().stream()
+                .filter(other -> !other.equals(node))
+                .toList();
+        return Balancer.balance(directory.toBuilder()
+                .addCoordinators(seat)
+                .clearRemoved()
+                .addAllRemoved(removed)
+                .build());
     }
 
-    static Directory withLeaving(Directory directory, String node) {
+    static Directory withLeaving(Directory directory, String node, Predicate<String> isUp) {
         int index = seatOf(directory, node);
         if (index < 0) {
             throw new Objection(Names.quoted(node) + " is not one of this cluster's coordinators");
@@ -138,10 +158,10 @@ public final class Directories {
             throw new Objection(
                     "each shard has " + replicas + " replicas, so add another coordinator before removing " + node);
         }
-        return Balancer.balance(next.build());
+        return Balancer.balance(next.build(), replicas, isUp);
     }
 
-    static Directory withReplicas(Directory directory, int replicas) {
+    static Directory withReplicas(Directory directory, int replicas, Predicate<String> isUp) {
         if (replicas != 3 && replicas != 5) {
             throw new Objection("a shard has 3 or 5 replicas, not " + Integer.toUnsignedString(replicas));
         }
@@ -150,7 +170,7 @@ public final class Directories {
             throw new Objection(replicas + " replicas need as many coordinators, and the cluster has " + staying
                     + "; add more first");
         }
-        return Balancer.balance(directory, replicas);
+        return Balancer.balance(directory, replicas, isUp);
     }
 
     private static long staying(DirectoryOrBuilder directory) {
@@ -176,7 +196,12 @@ public final class Directories {
                         || placements(directory).stream()
                                 .anyMatch(group -> group.getHoldersList().contains(seat.getNode())))
                 .toList();
+        List<String> removed = directory.getCoordinatorsList().stream()
+                .filter(seat -> !seats.contains(seat) && ClusterVersions.of(directory) >= ClusterVersions.LINEAGE)
+                .map(Seat::getNode)
+                .toList();
         return directory.toBuilder()
+                .addAllRemoved(removed)
                 .clearCoordinators()
                 .addAllCoordinators(seats)
                 .build();

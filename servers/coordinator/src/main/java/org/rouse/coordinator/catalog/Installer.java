@@ -15,9 +15,12 @@ import org.rouse.coordinator.proto.StoredPlan;
 final class Installer {
     private final CatalogState state;
     private final CatalogHost host;
-    private final Map<String, Long> installed = new HashMap<>();
+    private final Map<String, Answer> installed = new HashMap<>();
     private final Set<String> asking = new HashSet<>();
     private boolean stopped;
+
+    /** It holds while that term's leader does: the next may have been forced, and lack the plan. */
+    private record Answer(long version, long term) {}
 
     Installer(CatalogState state, CatalogHost host) {
         this.state = state;
@@ -44,15 +47,16 @@ final class Installer {
     }
 
     private void ask(StoredPlan sent, StoredPlan plan) {
+        long term = host.leaderTerm(plan.getBuilding());
         host.call(
                 plan.getBuilding(),
                 Question.newBuilder().setInstall(sent).build(),
-                result -> answered(sent, plan, result));
+                result -> answered(sent, plan, term, result));
     }
 
-    private void answered(StoredPlan sent, StoredPlan plan, Result result) {
+    private void answered(StoredPlan sent, StoredPlan plan, long term, Result result) {
         if (result.hasInstalled()) {
-            installed.put(plan.getBuilding(), result.getInstalled());
+            installed.put(plan.getBuilding(), new Answer(result.getInstalled(), term));
             if (!stopped
                     && result.getInstalled() < plan.getVersion()
                     && sent.getPlan().isEmpty()) {
@@ -64,6 +68,7 @@ final class Installer {
     }
 
     private long installed(String building) {
-        return installed.getOrDefault(building, 0L);
+        Answer last = installed.get(building);
+        return last != null && last.term == host.leaderTerm(building) ? last.version : 0;
     }
 }

@@ -80,10 +80,11 @@ final class SiteEditor {
         }
         Directory directory = state.directory();
         long version = directory.getSiteVersion() + 1;
-        boolean onlyUnits = edit.site.getUnitsCount() > 0 && hasFilesInForce(edit);
+        boolean unsettled = Lineage.isUnsettled(state);
+        boolean onlyUnits = !unsettled && edit.site.getUnitsCount() > 0 && hasFilesInForce(edit);
         boolean stored = hasBeenInForce(edit);
         long heapBytes = host.heapBytes();
-        List<StoredPlan> plans = state.plans();
+        List<StoredPlan> plans = unsettled ? Lineage.plansOfAllShards(state) : state.plans();
         List<CellEntry> book = state.book();
         background.execute(() -> {
             Runnable next = compile(
@@ -91,7 +92,7 @@ final class SiteEditor {
                     plans,
                     () -> onlyUnits
                             ? refitted(edit, directory, plans, book)
-                            : compiled(edit, stored, heapBytes, version, plans, book));
+                            : compiled(edit, stored, heapBytes, version, plans, book, unsettled));
             loop.execute(() -> {
                 if (!stopped) {
                     next.run();
@@ -116,14 +117,21 @@ final class SiteEditor {
     }
 
     private static Draft compiled(
-            Edit edit, boolean stored, long heapBytes, long version, List<StoredPlan> plans, List<CellEntry> book) {
+            Edit edit,
+            boolean stored,
+            long heapBytes,
+            long version,
+            List<StoredPlan> plans,
+            List<CellEntry> book,
+            boolean unsettled) {
         SiteFiles files = Packing.files(edit.site.getSource());
         Site site = stored ? SiteLoader.loadStored(files) : SiteLoader.loadWithin(files, heapBytes);
         checkFitsCluster(site);
+        CompiledSite compiled = PlanCompiler.compile(site, version, plans, book, edit.site.getUnitsList());
         return new Draft(
                 version,
                 site.buildings(),
-                PlanCompiler.compile(site, version, plans, book, edit.site.getUnitsList()),
+                unsettled ? Lineage.withEveryPlan(compiled, plans, version) : compiled,
                 SiteSummary.newBuilder()
                         .setDevices(site.devices().size())
                         .setRules(site.rules().size())
@@ -196,7 +204,10 @@ final class SiteEditor {
                 .addAllCells(compiled.book())
                 .build();
         leader.change(
-                edit.request, d -> Directories.withSite(d, version, draft.buildings, compiled), change, result -> {
+                edit.request,
+                d -> Directories.withSite(d, version, draft.buildings, compiled, leader::isUp),
+                change,
+                result -> {
                     if (CatalogLeader.isSuccess(result)) {
                         install(edit, summary.setVersion(version).setChanged(true));
                     } else {

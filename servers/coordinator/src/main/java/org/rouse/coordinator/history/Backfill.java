@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class Backfill {
     private static final Logger LOG = LoggerFactory.getLogger(Backfill.class);
     private static final long FIRST_AFTER_US = 1_000_000;
+    private static final long SOON_AFTER_US = 5_000_000;
     private static final long AGAIN_AFTER_US = 30_000_000;
     private static final long STEP_US = 20_000;
     /** Looking over what is here reads some megabytes a step, and is never urgent. */
@@ -36,6 +37,10 @@ final class Backfill {
     private long decisionsCopied;
     private boolean walking;
     private boolean wantsAnotherWalk;
+    /** This walk has left something out that may yet be found, and that no whole member lacks too. */
+    private boolean incomplete;
+
+    private volatile boolean copying;
 
     Backfill(DecisionHistory own, OtherHistories others, Loop loop) {
         this.own = own;
@@ -43,8 +48,15 @@ final class Backfill {
         this.loop = loop;
     }
 
+    /** From a sign of a gap until all that can be found is on this disk. Any thread may ask. */
+    boolean isCopying() {
+        return copying;
+    }
+
     void schedule() {
+        copying = true;
         if (walking) {
+            incomplete = true;
             wantsAnotherWalk = true;
         } else {
             walkAfter(FIRST_AFTER_US);
@@ -55,18 +67,24 @@ final class Backfill {
         walking = true;
         loop.after(delayUs, () -> {
             wantsAnotherWalk = false;
+            incomplete = false;
             skim(own.cursor() + 1);
         });
     }
 
     private void end() {
+        if (own.isFilling()) {
+            loop.after(STEP_US, this::end);
+            return;
+        }
         walking = false;
-        if (decisionsCopied > 0) {
+        copying = incomplete;
+        if (decisionsCopied > 0 && !incomplete) {
             LOG.info("{} decisions of {} were copied from the other members", decisionsCopied, others.building());
             decisionsCopied = 0;
         }
         if (wantsAnotherWalk && others.isMember()) {
-            walkAfter(AGAIN_AFTER_US);
+            walkAfter(incomplete ? SOON_AFTER_US : AGAIN_AFTER_US);
         }
     }
 
@@ -107,6 +125,7 @@ final class Backfill {
         List<Decision> decisions = new ArrayList<>(found.best().getDecisionsList());
         if (decisions.isEmpty() || found.best().getReached() != before - decisions.size()) {
             wantsAnotherWalk |= !found.allAnswered();
+            incomplete |= !found.allAnswered() && !found.oneIsWhole();
             writeFrom(before);
             copy(Math.max(gap.getNextHeld(), found.best().getNextHeld()) + 1, gap);
             return;

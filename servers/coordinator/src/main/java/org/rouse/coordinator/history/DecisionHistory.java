@@ -50,6 +50,7 @@ public final class DecisionHistory {
     private Decisions.Builder unwritten = Decisions.newBuilder();
     private Loop.Timer timer = () -> {};
     private Runnable onGap = () -> {};
+    private int filling;
     private long lastAppended;
     private long file;
     private int fileBytes = FILE_BYTES;
@@ -175,6 +176,20 @@ public final class DecisionHistory {
         });
     }
 
+    /** Forgets every decision. */
+    void clear() {
+        write();
+        List.copyOf(files).forEach(this::delete);
+        unwritten = Decisions.newBuilder();
+        lastAppended = 0;
+        fileBytes = FILE_BYTES;
+    }
+
+    /** Whether the disk has yet to confirm some of what was put into a gap. */
+    boolean isFilling() {
+        return filling > 0;
+    }
+
     /** Runs the task whenever decisions may have gone missing here. */
     void onGap(Runnable task) {
         onGap = task;
@@ -200,11 +215,13 @@ public final class DecisionHistory {
         if (files.contains(first)) {
             delete(first);
         }
+        filling++;
         disk.append(
                 Disk.Lane.BULK,
                 name(first),
                 blocks,
                 failure -> loop.execute(() -> {
+                    filling--;
                     keep(first);
                     if (failure != null) {
                         LOG.warn("{} could not be written: {}", name(first), failure.toString());

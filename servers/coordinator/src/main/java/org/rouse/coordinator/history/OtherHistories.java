@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.rouse.coordinator.peers.GuardedTransport;
@@ -26,8 +27,8 @@ public final class OtherHistories {
     private long nextId;
     private String lastHelpful = "";
 
-    /** If no member got anywhere, {@code best} says how far the gap goes in all that answered. */
-    record Found(Stretch best, boolean allAnswered) {}
+    /** If no member got anywhere, {@code best} says how far the gap goes in all that answered. One of those may have been whole. */
+    record Found(Stretch best, boolean allAnswered, boolean oneIsWhole) {}
 
     public OtherHistories(String building, Loop loop, GuardedTransport transport, Supplier<List<String>> members) {
         this.building = building;
@@ -43,13 +44,18 @@ public final class OtherHistories {
         return stretch.getComplete() || stretch.getReached() < query.getRecall().getBefore();
     }
 
-    void serve(DecisionHistory own) {
+    void serve(DecisionHistory own, BooleanSupplier isCopying) {
         post.listen(loop, (from, message) -> {
             if (message.hasQuery()) {
+                boolean whole = !isCopying.getAsBoolean()
+                        && own.cursor() + 1 >= message.getQuery().getRecall().getBefore();
                 own.search(
                         message.getQuery(),
                         stretch -> post.send(
-                                from, message.toBuilder().setStretch(stretch).build()));
+                                from,
+                                message.toBuilder()
+                                        .setStretch(stretch.toBuilder().setWhole(whole))
+                                        .build()));
                 return;
             }
             Consumer<Stretch> asker = waiting.remove(message.getId());
@@ -73,7 +79,7 @@ public final class OtherHistories {
                 .filter(member -> !member.equals(self))
                 .sorted(Comparator.comparing(member -> !member.equals(lastHelpful)))
                 .toList();
-        ask(others, query, new Found(own, true), answer);
+        ask(others, query, new Found(own, true, false), answer);
     }
 
     private void ask(List<String> others, HistoryQuery query, Found soFar, Consumer<Found> answer) {
@@ -85,16 +91,16 @@ public final class OtherHistories {
         long id = nextId++;
         Loop.Timer silence = loop.after(PATIENCE_US, () -> {
             waiting.remove(id);
-            ask(rest, query, new Found(soFar.best, false), answer);
+            ask(rest, query, new Found(soFar.best, false, soFar.oneIsWhole), answer);
         });
         waiting.put(id, stretch -> {
             silence.cancel();
             if (gotSomewhere(query, stretch)) {
                 lastHelpful = others.get(0);
-                answer.accept(new Found(stretch, true));
+                answer.accept(new Found(stretch, true, false));
             } else {
                 Stretch best = stretch.getNextHeld() > soFar.best.getNextHeld() ? stretch : soFar.best;
-                ask(rest, query, new Found(best, soFar.allAnswered), answer);
+                ask(rest, query, new Found(best, soFar.allAnswered, soFar.oneIsWhole || stretch.getWhole()), answer);
             }
         });
         post.send(

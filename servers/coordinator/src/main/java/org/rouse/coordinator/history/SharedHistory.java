@@ -14,12 +14,24 @@ import org.rouse.platform.Loop;
 public final class SharedHistory {
     private final DecisionHistory own;
     private final OtherHistories others;
+    private final Backfill backfill;
 
     public SharedHistory(DecisionHistory own, OtherHistories others, Loop loop) {
         this.own = own;
         this.others = others;
-        others.serve(own);
-        own.onGap(new Backfill(own, others, loop)::schedule);
+        backfill = new Backfill(own, others, loop);
+        others.serve(own, backfill::isCopying);
+        own.onGap(backfill::schedule);
+    }
+
+    /** Whether another member may have decisions that this one has yet to copy. Any thread may ask. */
+    public boolean isCopying() {
+        return backfill.isCopying();
+    }
+
+    /** For a member without a log: its numbers may have been given to other decisions since. */
+    public void clear() {
+        own.clear();
     }
 
     /** The number of the newest decision that it has been given. */

@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class GuardedTransport implements Transport {
     public static final String DIRECTORY = "directory";
+    /** The one mailbox that is open to other clusters. Its messages say themselves which they are of. */
+    static final String GOSSIP = "peers";
+
     private static final Logger LOG = LoggerFactory.getLogger(GuardedTransport.class);
 
     /** Several times what the radios of a gateway's cells can give it to say. */
@@ -37,6 +40,9 @@ public final class GuardedTransport implements Transport {
     private final AtomicLong drops = new AtomicLong();
     private final Map<String, TokenBucket> rations = new ConcurrentHashMap<>();
     private volatile boolean allStarved;
+    private volatile ClusterSeal seal = new ClusterSeal(0);
+    private volatile Predicate<String> isWelcomeStranger = node -> false;
+    private volatile boolean apart;
 
     public GuardedTransport(Transport transport, Predicate<String> isCoordinator) {
         this.transport = transport;
@@ -51,8 +57,12 @@ public final class GuardedTransport implements Transport {
     @Override
     public void send(String node, String mailbox, byte[] message) {
         // Whomever this node sends to, it also believes as a relay.
-        if (!Transport.isCoordinator(node) || isCoordinator.test(node)) {
-            transport.send(node, mailbox, message);
+        if (mailbox.equals(GOSSIP)) {
+            if (gossipsWith(node)) {
+                transport.send(node, mailbox, message);
+            }
+        } else if (!apart && (!Transport.isCoordinator(node) || isCoordinator.test(node))) {
+            transport.send(node, mailbox, Transport.isCoordinator(node) ? seal.add(message) : message);
         }
     }
 
@@ -71,12 +81,39 @@ public final class GuardedTransport implements Transport {
             return;
         }
         transport.listen(mailbox, loop, (from, message) -> {
-            if (isCoordinator.test(from)) {
-                receiver.receive(from, message);
-            } else {
+            boolean gossip = mailbox.equals(GOSSIP);
+            if (gossip ? !gossipsWith(from) : !isCoordinator.test(from)) {
                 dropped(from, mailbox, "the sender is not one of this cluster's coordinators");
+                return;
+            }
+            byte[] opened = gossip ? message : seal.remove(message);
+            // While a node fetches its first directory, this is no fault. The heartbeats show when it is one.
+            if (opened != null) {
+                receiver.receive(from, opened);
             }
         });
+    }
+
+    /** From now on only the messages of this cluster pass. */
+    public void belongTo(long cluster) {
+        seal = new ClusterSeal(cluster);
+    }
+
+    /** A node that stands apart says nothing but its heartbeats, to coordinators or to gateways. */
+    void setApart(boolean standsApart) {
+        apart = standsApart;
+    }
+
+    void welcome(Predicate<String> strangers) {
+        isWelcomeStranger = strangers;
+    }
+
+    boolean isMember(String node) {
+        return isCoordinator.test(node);
+    }
+
+    private boolean gossipsWith(String node) {
+        return isCoordinator.test(node) || isWelcomeStranger.test(node);
     }
 
     private boolean affords(String gateway, int bytes, long nowUs) {

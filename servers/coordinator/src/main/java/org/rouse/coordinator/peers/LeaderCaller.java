@@ -42,7 +42,7 @@ public final class LeaderCaller {
     private final Supplier<String> whyLeaderless;
     private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
     private volatile @Nullable String leader;
-    private long leaderTerm;
+    private volatile long leaderTerm;
     private long leaderHeardUs;
     private long nextId;
     private boolean ticking;
@@ -69,6 +69,11 @@ public final class LeaderCaller {
     /** The node that last said it leads. Any thread may ask. */
     public @Nullable String leader() {
         return leader;
+    }
+
+    /** That node's term, or zero. Any thread may ask. */
+    public long leaderTerm() {
+        return leaderTerm;
     }
 
     public void heardLeader(String node, long term) {

@@ -3,34 +3,52 @@ package org.rouse.coordinator.peers;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Gossip;
 import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.Lead;
+import org.rouse.coordinator.proto.Leaderless;
 import org.rouse.coordinator.proto.Seat;
 import org.rouse.messages.Release;
 import org.rouse.platform.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Heartbeats between all coordinators. They say who is up, who leads what and who is unfit to, and a node that hears of a newer
  * directory fetches it from the sender, so none of this needs the catalog. It runs on a loop that has no other work, so that a node that is far behind can still say so.
  */
 public final class NodeHeartbeats {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeHeartbeats.class);
     private static final long BEAT_US = 300_000;
     private static final long DOWN_AFTER_US = 1_500_000;
+    private static final long LISTEN_US = BEAT_US + 100_000;
+    private static final long OUT_OF_TOUCH_US = 5_000_000;
+    private static final long COMPLAIN_US = 30_000_000;
 
     private final Loop loop;
     private final Node node;
     private final Post<Gossip> post;
     private final Map<String, Heard> heard = new ConcurrentHashMap<>();
+    /** From nodes of another cluster, and from those that the directory lacks. They count as down. */
+    private final Map<String, Heard> outsiders = new ConcurrentHashMap<>();
+
     private final String self;
     private final GuardedTransport transport;
     private final LeadingFitness fitness;
     private long mayFetchUs = Long.MIN_VALUE;
     private boolean beatQueued;
+    private String fetchingFrom = "";
+    private long complainAtUs = Long.MIN_VALUE;
+    private volatile long listenedUs = Long.MAX_VALUE;
+    private volatile long inTouchUntilUs = Long.MIN_VALUE;
+    private volatile String whyApart = "";
     private volatile String apiUrl = "";
 
     /** The node that the heartbeats speak for. It is called from their loop. */
@@ -45,6 +63,12 @@ public final class NodeHeartbeats {
 
         List<String> hung();
 
+        List<Leaderless> leaderless();
+
+        List<String> copying();
+
+        void force(String group);
+
         void heardLead(String from, Lead lead);
 
         void offered(Directory directory);
@@ -57,13 +81,15 @@ public final class NodeHeartbeats {
         fitness = new LeadingFitness(transport, loops, machineUs, this::announce);
         this.node = node;
         self = transport.self();
-        post = new Post<>(transport, "peers", Gossip.parser());
+        post = new Post<>(transport, GuardedTransport.GOSSIP, Gossip.parser());
+        transport.welcome(this::isWelcome);
     }
 
     /** Any thread may call it. */
     public void start() {
         loop.execute(() -> {
             post.listen(loop, this::received);
+            listenedUs = loop.nowUs() + LISTEN_US;
             fitness.start(loop.nowUs());
             tick();
         });
@@ -85,7 +111,44 @@ public final class NodeHeartbeats {
 
     /** The node's last heartbeat, or null if it is down. Any thread may ask. */
     public @Nullable Heartbeat heartbeat(String peer) {
-        Heard last = heard.get(peer);
+        return fresh(peer, heard.get(peer));
+    }
+
+    /** Any thread may ask. */
+    public Census census() {
+        SortedMap<String, Heartbeat> others = new TreeMap<>();
+        for (Map<String, Heard> kind : List.of(outsiders, heard)) {
+            kind.forEach((peer, last) -> {
+                if (!peer.equals(self) && fresh(peer, last) != null) {
+                    others.put(peer, last.heartbeat);
+                }
+            });
+        }
+        return new Census(node.directory(), others, loop.nowUs() >= listenedUs);
+    }
+
+    /** Empty unless this node's disk is of another cluster than most of its peers'. Any thread may ask. */
+    public String whyApart() {
+        return whyApart;
+    }
+
+    /** Any thread may call it. */
+    public void askToForce(String peer, String group) {
+        loop.execute(() -> post.send(peer, Gossip.newBuilder().setForce(group).build()));
+    }
+
+    /**
+     * A node that has lost touch with the catalog may have a directory too old to list those who have the new one. One that
+     * was alone is its own catalog, and can never tell.
+     */
+    private boolean isWelcome(String stranger) {
+        Directory own = node.directory();
+        return (loop.nowUs() >= inTouchUntilUs || own.getCatalog().getWantedCount() == 1)
+                && Directories.isCoordinatorName(stranger)
+                && !own.getRemovedList().contains(stranger);
+    }
+
+    private @Nullable Heartbeat fresh(String peer, @Nullable Heard last) {
         return last != null
                         && loop.nowUs() - last.atUs
                                 < DOWN_AFTER_US + transport.delays(peer).jitterUs()
@@ -113,6 +176,8 @@ public final class NodeHeartbeats {
                 others.put(peer, theirs);
             }
         }
+        Census census = census();
+        judgeLineage(census);
         Heartbeat.Builder own = Heartbeat.newBuilder();
         fitness.describe(own, others, loop.nowUs());
         transport.setAllStarved(fitness.areAllStarved(loop.nowUs()));
@@ -122,11 +187,41 @@ public final class NodeHeartbeats {
                         .setApiUrl(apiUrl)
                         .setRelease(node.release().name())
                         .setNewestVersion(node.release().newestVersion())
+                        .setCluster(directory.getCluster())
+                        .setApart(!whyApart.isEmpty())
+                        .addAllLeaderless(node.leaderless())
+                        .addAllCopying(node.copying())
                         .addAllLeads(node.leads())
                         .addAllHung(node.hung()))
                 .build();
         for (Seat seat : directory.getCoordinatorsList()) {
             post.send(seat.getNode(), beat);
+        }
+        // Empty nodes that have yet to be added might otherwise found a cluster of their own.
+        census.others().forEach((peer, theirs) -> {
+            if (theirs.getDirectoryVersion() == 0 && !transport.isMember(peer)) {
+                post.send(peer, beat);
+            }
+        });
+    }
+
+    private void judgeLineage(Census census) {
+        String foreigners = String.join(", ", census.foreigners());
+        whyApart = census.isOutnumbered()
+                ? self + " has the disk of another cluster than " + foreigners
+                        + ", as after a restore, and takes no part."
+                        + " Stop it, move its data folder aside, and start it again"
+                : "";
+        transport.setApart(!whyApart.isEmpty());
+        if (!foreigners.isEmpty() && census.hasListened() && loop.nowUs() >= complainAtUs) {
+            complainAtUs = loop.nowUs() + COMPLAIN_US;
+            if (whyApart.isEmpty()) {
+                LOG.warn(
+                        "{} counts as down, because its disk is of another cluster. Start it with an empty one.",
+                        foreigners);
+            } else {
+                LOG.error("{}.", whyApart);
+            }
         }
     }
 
@@ -134,9 +229,11 @@ public final class NodeHeartbeats {
         if (gossip.hasHeartbeat()) {
             heardBeat(from, gossip.getHeartbeat());
 
-        } else if (gossip.hasSendDirectory()) {
+        } else if (gossip.hasSendDirectory() && transport.isMember(from)) {
             post.send(from, Gossip.newBuilder().setDirectory(node.directory()).build());
-        } else if (gossip.hasDirectory()) {
+        } else if (gossip.hasForce() && heartbeat(from) != null) {
+            node.force(gossip.getForce());
+        } else if (gossip.hasDirectory() && (from.equals(fetchingFrom) || heartbeat(from) != null)) {
             mayFetchUs = Long.MIN_VALUE;
             node.offered(gossip.getDirectory());
         }
@@ -144,9 +241,23 @@ public final class NodeHeartbeats {
 
     private void heardBeat(String from, Heartbeat beat) {
 
-        heard.put(from, new Heard(beat, loop.nowUs()));
-        beat.getLeadsList().forEach(lead -> node.heardLead(from, lead));
-        if (beat.getDirectoryVersion() > node.directory().getVersion() && loop.nowUs() >= mayFetchUs) {
+        Directory own = node.directory();
+        boolean foreign = Census.isForeign(own, beat);
+        boolean inside = !foreign && transport.isMember(from);
+        (inside ? heard : outsiders).put(from, new Heard(beat, loop.nowUs()));
+        (inside ? outsiders : heard).remove(from);
+        boolean newer = beat.getDirectoryVersion() > own.getVersion();
+        for (Lead lead : inside ? beat.getLeadsList() : List.<Lead>of()) {
+            node.heardLead(from, lead);
+            if (!newer && lead.getGroup().equals(Directories.CATALOG)) {
+                inTouchUntilUs = loop.nowUs() + OUT_OF_TOUCH_US;
+            }
+        }
+        if (newer
+                && !foreign
+                && loop.nowUs() >= mayFetchUs
+                && (own.getVersion() > 0 || census().isWorthJoining(beat))) {
+            fetchingFrom = from;
             mayFetchUs = loop.nowUs() + BEAT_US;
             post.send(from, Gossip.newBuilder().setSendDirectory(true).build());
         }

@@ -7,8 +7,10 @@ public interface ReplicatedService extends Replica.Machine, Service {
     /** Called once, before anything else. */
     void attach(Replica member);
 
-    /** An operator has forced this member to go on alone, so its log may have lost its end. */
-    default void overridden() {}
+    /** Whether others may have some of the group's history that this member has yet to copy. Any thread may ask. */
+    default boolean isCopying() {
+        return false;
+    }
 
     /** Called ten times a second while this member leads. */
     default void probe() {}

@@ -25,7 +25,7 @@ class BalancerTest {
 
         Directory first = Balancer.balance(founding.build());
         Directory grown = Directories.withCoordinator(first, "coordinator-99");
-        Directory shrunk = Directories.withLeaving(grown, "coordinator-1");
+        Directory shrunk = Directories.withLeaving(grown, "coordinator-1", node -> true);
 
         for (Directory directory : List.of(first, grown, shrunk)) {
             assertThat(Balancer.balance(directory)).isEqualTo(directory);

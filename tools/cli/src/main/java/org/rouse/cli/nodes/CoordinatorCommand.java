@@ -68,8 +68,9 @@ public final class CoordinatorCommand implements Callable<Integer> {
 
     @Option(
             names = "--force-recovery",
-            description = "Let shards that still wait for lost members after 15 s go on from this node's log alone."
-                    + " Whatever only those members had is lost.")
+            description =
+                    "Let shards that still wait for lost members after 15 s go on from the newest log that is left."
+                            + " Whatever only those members had is lost.")
     private boolean forceRecovery;
 
     @Mixin
@@ -101,7 +102,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
         if (forceRecovery) {
             Thread.sleep(BEFORE_FORCING_MS);
             List<String> forced = shell.node().forceRecovery().join();
-            output.progress(forced.isEmpty() ? "no group needed forcing" : "forced " + String.join(", ", forced));
+            output.progress(forced.isEmpty() ? "no group was forced" : "forced " + String.join(", ", forced));
         }
         ClusterWatch.follow(cluster, coordinators, shell.transport()::setCoordinators);
         return Exit.FINE;

@@ -1,0 +1,73 @@
+package org.rouse.coordinator;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.rouse.coordinator.catalog.Directories;
+import org.rouse.coordinator.peers.Census;
+import org.rouse.coordinator.proto.Leaderless;
+import org.rouse.coordinator.proto.Placement;
+import org.rouse.replication.Outlook;
+
+/** Keeps a member with an empty or old disk from starting a second past for a group that has one elsewhere. */
+record GroupOutlook(Group group, Group.Node node) implements Outlook {
+    private static final String LISTENING = "listening for the other coordinators";
+
+    @Override
+    public String againstFounding() {
+        Census census = node.peers().census();
+        Placement placement = group.placement();
+        boolean catalog = group.name().equals(Directories.CATALOG);
+        if (catalog && !census.hasListened()) {
+            return LISTENING;
+        }
+        boolean founded = catalog
+                ? census.own().getVersion() > 0 || census.isBehind()
+                : placement.getFounded() || placement.getDepartedCount() > 0;
+        if (founded || isAheadElsewhere(census)) {
+            return "this node has no copy, and waits for a member that has one. If every copy is lost, "
+                    + (catalog ? "empty every coordinator" : "start a member with --force-recovery")
+                    + ", and restore a backup";
+        }
+        // One more than a majority, like a recovery, so that one who remembers is among them even if a disk is empty.
+        return catalog ? againstActingUnheard(census, 2, "founding a cluster") : "";
+    }
+
+    @Override
+    public String againstLeadingAlone(boolean forced) {
+        Census census = node.peers().census();
+        if (!census.hasListened()) {
+            return LISTENING;
+        }
+        if (isAheadElsewhere(census)) {
+            return "catching up, since its disk is older than another node's";
+        }
+        return forced
+                ? ""
+                : againstActingUnheard(census, 1, "going on from a disk that may be from before the cluster grew");
+    }
+
+    private boolean isAheadElsewhere(Census census) {
+        Leaderless own = group.logEnd();
+        return census.isBehind()
+                || census.isLed(group.name())
+                || census.leaderless(group.name()).values().stream()
+                        .anyMatch(theirs -> Forcing.BY_LOG.compare(theirs, own) > 0);
+    }
+
+    private String againstActingUnheard(Census census, int overHalf, String act) {
+        Set<String> known = new TreeSet<>(node.listed());
+        census.own().getCoordinatorsList().forEach(seat -> known.add(seat.getNode()));
+        known.removeAll(census.own().getRemovedList());
+        List<String> silent = known.stream()
+                .filter(peer ->
+                        !peer.equals(node.transport().self()) && !census.kin().containsKey(peer))
+                .toList();
+        int needed = Math.min(known.size(), known.size() / 2 + overHalf);
+        return known.size() - silent.size() >= needed
+                ? ""
+                : act + " takes word from " + needed + " of the " + known.size()
+                        + " coordinators, and there is no answer from " + String.join(", ", silent)
+                        + ". Start them, or take those that do not exist out of the cluster file and start this node again";
+    }
+}

@@ -1,0 +1,75 @@
+package org.rouse.coordinator.peers;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.rouse.coordinator.proto.Directory;
+import org.rouse.coordinator.proto.Heartbeat;
+import org.rouse.coordinator.proto.Leaderless;
+
+/**
+ * What the other nodes that are up say at one moment, of whichever cluster they are.
+ *
+ * @param own this node's directory
+ * @param hasListened whether this node has run for long enough to have heard each that sends to it
+ */
+public record Census(Directory own, SortedMap<String, Heartbeat> others, boolean hasListened) {
+    /** A node without a directory is of no cluster yet, and so foreign to none. */
+    static boolean isForeign(Directory own, Heartbeat beat) {
+        return own.getVersion() > 0 && beat.getDirectoryVersion() > 0 && beat.getCluster() != own.getCluster();
+    }
+
+    public SortedMap<String, Heartbeat> kin() {
+        SortedMap<String, Heartbeat> kin = new TreeMap<>(others);
+        kin.values().removeIf(beat -> isForeign(own, beat));
+        return kin;
+    }
+
+    public boolean isBehind() {
+        return kin().values().stream().anyMatch(beat -> beat.getDirectoryVersion() > own.getVersion());
+    }
+
+    public boolean isLed(String group) {
+        return kin().values().stream()
+                .flatMap(beat -> beat.getLeadsList().stream())
+                .anyMatch(lead -> lead.getGroup().equals(group));
+    }
+
+    /** By node. */
+    public SortedMap<String, Leaderless> leaderless(String group) {
+        SortedMap<String, Leaderless> found = new TreeMap<>();
+        kin().forEach((node, beat) -> beat.getLeaderlessList().stream()
+                .filter(replica -> replica.getGroup().equals(group))
+                .forEach(replica -> found.put(node, replica)));
+        return found;
+    }
+
+    /** The coordinators of this node's directory that now belong to another cluster. */
+    List<String> foreigners() {
+        return own.getCoordinatorsList().stream()
+                .map(seat -> seat.getNode())
+                .filter(node -> others.containsKey(node) && isForeign(own, others.get(node)))
+                .toList();
+    }
+
+    boolean isOutnumbered() {
+        return foreigners().size() > members(own.getCluster());
+    }
+
+    /** For a node without a directory: whether to take this node's. It goes by a leader, or else by the greater number. */
+    boolean isWorthJoining(Heartbeat beat) {
+        if (beat.getApart()) {
+            return false;
+        }
+        return beat.getLeadsCount() > 0
+                || (hasListened
+                        && others.values().stream()
+                                .allMatch(other -> members(other.getCluster()) <= members(beat.getCluster())));
+    }
+
+    private long members(long cluster) {
+        return others.values().stream()
+                .filter(beat -> beat.getDirectoryVersion() > 0 && beat.getCluster() == cluster)
+                .count();
+    }
+}

@@ -1,0 +1,191 @@
+package org.rouse.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.coordinator.TestCluster.name;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.proto.Recall;
+
+/** A forced recovery loses only what the lost members alone held, and everything above the log hears of it. */
+class ForcingTest {
+    @Test
+    void aShardThatServesElsewhereIsNotForcedFromAStaleCopy() {
+        Operator site = new Operator(3, 3, 14);
+        site.kill(3);
+        site.waitS(5);
+        site.add(1, 4, 5);
+        site.waitS(60);
+        site.kill(1, 2);
+        site.start(1);
+        site.waitS(5);
+        List<String> serving = site.cluster.node(4).buildings().stream()
+                .filter(building -> Operator.isCommitted(site.put(4, building, "first")))
+                .toList();
+        assertThat(serving).isNotEmpty();
+
+        assertThat(site.force(1)).contains("(catalog)").doesNotContainAnyElementsOf(serving);
+
+        site.waitS(10);
+        serving.forEach(building -> site.commit(4, building, "second"));
+        assertThat(serving).allMatch(building -> site.notes(4, building) == 2);
+    }
+
+    @Test
+    void aGroupWithEnoughMembersUpIsNotForced() {
+        Operator site = new Operator(3, 3, 1);
+        site.cluster.loses = mailbox -> mailbox.startsWith("raft/");
+        site.waitS(5);
+
+        assertThat(site.force(1)).isEmpty();
+    }
+
+    @Test
+    void theNewestSurvivorGoesOnWhicheverAreGivenTheOrder() {
+        Operator site = new Operator(5, 5, 1);
+        site.kill(4);
+        site.commit(1, "b1", "on the fifth alone");
+        site.waitS(1);
+        site.kill(1, 2, 3, 5);
+        site.start(4, 5);
+        site.waitS(5);
+
+        CompletableFuture<List<String>> other = site.cluster.node(5).forceRecovery();
+        assertThat(site.force(4)).contains("b1");
+        site.cluster.await(other);
+
+        site.waitS(5);
+        site.resume(4, "b1");
+        assertThat(site.notes(4, "b1")).isOne();
+        assertThat(site.notes(5, "b1")).isOne();
+    }
+
+    @Test
+    void aShardIsPausedWheneverItsSurvivorLosesPower() {
+        for (int afterMs = 2_950; afterMs < 3_500; afterMs += 50) {
+            Operator site = withCommitsThatTheThirdLacks("lost");
+            var unused = site.cluster.node(3).forceRecovery();
+            site.waitS(afterMs / 1000.0);
+            site.kill(3);
+            site.start(3);
+            site.waitS(5);
+            site.force(3);
+            site.waitS(1);
+
+            assertThat(site.put(3, "b1", "after").getUnavailable())
+                    .as("after %d ms", afterMs)
+                    .contains("recovery was forced");
+        }
+    }
+
+    @Test
+    void membersThatReturnForgetTheDecisionsThatWereLost() {
+        Operator site = withCommitsThatTheThirdLacks("lost1", "lost2", "lost3");
+        site.force(3);
+        site.resume(3, "b1");
+        site.commit(3, "b1", "new1", "new2");
+        site.start(1, 2);
+        site.waitS(30);
+        assertThat(site.cluster.node(3).leaderOf("b1")).isNotEqualTo(name(3));
+        site.commit(3, "b1", "new3", "new4");
+
+        assertThat(site.history(3, "b1", Recall.newBuilder())).containsExactly("kept", "new1", "new2", "new3", "new4");
+        site.kill(3);
+        site.waitS(3);
+        site.commit(1, "b1", "not paused again");
+    }
+
+    @Test
+    void aForcedShardIsGivenTheSiteThatItMissed() {
+        Operator site = new Operator(6, 3, 2);
+        String building = site.buildingOn(4, 5, 6);
+        site.waitS(1);
+        site.kill(6);
+        site.apply(1, Sites.of(2, "bag " + building + "/new\n"));
+        site.kill(4, 5);
+        site.start(6);
+        site.waitS(5);
+
+        site.force(6);
+        site.waitS(5);
+
+        assertThat(site.hasBag(1, building + "/new")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void editsTakeEffectAfterTheCatalogIsForced(boolean backToItsLastSite) {
+        Operator site = new Operator(6, 3, 2);
+        TestCluster cluster = site.cluster;
+        for (String token : List.of("before", "after")) {
+            cluster.await(
+                    cluster.node(1).createToken(new TokenGrant(token, TokenGrant.Role.OPERATOR, false), token, "ann"));
+        }
+        String building = site.buildingOn(4, 5, 6);
+        site.waitS(1);
+        site.kill(3);
+        site.apply(1, Sites.of(2, "bag " + building + "/lost\n"));
+        cluster.await(cluster.node(1).revokeToken("before", "ann"));
+        site.kill(1, 2);
+        site.start(3);
+        site.waitS(5);
+        site.force(3);
+        site.waitS(2);
+        assertThat(site.hasBag(3, building + "/lost"))
+                .as("forcing touches no shard that serves")
+                .isTrue();
+
+        cluster.await(cluster.node(3).revokeToken("after", "ann"));
+        InstalledSite applied = site.apply(3, Sites.of(2, backToItsLastSite ? "" : "bag " + building + "/new\n"));
+
+        assertThat(applied.changed()).isTrue();
+        assertThat(site.hasBag(3, building + "/lost")).isFalse();
+        assertThat(site.hasBag(3, building + "/new")).isEqualTo(!backToItsLastSite);
+        for (int node = 3; node <= 6; node++) {
+            assertThat(cluster.node(node).token("before")).isEmpty();
+            assertThat(cluster.node(node).token("after")).isEmpty();
+        }
+    }
+
+    @Test
+    void alsoOnNodesThatWereDownMeanwhileAndHadSeenTheLostEdits() {
+        Operator site = new Operator(6, 3, 2);
+        TestCluster cluster = site.cluster;
+        String building = site.buildingOn(4, 5, 6);
+        site.waitS(1);
+        site.kill(3);
+        for (int edit = 0; edit < 5; edit++) {
+            site.apply(1, Sites.of(2, "bag " + building + "/lost" + edit + "\n"));
+        }
+        site.kill(1, 2, 4, 5, 6);
+        site.start(3);
+        site.waitS(5);
+        site.force(3);
+        site.start(4, 5, 6);
+        site.waitS(5);
+
+        cluster.await(
+                cluster.node(3).createToken(new TokenGrant("door", TokenGrant.Role.OPERATOR, false), "secret", "ann"));
+        site.apply(3, Sites.of(2, "bag " + building + "/new\n"));
+
+        assertThat(cluster.node(4).token("secret")).isPresent();
+        assertThat(site.hasBag(3, building + "/new")).isTrue();
+    }
+
+    /** The third node is up, and the others are down. */
+    private static Operator withCommitsThatTheThirdLacks(String... keys) {
+        Operator site = new Operator(3, 3, 1);
+        site.commit(1, "b1", "kept");
+        site.waitS(6);
+        site.kill(3);
+        site.commit(1, "b1", keys);
+        site.waitS(6);
+        site.kill(1, 2);
+        site.start(3);
+        site.waitS(5);
+        return site;
+    }
+}

@@ -1,0 +1,128 @@
+package org.rouse.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.coordinator.TestCluster.name;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.rouse.coordinator.mending.Repairs;
+import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.ReadBag;
+import org.rouse.messages.proto.Recall;
+import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.site.SiteFiles;
+
+/** What an operator does to a {@link TestCluster}, and sees of it. */
+final class Operator {
+    final TestCluster cluster;
+
+    Operator(int coordinators, int replicas, int buildings) {
+        cluster = new TestCluster(coordinators, replicas);
+        apply(1, Sites.of(buildings, ""));
+    }
+
+    InstalledSite apply(int via, SiteFiles site) {
+        return cluster.await(cluster.node(via).apply(site, "ann", "a test"));
+    }
+
+    void waitS(double seconds) {
+        cluster.clock.advance((long) (seconds * TestCluster.SECOND_US));
+    }
+
+    void kill(int... nodes) {
+        IntStream.of(nodes).forEach(cluster::kill);
+    }
+
+    void start(int... nodes) {
+        IntStream.of(nodes).forEach(cluster::start);
+    }
+
+    void wipe(int... nodes) {
+        kill(nodes);
+        IntStream.of(nodes).forEach(node -> cluster.disk(node).wipe());
+    }
+
+    void add(int via, int... nodes) {
+        for (int node : nodes) {
+            cluster.start(node);
+            cluster.await(cluster.node(via).addCoordinator(name(node), "admin"));
+        }
+    }
+
+    void remove(int via, int node) {
+        cluster.await(cluster.node(via).removeCoordinator(name(node), "admin"));
+        cluster.runUntil(
+                () -> cluster.status(via).coordinators().stream()
+                        .noneMatch(seat -> seat.name().equals(name(node))),
+                120);
+    }
+
+    List<String> force(int node) {
+        return cluster.await(cluster.node(node).forceRecovery());
+    }
+
+    void resume(int via, String building) {
+        Repairs repairs = new Repairs(cluster.node(via));
+        cluster.await(repairs.compare(List.of(building), true))
+                .forEach((name, found) ->
+                        cluster.await(repairs.resume(name, found.getPause().getEpoch(), "admin")));
+    }
+
+    ShardReply put(int via, String building, String key) {
+        return cluster.await(cluster.submit(via, building, key, "put " + building + "/notes (\"" + key + "\")"));
+    }
+
+    static boolean isCommitted(ShardReply reply) {
+        return reply.getAnswer().getDecision().getOutcome() == Outcome.COMMITTED;
+    }
+
+    void commit(int via, String building, String... keys) {
+        for (String key : keys) {
+            assertThat(put(via, building, key)).matches(Operator::isCommitted, "committed");
+        }
+    }
+
+    boolean hasBag(int via, String bag) {
+        return read(via, bag).getContents().getBagsCount() > 0;
+    }
+
+    long notes(int via, String building) {
+        ShardReply reply = read(via, building + "/notes");
+        assertThat(reply.hasContents()).as("%s", reply).isTrue();
+        return reply.getContents().getBags(0).getSize();
+    }
+
+    private ShardReply read(int via, String bag) {
+        ShardRequest.Builder read = ShardRequest.newBuilder()
+                .setRead(ReadBag.newBuilder().setBag(bag).setLimit(1));
+        return cluster.await(cluster.send(via, bag.substring(0, bag.indexOf('/')), read));
+    }
+
+    /** The keys, oldest first. */
+    List<String> history(int via, String building, Recall.Builder recall) {
+        List<String> keys = new ArrayList<>();
+        do {
+            ShardReply reply = cluster.await(
+                    cluster.send(via, building, ShardRequest.newBuilder().setRecall(recall)));
+            assertThat(reply.hasDecisions()).as("%s", reply).isTrue();
+            assertThat(reply.getDecisions().getMissed())
+                    .as("decisions that no member has")
+                    .isZero();
+            reply.getDecisions().getDecisionsList().forEach(decision -> keys.add(decision.getKey()));
+            recall.setBefore(reply.getDecisions().getCursor());
+        } while (recall.getBefore() != 0);
+        Collections.reverse(keys);
+        return keys;
+    }
+
+    String buildingOn(int... nodes) {
+        List<String> names = IntStream.of(nodes).mapToObj(TestCluster::name).toList();
+        return cluster.node(1).buildings().stream()
+                .filter(building -> cluster.node(1).membersOf(building).containsAll(names))
+                .findFirst()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,25 @@
+package org.rouse.replication;
+
+/**
+ * What a member's host knows of the world beyond the member's own log. An empty log cannot tell whether its group has been
+ * founded, nor a lone voter's whether its group has grown since. Each answer says why the member must wait, or is empty.
+ */
+public interface Outlook {
+    /** For a host that knows no more than its members. */
+    Outlook NONE = new Outlook() {
+        @Override
+        public String againstFounding() {
+            return "";
+        }
+
+        @Override
+        public String againstLeadingAlone(boolean forced) {
+            return "";
+        }
+    };
+
+    String againstFounding();
+
+    /** {@code forced} says that an operator has made it the only voter. */
+    String againstLeadingAlone(boolean forced);
+}
