@@ -28,12 +28,16 @@ import org.rouse.tuples.Value;
  */
 public final class HoldEndings {
     private static final long LOOK_EVERY_US = 500_000;
+    /** A power cut adds the time since the last entry to every hold that is being timed. */
+    private static final long LONGEST_SILENCE_US = 200_000;
+
     private static final int MOST_DOUBLINGS = 9;
 
     private final Tenure tenure;
     private final Home home;
     private final Map<Op, Ending> endings = new HashMap<>();
     private long lookedUs;
+    private boolean timing;
 
     public HoldEndings(Tenure tenure, Home home) {
         this.tenure = tenure;
@@ -42,13 +46,18 @@ public final class HoldEndings {
 
     public void tick() {
         long nowUs = tenure.steadyUs();
+        if (timing) {
+            tenure.log().endSilenceOf(LONGEST_SILENCE_US);
+        }
         if (nowUs - lookedUs < LOOK_EVERY_US || tenure.halted() != null) {
             return;
         }
         lookedUs = nowUs;
+        timing = false;
         Set<Op> due = new HashSet<>();
         for (DeviceState device : tenure.state().roll()) {
             for (Holding hold : device.holds()) {
+                timing |= !ActuatorHolds.isBrief(hold) && ActuatorHolds.isTimed(hold);
                 if (hold.getUndated() && device.hasTaken(hold)) {
                     tenure.log().recordLazily(ActuatorHolds.start(hold, nowUs));
                 } else if (!ActuatorHolds.isBrief(hold) && ActuatorHolds.endsUs(hold, nowUs) <= nowUs) {

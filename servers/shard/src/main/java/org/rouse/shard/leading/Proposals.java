@@ -84,7 +84,12 @@ public final class Proposals {
      */
     public void keepTime() {
         followClusterVersion();
-        if (proposed.isEmpty() && tenure.steadyUs() - proposedUs >= LONGEST_SILENCE_US) {
+        endSilenceOf(LONGEST_SILENCE_US);
+    }
+
+    /** Proposes an empty entry if there has been none for this long. */
+    public void endSilenceOf(long silenceUs) {
+        if (proposed.isEmpty() && tenure.steadyUs() - proposedUs >= silenceUs) {
             proposeWithin(LAZY_US);
         }
     }
