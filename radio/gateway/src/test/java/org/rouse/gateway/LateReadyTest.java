@@ -11,6 +11,7 @@ import org.rouse.record.DeviceLine;
 import org.rouse.scenario.Fault.Action;
 import org.rouse.scenario.Link;
 import org.rouse.wire.HardwareId;
+import org.rouse.wire.OfferClock;
 import org.rouse.wire.WakeAddress;
 
 /** A device answers a stray call unheard, and dies. Its frames arrive when a part has that number. */
@@ -30,6 +31,16 @@ class LateReadyTest {
     @Test
     void aLateOneDoesNotCountAtABackupThatStartedThatMuchLater() {
         cell.startGateway("backup", behind(cell.clock, LATE_US));
+        List<Runnable> frames = readyUnheard();
+        cell.shard.front.passCellTo("backup");
+        cell.clock.advance(LATE_US);
+
+        assertThat(commandAndHear(frames).committed).isFalse();
+    }
+
+    @Test
+    void aLateOneDoesNotCountAtABackupWhoseClockHappensToAgreeWithIt() {
+        cell.startGateway("backup", behind(cell.clock, LATE_US + OfferClock.aheadUs(2)));
         List<Runnable> frames = readyUnheard();
         cell.shard.front.passCellTo("backup");
         cell.clock.advance(LATE_US);

@@ -29,6 +29,11 @@ public final class OfferClock {
         return Math.floorMod(Math.floorDiv(gatewayUs, TICK_US), TICKS);
     }
 
+    /** A reading that will not look fresh for hours. */
+    public static int longAgo(long gatewayUs) {
+        return (at(gatewayUs) + TICKS / 2) % TICKS;
+    }
+
     /** The least that the clock can show, this long after a device heard it. */
     public static int after(int heard, long deviceUs) {
         return Math.floorMod(heard + (deviceUs - deviceUs / SLOWER_BY_ONE_IN) / TICK_US, TICKS);

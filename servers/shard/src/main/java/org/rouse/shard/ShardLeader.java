@@ -255,7 +255,7 @@ final class ShardLeader {
             case INQUIRY -> home.inquiry(building, message.getInquiry());
             case SETTLED -> home.deliveries().settled(message.getSettled());
             case FOLLOW -> feeds.follow(building, message.getFollow());
-            case FEED -> feeds.feed(building, message.getFeed());
+            case FEED -> feeds.feed(building, message.getFeed(), message.getSetOffList());
             case KIND_NOT_SET -> {}
         }
     }
@@ -283,6 +283,7 @@ final class ShardLeader {
 
     private void tick() {
         tenure.lateness().tickBegins();
+        tenure.suspensions().look();
         cells.tick();
         clock.tick();
         healthBag.tick();

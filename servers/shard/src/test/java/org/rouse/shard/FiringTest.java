@@ -260,6 +260,26 @@ class FiringTest {
     }
 
     @Test
+    void aLoopThatClosesThroughAFeedIsThrottledToo() {
+        TestCampus campus = new TestCampus(
+                "rule x; when; rd a/tokens (_); get b/tokens (_); do; put b/store (1); end",
+                "rule y; when; get b/store (_); do; put b/tokens (1); end");
+        campus.pass(10_000);
+
+        assertThat(campus.outcomes("x")).hasSizeBetween(17, 40);
+    }
+
+    @Test
+    void aLoopWhoseRuleTakesFromTwoOthersIsThrottledToo() {
+        TestCampus campus = new TestCampus(
+                "rule x; when; get a/tokens (_); get a/count (\"n\", ?n < 500); do; put a/count (\"n\", ?n + 1); put a/store (1); end",
+                "rule y; when; get a/store (_); do; put a/tokens (1); end");
+        campus.pass(10_000);
+
+        assertThat(campus.outcomes("x")).hasSizeBetween(32, 43);
+    }
+
+    @Test
     void aRuleThatWorksThroughAQueueIsNotThrottled() {
         TestCampus campus =
                 new TestCampus("rule r\nwhen\nget a/tokens (\"t\")\nget a/store (_)\ndo\nput a/tokens (\"t\")\nend");

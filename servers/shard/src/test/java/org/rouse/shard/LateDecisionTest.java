@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
 
@@ -43,6 +44,38 @@ class LateDecisionTest {
 
         assertThat(decision(reply).getOutcome()).isEqualTo(COMMITTED);
         assertThat(campus.gateway("a").told).filteredOn("prepare a/co2"::equals).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void aVoteFromBeforeTheMachineWasSuspendedIsAskedForAgain(String building) {
+        TestGateway gateway = campus.gateway(building);
+        gateway.sample(building + "/co2", 1500);
+        campus.pass(2_000);
+        campus.gateway("a").mute.add("a/fan");
+        List<ShardReply> reply = campus.submit("put a/fan (\"v\", 1); rd " + building + "/co2 (\"v\", > 1000)");
+        campus.pass(100);
+        campus.suspendedUs = 60_000_000;
+        campus.gateway("a").mute.clear();
+        campus.pass(200);
+
+        assertThat(decision(reply).getOutcome()).isEqualTo(COMMITTED);
+        assertThat(gateway.told)
+                .filteredOn(("prepare " + building + "/co2")::equals)
+                .hasSize(2);
+    }
+
+    @Test
+    void anOfferThatWaitedWhileTheMachineWasSuspendedIsNoVote() {
+        campus.install("rule purge; when; rd a/co2 (\"v\", > 1000); do; put a/store (1); end");
+        campus.pass(3_000);
+        campus.suspendedUs = 60_000_000;
+        campus.pass(300);
+        campus.gateway("a").offer("a/co2", 1500, 10);
+        campus.pass(200);
+
+        assertThat(campus.outcomes("purge")).containsExactly(COMMITTED);
+        assertThat(campus.gateway("a").told).contains("prepare a/co2");
     }
 
     private List<ShardReply> lateStepsAroundASlowShard() {

@@ -57,6 +57,9 @@ final class TestCampus implements ShardHost {
     Heap heap = Heap.of(Long.MAX_VALUE);
     long betweenShardsUs = 300;
 
+    /** How far the shards' date and time have run ahead of their steady clocks. */
+    long suspendedUs;
+
     /** Of each device, from the next install on. Zero sets no limit. */
     double allowanceUa;
 
@@ -160,6 +163,30 @@ final class TestCampus implements ShardHost {
     static Decision decision(List<ShardReply> reply) {
         assertThat(reply).hasSize(1);
         return reply.get(0).getAnswer().getDecision();
+    }
+
+    Loop loop() {
+        return new Loop() {
+            @Override
+            public long nowUs() {
+                return clock.nowUs();
+            }
+
+            @Override
+            public long wallUs() {
+                return clock.wallUs() + suspendedUs;
+            }
+
+            @Override
+            public void execute(Runnable task) {
+                clock.execute(task);
+            }
+
+            @Override
+            public Timer after(long delayUs, Runnable task) {
+                return clock.after(delayUs, task);
+            }
+        };
     }
 
     Transport transport(String node) {

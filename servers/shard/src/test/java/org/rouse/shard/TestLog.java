@@ -39,7 +39,7 @@ final class TestLog {
         proposed.clear();
         stalled = false;
         Shard next = new Shard(
-                building, campus.clock, null, campus.transport(building), campus, new SplittableRandom(++term));
+                building, campus.loop(), null, campus.transport(building), campus, new SplittableRandom(++term));
         next.attach(new Replica() {
             @Override
             public void propose(long inTerm, byte[] entry) {

@@ -271,6 +271,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     private void review() {
         for (Peer peer : byAddress.values()) {
             peer.onAir = epoch != 0;
+            peer.stamps.servedIn(epoch);
             peer.offerClockAheadUs = OfferClock.aheadUs(firstEpoch);
             policy.changed(peer);
             Overheard last = peer.isServed() ? overheard.remove(peer.hardwareId()) : null;

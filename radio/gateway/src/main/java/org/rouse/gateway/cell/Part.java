@@ -65,6 +65,7 @@ public final class Part {
     private int piecesPacked;
     private Lock lock = Lock.POSSIBLE;
     private boolean ofCrowd;
+    private boolean wasTentative;
 
     /** Whether the device has shown that it has the part's ops. */
     private boolean opsKnown;
@@ -123,6 +124,11 @@ public final class Part {
     /** The log does not have its number yet, so its prepare must not be sent. */
     public boolean isTentative() {
         return prepare.getTentative();
+    }
+
+    /** A shard sends a tentative prepare only once, so no other gateway has had this part before. */
+    boolean isFirstAskedHere() {
+        return wasTentative && !orphaned;
     }
 
     /** Its lock will be kept for other readers. */
@@ -245,6 +251,7 @@ public final class Part {
     boolean prepare(Prepare asked, List<Op> newOps, long floor) {
         unasked = wasOffered() ? null : unasked;
         prepare = asked;
+        wasTentative = asked.getTentative();
         // A number that the log never had may come again for another part.
         ops = newOps;
         pieces = List.of();

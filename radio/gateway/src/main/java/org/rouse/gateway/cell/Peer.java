@@ -58,6 +58,9 @@ public final class Peer {
     long phaseWantedUntilUs = Long.MIN_VALUE;
 
     long offerClockAheadUs;
+
+    final StampOrigin stamps = new StampOrigin();
+
     boolean owesGroups;
     boolean knowsGroups;
     boolean loggedNews;

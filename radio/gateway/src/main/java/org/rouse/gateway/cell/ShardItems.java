@@ -173,6 +173,7 @@ final class ShardItems {
         if (welcome.getIncarnation() != peer.incarnation) {
             reincarnate(peer, welcome.getIncarnation());
             peer.knowsGroups = true;
+            peer.stamps.heardUsBefore(0);
         }
         try {
             peer.joining.welcome(peer, Translation.welcome(peer, welcome, peer.floor));
@@ -185,6 +186,7 @@ final class ShardItems {
         peer.incarnation = incarnation;
         peer.parts.clear();
         peer.samples.reset();
+        peer.stamps.forget();
         peer.loggedNews = false;
         peer.highestHeard = 0;
         peer.owesGroups = false;

@@ -24,7 +24,7 @@ final class UplinkItems {
             if (item instanceof Uplink.Sample sample) {
                 sample(peer, sample, nowUs);
             } else if (item instanceof Uplink.Vote vote) {
-                vote(peer, vote, frame.wasShort(), nowUs);
+                vote(peer, vote, frame, nowUs);
             } else if (item instanceof Uplink.Applied applied) {
                 applied(peer, applied.number());
             } else if (item instanceof Uplink.Over over) {
@@ -83,7 +83,7 @@ final class UplinkItems {
         }
     }
 
-    private static void vote(Peer peer, Uplink.Vote vote, boolean inShortFrame, long nowUs) {
+    private static void vote(Peer peer, Uplink.Vote vote, GatewayLink.Received frame, long nowUs) {
         Part part = peer.parts.get(vote.number());
         boolean locked = vote.answer().holdsLock();
         peer.highestHeard = Math.max(peer.highestHeard, locked ? vote.number() : 0);
@@ -101,12 +101,16 @@ final class UplinkItems {
             return;
         }
         if (vote.answer().isUnasked()) {
-            UnaskedVotes.heard(peer, vote, inShortFrame, nowUs);
+            UnaskedVotes.heard(
+                    peer, peer.stamps.dated(vote, frame.count(), peer.offerTimeUs(nowUs)), frame.wasShort(), nowUs);
             return;
         }
         Vote.Builder passed = Translation.vote(vote).toBuilder();
         if (part != null && part.stage() == Stage.ASKING && (vote.ask() >= part.ask() || vote.answer() != Answer.OK)) {
             boolean isOurs = part.enteredUs() - peer.enrolledUs > SESSION_SETTLES_US;
+            if (vote.ask() >= part.ask() && (isOurs || part.isFirstAskedHere())) {
+                peer.stamps.heardUsBefore(frame.count());
+            }
             passed.setWaitedMs(isOurs ? (int) (part.sentAfterUs() / 1_000) : 0);
             part.enter(Stage.VOTED, nowUs);
         }

@@ -13,6 +13,7 @@ import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Feed;
 import org.rouse.shard.proto.Follow;
 import org.rouse.shard.proto.PeerMessage;
+import org.rouse.shard.proto.SetOff;
 import org.rouse.shard.state.Shelves;
 
 /**
@@ -64,14 +65,14 @@ public final class Feeds {
         List<BagChange> changes = shelves.feed().after(follow.getCursor());
         // Even a follower that lacks a bag gets the changes first, or it would miss a brief match in its other bags.
         if (changes != null) {
-            send(follower, Feed.newBuilder().setAfter(follow.getCursor()).addAllChanges(changes));
+            send(follower, Feed.newBuilder().setAfter(follow.getCursor()).addAllChanges(changes), List.of());
         }
         if (changes == null || follow.getWhole()) {
             Feed.Builder feed = Feed.newBuilder().setWhole(true);
             for (String bag : follow.getBagsList()) {
                 feed.addChanges(shelves.whole(bag).setFollowsGap(changes == null));
             }
-            send(follower, feed);
+            send(follower, feed, List.of());
         }
     }
 
@@ -81,7 +82,7 @@ public final class Feeds {
         }
     }
 
-    public void feed(String building, Feed feed) {
+    public void feed(String building, Feed feed, List<SetOff> setOffs) {
         unanswered.remove(building);
         long cursor = tenure.state().followedTo(building);
         if (feed.getWhole()) {
@@ -106,26 +107,37 @@ public final class Feeds {
                             .addChanges(change);
                 }
             }
-            facts.values().forEach(this::record);
+            for (Feed.Builder fact : facts.values()) {
+                for (SetOff setOff : setOffs) {
+                    if (fact.getChangesList().stream()
+                            .anyMatch(change -> change.getBag().equals(setOff.getBag()))) {
+                        firings.setOff(setOff.getBag(), setOff.getPut(), setOff.getCascade());
+                    }
+                }
+                record(fact);
+            }
         }
     }
 
     private void push() {
+        List<SetOff> setOffs = firings.takeUntold();
         for (Map.Entry<String, Long> follower : List.copyOf(followers.entrySet())) {
             List<BagChange> changes = tenure.state().shelves().feed().after(follower.getValue());
             if (changes != null && !changes.isEmpty()) {
                 send(
                         follower.getKey(),
-                        Feed.newBuilder().setAfter(follower.getValue()).addAllChanges(changes));
+                        Feed.newBuilder().setAfter(follower.getValue()).addAllChanges(changes),
+                        setOffs);
             }
         }
     }
 
-    private void send(String follower, Feed.Builder feed) {
+    private void send(String follower, Feed.Builder feed, List<SetOff> setOffs) {
         feed.setCursor(tenure.state().shelves().feed().cursor());
         followers.put(follower, feed.getCursor());
         tenure.log()
-                .afterCommit(() -> peers.send(follower, PeerMessage.newBuilder().setFeed(feed)));
+                .afterCommit(() -> peers.send(
+                        follower, PeerMessage.newBuilder().setFeed(feed).addAllSetOff(setOffs)));
     }
 
     private void record(Feed.Builder feed) {

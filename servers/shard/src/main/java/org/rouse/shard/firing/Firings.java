@@ -27,6 +27,7 @@ import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Prepared;
+import org.rouse.shard.proto.SetOff;
 import org.rouse.shard.state.BagMap;
 import org.rouse.shard.state.Notes;
 
@@ -42,6 +43,7 @@ public final class Firings {
     /** For each commit whose later stages are still owed, how many firings in a row led to it. */
     private final Map<TxnId, Integer> stagedCascades = new HashMap<>();
 
+    private final Set<SetOff> untold = new LinkedHashSet<>();
     private final Set<RuleHours> schedules = new LinkedHashSet<>();
     private long clockTurnedUs;
 
@@ -209,27 +211,35 @@ public final class Firings {
         setOff(decision.getOpsList(), cascade);
     }
 
-    /**
-     * Notes which rules a commit may have set off by itself, with a tuple that it put or with one that it took out of the way of
-     * a {@code none}. It must have put one in every bag that they take from. A rule that also needs a tuple from elsewhere is working through a queue, not looping.
-     */
     private void setOff(List<Op> ops, int cascade) {
-        List<String> put = new ArrayList<>(ops.size());
         for (Op op : ops) {
-            if (op.getVerb() == Verb.PUT) {
-                put.add(op.getBag());
-            }
-        }
-        for (Op op : ops) {
-            if (op.getVerb() != Verb.PUT && op.getVerb() != Verb.GET) {
-                continue;
-            }
-            for (Trigger trigger : watching.getOrDefault(op.getBag(), List.of())) {
-                boolean helps = op.getVerb() == Verb.PUT || trigger.wantedEmpty.contains(op.getBag());
-                if (helps && put.containsAll(trigger.taken)) {
-                    trigger.pace.setOffAfter(cascade);
+            if (op.getVerb() == Verb.PUT || op.getVerb() == Verb.GET) {
+                boolean put = op.getVerb() == Verb.PUT;
+                setOff(op.getBag(), put, cascade);
+                if (tenure.plan().exported().contains(op.getBag())) {
+                    untold.add(SetOff.newBuilder()
+                            .setBag(op.getBag())
+                            .setPut(put)
+                            .setCascade(cascade)
+                            .build());
                 }
             }
         }
+    }
+
+    /** Tells the rules that a firing may have set off, with a tuple that it put or one that it took out of the way of a {@code none}. */
+    void setOff(String bag, boolean put, int cascade) {
+        for (Trigger trigger : watching.getOrDefault(bag, List.of())) {
+            if (put || trigger.wantedEmpty.contains(bag)) {
+                trigger.setOff(bag, put, cascade);
+            }
+        }
+    }
+
+    /** What firings have done to followed bags since the last call. */
+    List<SetOff> takeUntold() {
+        List<SetOff> taken = List.copyOf(untold);
+        untold.clear();
+        return taken;
     }
 }

@@ -1,6 +1,7 @@
 package org.rouse.shard.firing;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,10 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
 
     private final List<String> bags;
     private final Spender spender;
+
+    /** The bags that it takes from and that firings have put into since it last committed, with their cascades. */
+    private final Map<String, Integer> fedAfter = new HashMap<>(0);
+
     private Loop.@Nullable Timer enabling;
     private long faultLoggedUs = Long.MIN_VALUE / 2;
     private boolean retired;
@@ -147,6 +152,19 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     @Override
     public final OptionalInt cascade() {
         return OptionalInt.of(pace.cascade());
+    }
+
+    /**
+     * A firing with so many before it has changed the bag. That counts only if firings have filled every bag that this rule takes from.
+     * One that also needs a tuple from elsewhere is working through a queue, not looping.
+     */
+    final void setOff(String bag, boolean put, int cascade) {
+        if (put && taken.contains(bag)) {
+            fedAfter.put(bag, cascade);
+        }
+        if (fedAfter.size() == taken.size()) {
+            pace.setOffAfter(fedAfter.values().stream().reduce(cascade, Math::min));
+        }
     }
 
     abstract void follow();
@@ -250,6 +268,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     public void ended(HomeTransaction transaction, @Nullable Decision decision) {
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
             noteGone(decision.getOpsList());
+            fedAfter.clear();
             firings.committed(decision, pace.committed(transaction.reachedDevices()));
         } else if (decision != null) {
             choice.aborted(decision);

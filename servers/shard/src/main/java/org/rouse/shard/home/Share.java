@@ -71,7 +71,9 @@ final class Share {
     }
 
     long voteAgeUs() {
-        return answerAgeUs() + progress.getVoteAgeUs();
+        return answerAgeUs()
+                + progress.getVoteAgeUs()
+                + home.tenure.suspensions().lostSinceUs(requestedUs);
     }
 
     /** Its shard would say so, but may not be heard in time. */

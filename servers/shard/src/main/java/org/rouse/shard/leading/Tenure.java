@@ -33,6 +33,7 @@ public final class Tenure {
     private final Trace trace;
     private final Rations rations;
     private final Lateness lateness;
+    private final Suspensions suspensions;
     private final BackupGate gate = new BackupGate(this);
     private long serial;
     private @Nullable String halted;
@@ -63,6 +64,7 @@ public final class Tenure {
         this.heap = heap;
         this.rations = new Rations(this::steadyUs, () -> state.plan().devices());
         this.lateness = new Lateness(this::steadyUs);
+        this.suspensions = new Suspensions(this::steadyUs, loop::wallUs);
         this.trace = new Trace(building, loop);
         this.agenda = new LeaderTasks(loop, this::mayStart);
         this.indexer = new Indexer(state::shelves, agenda::after, wakeups::signal);
@@ -152,6 +154,10 @@ public final class Tenure {
 
     public Lateness lateness() {
         return lateness;
+    }
+
+    public Suspensions suspensions() {
+        return suspensions;
     }
 
     public Rations rations() {

@@ -155,7 +155,7 @@ final class Admission {
                 onStopped.accept(branch, stopped.progress());
                 return;
             }
-            String inDoubt = firstBagInDoubt(((Binder.Bound) result).effects());
+            String inDoubt = firstBagInDoubt((Binder.Bound) result);
             if (inDoubt != null) {
                 onStopped.accept(
                         branch,
@@ -180,10 +180,11 @@ final class Admission {
     }
 
     /** A prepared holder that has stopped may wait long for its home. Chaining on it would tie up other bags and devices too. */
-    private @Nullable String firstBagInDoubt(List<Effect> effects) {
-        for (Effect effect : effects) {
+    private @Nullable String firstBagInDoubt(Binder.Bound bound) {
+        for (Effect effect : bound.effects()) {
             for (BagClaim claim : claims.on(effect.bag())) {
-                if (claim.branch.end != null && claim.precedes(effect)) {
+                if (claim.branch.end != null
+                        && (claim.precedes(effect) || bound.passed().contains(claim))) {
                     return effect.bag();
                 }
             }
@@ -229,11 +230,16 @@ final class Admission {
                         boolean follows =
                                 !full && mayFollow(branch, claim.branch, commands) && !convoys.waitsFor(branch, claim);
                         (follows ? predecessors : obstacles).add(claim.branch);
-                        if (!commands) {
+                        if (!commands && !(effect instanceof Effect.Put && claim.device == null)) {
                             restsOn.add(claim.branch);
                         }
                     }
                 }
+            }
+            for (BagClaim claim : bound.passed()) {
+                boolean follows = mayFollow(branch, claim.branch, false) && !convoys.waitsFor(branch, claim);
+                (follows ? predecessors : obstacles).add(claim.branch);
+                restsOn.add(claim.branch);
             }
             if (!obstacles.isEmpty()) {
                 return false;

@@ -5,8 +5,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
+import org.rouse.rules.Names;
 import org.rouse.rules.matching.Effect;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.Tuple;
 
 /** What one branch has bound in one bag. */
 final class BagClaim {
@@ -169,14 +171,23 @@ final class BagClaim {
         return device.getPoints(DeviceLines.point(device, effect)).getRole();
     }
 
+    /** Whether some line could find out which of the two is older. */
+    private static boolean canBeToldApart(Tuple one, Tuple other) {
+        return one.size() == other.size() && !one.equals(other);
+    }
+
     private static boolean conflict(Effect earlier, Effect later) {
         if (later instanceof Effect.Absent absent) {
             return earlier instanceof Effect.Take take
                     && absent.pattern().fits(take.entry().tuple());
         }
         if (later instanceof Effect.Put put) {
+            Tuple tuple = put.entry().tuple();
             return earlier instanceof Effect.Absent absent
-                    && absent.pattern().fits(put.entry().tuple());
+                    ? absent.pattern().fits(tuple)
+                    : earlier instanceof Effect.Put other
+                            && !put.bag().equals(Names.ALARMS)
+                            && canBeToldApart(other.entry().tuple(), tuple);
         }
         long id = later instanceof Effect.Take take
                 ? take.entry().id()

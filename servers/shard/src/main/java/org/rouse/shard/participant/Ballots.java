@@ -229,7 +229,7 @@ final class Ballots {
                     && branch.end == null
                     && !branch.reachedGoal
                     && branch.wantsVotes()
-                    && tenure.steadyUs() - part.vouchedUs() > branch.request.getOldestVoteUs()) {
+                    && part.voteAgeUs(tenure) > branch.request.getOldestVoteUs()) {
                 if (claim.reader && mayRepin(claim)) {
                     tenure.state().shelves().entries(claim.bag).forEach(claim::reads);
                     listener.needsAnotherPart(claim);

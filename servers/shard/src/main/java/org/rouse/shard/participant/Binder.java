@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
@@ -37,11 +38,13 @@ final class Binder {
     private final Promises promises;
     private final Searches searches;
     private final OwedRoom owedRoom;
+    private final PassedTuples passedTuples;
 
     /** What came of trying to bind. */
     sealed interface Result {}
 
-    record Bound(List<Effect> effects, Map<String, Value> bindings) implements Result {}
+    /** {@code passed} has the claims whose takes it has passed over. */
+    record Bound(List<Effect> effects, Map<String, Value> bindings, Set<BagClaim> passed) implements Result {}
 
     record Stopped(Progress progress) implements Result {}
 
@@ -53,6 +56,7 @@ final class Binder {
         this.backlogs = backlogs;
         this.promises = promises;
         owedRoom = new OwedRoom(tenure, claims);
+        passedTuples = new PassedTuples(tenure, claims);
     }
 
     Result bind(Branch branch) {
@@ -80,7 +84,10 @@ final class Binder {
         Progress stop = objection(branch, needed(solution.effects()));
         return stop != null
                 ? new Stopped(stop)
-                : new Bound(needed(narrowed(branch, solution.effects())), solution.bindings());
+                : new Bound(
+                        needed(narrowed(branch, solution.effects())),
+                        solution.bindings(),
+                        passedTuples.holders(branch, solution.effects()));
     }
 
     /** A none that holds whatever its bag does names no point, and asks nothing of anybody. */

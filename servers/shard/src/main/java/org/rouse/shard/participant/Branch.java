@@ -21,6 +21,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Proposals;
 import org.rouse.shard.leading.Rank;
+import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Prepared;
@@ -120,11 +121,12 @@ final class Branch {
         return progress(status).setReason(reason).setBag(bag).setDetail(detail).build();
     }
 
-    Progress.Builder done(long nowUs) {
+    Progress.Builder done(Tenure tenure) {
         Progress.Builder done = progress(Progress.Status.DONE)
                 .addAllBindings(Bindings.write(bindings))
-                .setTookUs(nowUs - requestedUs)
-                .setVoteAgeUs(voteAgeUs(nowUs));
+                .setTookUs(tenure.steadyUs() - requestedUs)
+                .setVoteAgeUs(voteAgeUs(tenure));
+        noteFirstExpiry(done, tenure.state(), tenure.steadyUs());
         if (!pins.isEmpty()) {
             Map<String, Value> values = new LinkedHashMap<>();
             pins.forEach((variable, read) -> values.put(
@@ -200,18 +202,18 @@ final class Branch {
     }
 
     /** Of its oldest vote that vouches for the room. */
-    long voteAgeUs(long nowUs) {
+    long voteAgeUs(Tenure tenure) {
         long ageUs = 0;
         for (BagClaim claim : claims.values()) {
             if (claim.senses && claim.part != null && claim.part.hasVote()) {
-                ageUs = Math.max(ageUs, nowUs - claim.part.vouchedUs());
+                ageUs = Math.max(ageUs, claim.part.voteAgeUs(tenure));
             }
         }
         return ageUs;
     }
 
     /** Tells the home which of the events that it reads or takes will expire first, and when. */
-    void noteFirstExpiry(Progress.Builder done, ShardState state, long nowUs) {
+    private void noteFirstExpiry(Progress.Builder done, ShardState state, long nowUs) {
         for (BagClaim claim : claims.values()) {
             Map<Long, Long> expiries =
                     claim.device == null ? Map.of() : state.device(claim.bag).expiries();

@@ -91,9 +91,7 @@ final class Canvasser {
             missing += claim.device == null || claim.hasVoted() ? 0 : 1;
             sensors += claim.senses ? 1 : 0;
         }
-        if (missing == 0
-                && branch.isClear()
-                && branch.voteAgeUs(tenure.steadyUs()) <= branch.request.getOldestVoteUs()) {
+        if (missing == 0 && branch.isClear() && branch.voteAgeUs(tenure) <= branch.request.getOldestVoteUs()) {
             return true;
         }
         if (sensors > 0
@@ -186,7 +184,7 @@ final class Canvasser {
         return part.hasVote()
                 && !part.awaitsAnswer()
                 && !part.drifted
-                && part.vouchedUs() < agingSinceUs(branch, sensors);
+                && tenure.steadyUs() - part.voteAgeUs(tenure) < agingSinceUs(branch, sensors);
     }
 
     /** A vote from before this time would be too old by the time that others had been asked again. */

@@ -9,6 +9,7 @@ import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Vote;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.battery.Listening;
+import org.rouse.shard.leading.Tenure;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
@@ -137,6 +138,11 @@ final class NumberedPart {
 
     long vouchedUs() {
         return vouchedUs;
+    }
+
+    /** The older of what the two clocks say. */
+    long voteAgeUs(Tenure tenure) {
+        return tenure.steadyUs() - vouchedUs + tenure.suspensions().lostSinceUs(vouchedUs);
     }
 
     /** If so, any new reading breaks the lock, and it is as good as a pin. */

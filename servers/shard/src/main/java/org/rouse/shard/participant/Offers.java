@@ -123,7 +123,10 @@ final class Offers {
         long nowUs = tenure.steadyUs();
         Unused earlier = unused.get(key);
         if (earlier == null || earlier.offer.hasAgeMs()) {
-            long vouchedUs = nowUs - offer.getAgeMs() * 1000 - tenure.lateness().worstUs();
+            long vouchedUs = nowUs
+                    - offer.getAgeMs() * 1000
+                    - tenure.lateness().worstUs()
+                    - tenure.suspensions().unseenWaitUs();
             unused.put(key, new Unused(offer, tenure.state().device(key.device).incarnation(), nowUs, vouchedUs));
         }
         if (earlier == null) {

@@ -320,9 +320,9 @@ public final class Participant {
     }
 
     private void reportDone(Branch branch) {
-        Progress.Builder done = branch.done(tenure.steadyUs())
+        Progress.Builder done = branch.done(tenure)
                 .setFeedCursor(tenure.state().shelves().feed().cursor());
-        branch.noteFirstExpiry(done, tenure.state(), tenure.steadyUs());
+
         if (branch.prepared && branch.unloggedFacts == 0) {
             tell(done.addAllOps(branch.ops()).build());
         } else if (branch.prepared) {

@@ -1,0 +1,41 @@
+package org.rouse.gateway.cell;
+
+import org.rouse.wire.OfferClock;
+import org.rouse.wire.Uplink;
+
+/**
+ * Knows which of a device's frames are dated by this gateway's clock. A stamp names no clock, and a late frame with another's may
+ * happen to look fresh. But a device forgets its clock when it hears another epoch. So a stamp is ours from the first frame that
+ * answers something which only this gateway has said.
+ */
+final class StampOrigin {
+    private static final long UNPROVEN = Long.MAX_VALUE;
+
+    private int epoch;
+    private long oursFromCount = UNPROVEN;
+
+    /** Zero while another gateway serves the cell. */
+    void servedIn(int newEpoch) {
+        if (newEpoch != epoch) {
+            epoch = newEpoch;
+            forget();
+        }
+    }
+
+    void forget() {
+        oursFromCount = UNPROVEN;
+    }
+
+    /** Zero is for an incarnation that begins with this gateway's welcome. */
+    void heardUsBefore(long count) {
+        oursFromCount = Math.min(oursFromCount, count);
+    }
+
+    /** The unasked vote from the frame with this count, dated long ago unless its stamp is ours. */
+    Uplink.Vote dated(Uplink.Vote vote, long count, long offerTimeUs) {
+        return vote.ask() == 0 || count >= oursFromCount
+                ? vote
+                : new Uplink.Vote(
+                        vote.number(), vote.answer(), OfferClock.longAgo(offerTimeUs) + 1, vote.sample(), vote.cover());
+    }
+}
