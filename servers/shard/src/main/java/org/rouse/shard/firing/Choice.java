@@ -22,6 +22,7 @@ import org.rouse.shard.home.Program;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.state.HealthFacts;
 import org.rouse.tuples.Value;
+import java.util.function.Supplier;
 
 /**
  * Picks the program for a rule's firing. Where {@code when} has alternatives, a firing reads one of each group, so only
@@ -31,12 +32,14 @@ import org.rouse.tuples.Value;
 final class Choice {
     private final Tenure tenure;
     private final Rule rule;
+    private final Supplier<Bags> bags;
     private final Set<String> optional = new HashSet<>();
     private final Set<String> failed = new HashSet<>();
     private List<Line> when;
     private Program program;
 
-    Choice(Tenure tenure, Rule rule) {
+    Choice(Tenure tenure, Rule rule, Supplier<Bags> bags) {
+        this.bags = bags;
         this.tenure = tenure;
         this.rule = rule;
         when = rule.when();
@@ -77,7 +80,7 @@ final class Choice {
             best = best != null
                     ? best
                     : requireNonNull(Alternatives.choose(
-                            rule.when(), pinned, tenure.state().shelves()));
+                            rule.when(), pinned, bags.get()));
             if (!best.equals(when)) {
                 when = best;
                 program = Program.of(when, rule);
@@ -89,7 +92,7 @@ final class Choice {
     /** Whether the alternatives that the latest firing reads should give way to others. */
     boolean isStale(Map<String, Value> pinned) {
         return !optional.isEmpty()
-                && (!(Matcher.solve(when, pinned, tenure.state().shelves()) instanceof Matcher.Solution)
+                && (!(Matcher.solve(when, pinned, bags.get()) instanceof Matcher.Solution)
                         || (when.stream().anyMatch(line -> isShunned(line.bag())) && preferred(pinned) != null));
     }
 
@@ -110,9 +113,10 @@ final class Choice {
     }
 
     private Bags without(Predicate<String> hidden) {
+        Bags all = bags.get();
         return (bag, pattern) -> hidden.test(bag)
                 ? Collections.emptyIterator()
-                : tenure.state().shelves().find(bag, pattern);
+                : all.find(bag, pattern);
     }
 
     private boolean isShunned(@Nullable String bag) {

@@ -15,6 +15,8 @@ import org.rouse.shard.proto.Follow;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.SetOff;
 import org.rouse.shard.state.Shelves;
+import java.util.Collections;
+import org.rouse.messages.proto.TxnId;
 
 /**
  * Lets a {@code when} line read another shard. The rule's home logs that shard's numbered changes, one at a time and
@@ -48,6 +50,7 @@ public final class Feeds {
                     .setFollow(Follow.newBuilder()
                             .setCursor(tenure.state().followedTo(building))
                             .setWhole(lacksABag(building))
+                            .addAllAwaited(tenure.state().spread().awaitedFrom(building))
                             .addAllBags(bags));
             if (unanswered.add(building)) {
                 peers.send(building, follow);
@@ -74,6 +77,17 @@ public final class Feeds {
             }
             send(follower, feed, List.of());
         }
+        tellShown(follower, follow.getAwaitedList());
+    }
+
+    /** Only a leader whose barrier commits knows that it is prepared for none of them. */
+    private void tellShown(String follower, List<TxnId> awaited) {
+        long cursor = tenure.state().shelves().feed().cursor();
+        Feed.Builder feed = Feed.newBuilder().setAfter(cursor).setCursor(cursor);
+        awaited.stream().filter(txn -> tenure.state().prepared(txn) == null).forEach(feed::addShown);
+        if (feed.getShownCount() > 0) {
+            tenure.log().afterBarrier(() -> peers.send(follower, PeerMessage.newBuilder().setFeed(feed)));
+        }
     }
 
     public void bagChanged(String bag) {
@@ -97,6 +111,10 @@ public final class Feeds {
             if (skips || (feed.getCursor() == cursor && lacksABag(building))) {
                 record(feed.toBuilder().setBuilding(building));
             }
+        } else if (feed.getAfter() <= cursor && feed.getShownCount() > 0) {
+            if (!Collections.disjoint(feed.getShownList(), tenure.state().spread().awaitedFrom(building))) {
+                record(Feed.newBuilder().setBuilding(building).setCursor(cursor).addAllShown(feed.getShownList()));
+            }
         } else if (feed.getAfter() <= cursor) {
             Map<Long, Feed.Builder> facts = new TreeMap<>();
             for (BagChange change : feed.getChangesList()) {
@@ -104,7 +122,7 @@ public final class Feeds {
                     facts.computeIfAbsent(change.getCursor(), at -> Feed.newBuilder()
                                     .setBuilding(building)
                                     .setCursor(at))
-                            .addChanges(change);
+                            .addChanges(loggable(change));
                 }
             }
             for (Feed.Builder fact : facts.values()) {
@@ -117,6 +135,11 @@ public final class Feeds {
                 record(fact);
             }
         }
+    }
+
+    /** The owner may have heard of the new cluster version first. */
+    private BagChange loggable(BagChange change) {
+        return change.hasSpread() && tenure.clusterVersion() < 3 ? change.toBuilder().clearSpread().build() : change;
     }
 
     private void push() {

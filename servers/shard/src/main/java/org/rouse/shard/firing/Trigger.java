@@ -79,7 +79,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         this.tenure = firings.tenure;
         this.rule = rule;
         pace = new Pace(tenure, firings.random, rule.priority(), () -> firings.review(this));
-        choice = new Choice(tenure, rule);
+        choice = new Choice(tenure, rule, () -> view(List.of()));
         schedule = RuleHours.of(rule);
         watched = rule.when().stream()
                 .map(Line::bag)
@@ -185,15 +185,21 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
                 return null;
             }
         }
-        List<Effect> hidden = List.copyOf(takes);
-        Bags bags = hidden.isEmpty()
-                ? shelves
-                : (bag, pattern) -> Overlay.find(shelves.find(bag, pattern), bag, pattern, hidden);
-        Matcher.Result result = Matcher.solve(rule.when(), Map.of(), bags);
+        Matcher.Result result = Matcher.solve(rule.when(), Map.of(), view(takes));
         if (result instanceof Matcher.Fault fault) {
             log(fault);
         }
         return result instanceof Matcher.Solution solution ? solution : null;
+    }
+
+    /** The bags with every commit whole, and without some tuples. */
+    private Bags view(List<? extends Effect> takes) {
+        Shelves shelves = tenure.state().shelves();
+        List<Effect> effects = new ArrayList<>(tenure.state().spread().missingFrom(watched));
+        effects.addAll(takes);
+        return effects.isEmpty()
+                ? shelves
+                : (bag, pattern) -> Overlay.find(shelves.find(bag, pattern), bag, pattern, effects);
     }
 
     /** A match with these effects is due. It is a new one if an event of the last has gone. */

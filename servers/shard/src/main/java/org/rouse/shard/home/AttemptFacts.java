@@ -14,7 +14,6 @@ import org.rouse.rules.Line;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Begun;
 import org.rouse.shard.proto.Decided;
-import org.rouse.shard.proto.Delivery;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Progress;
 import org.rouse.tuples.Value;
@@ -58,10 +57,10 @@ final class AttemptFacts {
         return inTheLog;
     }
 
-    Decision committed(List<Op> ops, List<Delivery> deliveries, Map<String, Value> vouched) {
+    Decision committed(List<Op> ops, Decided owed, Map<String, Value> vouched) {
         long commits = tenure.state().committed();
         Decision decision = decide(
-                work.owner().withValues(work.cause().toBuilder(), vouched).addAllDeliveries(deliveries),
+                work.owner().withValues(work.cause().toBuilder(), vouched).mergeFrom(owed),
                 attempt().setOutcome(Outcome.COMMITTED).addAllOps(ops));
         if (tenure.state().committed() == commits) {
             throw new IllegalStateException(

@@ -13,6 +13,11 @@ import org.rouse.shard.proto.Delivery;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.Settled;
+import java.util.Collection;
+import java.util.stream.Stream;
+import org.rouse.shard.proto.Decided;
+import org.rouse.shard.proto.SpreadCommit;
+import org.rouse.shard.proto.WatchedWrite;
 
 /** Tells other shards of a commit until they have logged it and their devices have applied it. */
 public final class Deliveries {
@@ -26,6 +31,41 @@ public final class Deliveries {
     Deliveries(Tenure tenure, ShardSender peers) {
         this.tenure = tenure;
         this.peers = peers;
+    }
+
+    /** What a commit's fact must hold for other shards. {@code watched} has a list for each share. */
+    Decided owedBy(TxnId txn, Collection<Share> shares, List<List<WatchedWrite>> watched) {
+        Decided.Builder decided = Decided.newBuilder();
+        if (tenure.clusterVersion() >= 3 && watched.stream().filter(writes -> !writes.isEmpty()).count() > 1) {
+            watched.forEach(decided.getSpreadBuilder().setTxn(txn)::addAllWrites);
+        }
+        for (Share share : shares) {
+            if (!share.isHome()) {
+                Delivery.Builder delivery = decided.addDeliveriesBuilder()
+                        .setTxn(txn)
+                        .setBuilding(share.building)
+                        .setToken(share.token())
+                        .addAllSpreads(unheardSpreadsBefore(share));
+                if (decided.hasSpread() && share.progress.getWatchedWritesCount() > 0) {
+                    delivery.addSpreads(decided.getSpread());
+                }
+            }
+        }
+        return decided.build();
+    }
+
+    /** A shard takes the word of a commit for that of the branches before it, if theirs is lost. */
+    private List<SpreadCommit> unheardSpreadsBefore(Share share) {
+        return share.progress.getAfterList().stream()
+                .flatMap(earlier -> unheard(earlier.getTxn(), share.building))
+                .flatMap(delivery -> delivery.getSpreadsList().stream())
+                .filter(spread -> unheard(spread.getTxn(), share.building).findAny().isPresent())
+                .distinct()
+                .toList();
+    }
+
+    private Stream<Delivery> unheard(TxnId txn, String building) {
+        return of(txn).stream().filter(delivery -> delivery.getBuilding().equals(building) && !delivery.hasLast());
     }
 
     public void settled(Settled settled) {
@@ -106,6 +146,7 @@ public final class Deliveries {
                         .setTxn(delivery.getTxn())
                         .setToken(delivery.getToken())
                         .setStage(openStage(delivery.getTxn()))
+                        .addAllSpreads(delivery.getSpreadsList())
                         .setCommit(true));
         tenure.log().afterCommit(() -> send.accept(delivery.getBuilding(), commit));
     }

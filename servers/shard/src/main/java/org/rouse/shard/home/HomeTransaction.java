@@ -19,9 +19,9 @@ import org.rouse.platform.Loop;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Rank;
 import org.rouse.shard.leading.Tenure;
-import org.rouse.shard.proto.Delivery;
 import org.rouse.shard.proto.Progress;
 import org.rouse.tuples.Value;
+import org.rouse.shard.proto.Decided;
 
 /**
  * One attempt, with one id and one recorded result.
@@ -299,12 +299,12 @@ public final class HomeTransaction {
     }
 
     /** {@code vouched} has the values that it commits with, if they may differ from those that it began with. */
-    void commit(List<Op> ops, List<Delivery> deliveries, Map<String, Value> vouched) {
+    void commit(List<Op> ops, Decided owed, Map<String, Value> vouched) {
         if (!work.owner().stillWants()) {
             cancel("some of it is no longer wanted");
             return;
         }
-        finish(facts.committed(ops, deliveries, vouched));
+        finish(facts.committed(ops, owed, vouched));
     }
 
     private void beginRound() {

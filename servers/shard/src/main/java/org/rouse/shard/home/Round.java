@@ -15,9 +15,10 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Bindings;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Binding;
-import org.rouse.shard.proto.Delivery;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.Ops;
+import org.rouse.shard.proto.WatchedWrite;
+import org.rouse.shard.state.SpreadCommits;
 
 /**
  * One try at taking a transaction from nothing to its commit.
@@ -331,7 +332,7 @@ final class Round {
 
     private void decide() {
         List<Op> ops = new ArrayList<>();
-        List<Delivery> deliveries = new ArrayList<>();
+        List<List<WatchedWrite>> watched = new ArrayList<>();
         for (Share share : shares.all()) {
             if (share.mayHaveAnExpiredEvent()) {
                 stop(
@@ -351,18 +352,15 @@ final class Round {
                     return;
                 }
                 ops.addAll(own);
+                watched.add(SpreadCommits.watchedWrites(tenure.plan(), own));
             } else {
                 ops.addAll(share.progress.getOpsList());
-                deliveries.add(Delivery.newBuilder()
-                        .setTxn(transaction.id)
-                        .setBuilding(share.building)
-                        .setToken(share.token())
-                        .build());
+                watched.add(share.progress.getWatchedWritesList());
             }
         }
         transaction.commit(
                 script.inLineOrder(ops),
-                deliveries,
+                home.deliveries.owedBy(transaction.id, shares.all(), watched),
                 script.sent().isEmpty() ? Map.of() : Bindings.read(values.bound()));
     }
 

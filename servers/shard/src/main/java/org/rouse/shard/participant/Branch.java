@@ -30,6 +30,7 @@ import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.ShardState;
 import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Value;
+import org.rouse.shard.proto.SpreadCommit;
 
 /** One round of one transaction, at this shard. */
 final class Branch {
@@ -82,6 +83,10 @@ final class Branch {
     /** Set once the branch is of no more use. A prepared one keeps its claims until its home concludes it. */
     @Nullable
     Progress end;
+
+    /** From the word of its commit, if rules must see that together with other buildings' shares. */
+    @Nullable
+    SpreadCommit spread;
 
     WideRounds.@Nullable Doubt doubt;
 

@@ -96,12 +96,11 @@ final class BranchEndings {
         admission.leave(branch);
         branch.end = branch.end != null ? branch.end : branch.lost("", "it is over");
         if (branch.prepared) {
-            tenure.log()
-                    .record(Fact.newBuilder()
-                            .setResolved(Resolved.newBuilder()
-                                    .setTxn(branch.txn)
-                                    .setCommit(commit)
-                                    .setSteadyUs(tenure.steadyUs())));
+            Resolved.Builder resolved = Resolved.newBuilder().setTxn(branch.txn).setCommit(commit).setSteadyUs(tenure.steadyUs());
+            if (branch.spread != null && tenure.clusterVersion() >= 3) {
+                resolved.setSpread(branch.spread);
+            }
+            tenure.log().record(Fact.newBuilder().setResolved(resolved));
         }
         for (BagClaim claim : branch.claims.values()) {
             claims.remove(claim);

@@ -26,6 +26,8 @@ import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.proto.Settled;
 import org.rouse.shard.state.Ops;
+import org.rouse.shard.proto.SpreadCommit;
+import org.rouse.shard.state.SpreadCommits;
 
 /**
  * This shard's branches of transactions, its own and other shards' alike.
@@ -236,6 +238,12 @@ public final class Participant {
         Branch branch = branches.get(conclusion.getTxn());
         boolean named = branch != null && branch.token == conclusion.getToken();
         if (conclusion.getCommit()) {
+            for (SpreadCommit spread : conclusion.getSpreadsList()) {
+                Branch committed = branches.get(spread.getTxn());
+                if (committed != null) {
+                    committed.spread = spread;
+                }
+            }
             if (branch != null && named) {
                 endings.commit(branch);
             }
@@ -322,11 +330,12 @@ public final class Participant {
     private void reportDone(Branch branch) {
         Progress.Builder done = branch.done(tenure)
                 .setFeedCursor(tenure.state().shelves().feed().cursor());
-
+        if (branch.prepared) {
+            done.addAllOps(branch.ops()).addAllWatchedWrites(SpreadCommits.watchedWrites(tenure.plan(), done.getOpsList()));
+        }
         if (branch.prepared && branch.unloggedFacts == 0) {
-            tell(done.addAllOps(branch.ops()).build());
+            tell(done.build());
         } else if (branch.prepared) {
-            done.addAllOps(branch.ops());
             tenure.log().afterCommit(() -> tell(done.build()));
             if (branch.request.getWidth() == 0 || !branch.successors.isEmpty()) {
                 tenure.log().hurry();

@@ -47,6 +47,7 @@ final class Installation {
         plan.devices().values().forEach(device -> DeviceInstallation.install(state, old, device));
         plan.exported().stream().filter(bag -> !old.exported().contains(bag)).forEach(state.shelves::feedWhole);
         state.staged.followPlan();
+        state.spread.followPlan();
     }
 
     /** Negative, so as not to meet a leader's ids, and different if the bag is dropped and made again. */

@@ -20,6 +20,7 @@ import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
+import java.util.HashSet;
 
 /** A building's share of the site, parsed. Followers parse it too, so that a new leader need not. */
 public final class Plan {
@@ -30,6 +31,7 @@ public final class Plan {
     private final Map<Long, Rule> rules = new LinkedHashMap<>();
     private final Set<String> stores;
     private final Set<String> exported;
+    private final Set<String> watchedAcrossBuildings;
     private final String health;
     private final Map<String, Set<String>> imported = new TreeMap<>();
 
@@ -72,6 +74,7 @@ public final class Plan {
         storeBags.renumber(numbers);
         devices.renumber(numbers);
         exported = new LinkedHashSet<>(source.getFollowedBagsList());
+        watchedAcrossBuildings = new HashSet<>(exported);
         SharedFields shared = new SharedFields();
         for (String text : source.getRulesList()) {
             long hash = Hashes.of(text);
@@ -84,6 +87,10 @@ public final class Plan {
                 if (bag != null && !owns(bag)) {
                     imported.computeIfAbsent(Names.building(bag), building -> new TreeSet<>())
                             .add(bag);
+                    rule.when().stream()
+                            .map(Line::bag)
+                            .filter(own -> own != null && owns(own) && !own.equals(Names.ALARMS))
+                            .forEach(watchedAcrossBuildings::add);
                 }
             }
         }
@@ -130,6 +137,11 @@ public final class Plan {
     /** This shard's bags that other shards follow. */
     public Set<String> exported() {
         return exported;
+    }
+
+    /** Whether a rule of another shard watches this bag of its own, or one of its own does that also watches another's. */
+    boolean isWatchedAcrossBuildings(String bag) {
+        return watchedAcrossBuildings.contains(bag);
     }
 
     /** The bags that this shard follows, by building. */

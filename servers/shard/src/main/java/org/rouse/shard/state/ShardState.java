@@ -53,6 +53,7 @@ public final class ShardState {
     final Map<Long, Moment> moments = new LinkedHashMap<>();
 
     final TakenAbroad takenAbroad = new TakenAbroad();
+    final SpreadCommits spread = new SpreadCommits(this);
     final RaisedAlarms alarms = new RaisedAlarms();
     final Notes notes = new Notes();
     final StagedParts staged = new StagedParts(this);
@@ -184,6 +185,10 @@ public final class ShardState {
         return takenAbroad;
     }
 
+    public SpreadCommits spread() {
+        return spread;
+    }
+
     public StagedParts staged() {
         return staged;
     }
@@ -249,7 +254,9 @@ public final class ShardState {
 
     private void follow(Feed feed) {
         for (BagChange change : feed.getChangesList()) {
-            if (plan.imports(change.getBag())) {
+            if (change.hasSpread()) {
+                spread.fed(feed.getBuilding(), change.getSpread());
+            } else if (plan.imports(change.getBag())) {
                 if (feed.getWhole() || change.getWhole()) {
                     shelves.reset(change.getBag());
                 }
@@ -264,6 +271,7 @@ public final class ShardState {
                 }
             }
         }
+        spread.passed(feed.getBuilding(), feed.getShownList());
         takenAbroad.forgetUnshown(this);
         followed.put(feed.getBuilding(), feed.getCursor());
     }

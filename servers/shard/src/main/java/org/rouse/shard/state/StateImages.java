@@ -54,6 +54,7 @@ public final class StateImages {
         }
         state.shelves.feed().writeTo(image);
         state.takenAbroad.writeTo(image);
+        state.spread.writeTo(image);
         state.alarms.writeTo(image);
         state.notes.writeTo(image);
         state.followed.forEach((building, cursor) -> image.addFollowed(
@@ -79,6 +80,7 @@ public final class StateImages {
         image.getRestsList().forEach(rest -> state.rests.put(rest.getRule(), rest.getSinceSteadyUs()));
         state.epoch = new Epoch(image.getEpoch(), image.getTermOffset(), image.hasPause() ? image.getPause() : null);
         state.takenAbroad.readFrom(image);
+        state.spread.readFrom(image);
         state.alarms.readFrom(image);
         image.getStagedList().forEach(state.staged::add);
         state.notes.readFrom(image);

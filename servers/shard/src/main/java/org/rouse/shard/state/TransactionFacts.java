@@ -73,6 +73,7 @@ final class TransactionFacts {
             if (ops.stream().anyMatch(op -> op.getStage() > 0)) {
                 state.staged.promise(txn, ops, decided.getUrgency(), decided.getSteadyUs());
             }
+            state.spread.applied(txn, decided.getSpread());
             state.takenAbroad.note(decided.getDecision(), state);
             state.alarms.raise(decided.getDecision());
             if (decided.hasRests()) {
@@ -107,6 +108,7 @@ final class TransactionFacts {
                     prepared.getUrgency(),
                     resolved.getSteadyUs(),
                     true);
+            state.spread.applied(prepared.getTxn(), resolved.getSpread());
             if (prepared.getStaged()) {
                 state.staged.promise(
                         prepared.getTxn(), prepared.getOpsList(), prepared.getUrgency(), resolved.getSteadyUs());
@@ -120,7 +122,7 @@ final class TransactionFacts {
             if (!delivery.getBuilding().equals(settled.getBuilding())) {
                 left.add(delivery);
             } else if (settled.getPendingCount() + settled.getOverdueCount() > 0) {
-                left.add(delivery.toBuilder().setLast(settled).build());
+                left.add(delivery.toBuilder().setLast(settled).clearSpreads().build());
             }
         }
         if (left.isEmpty()) {

@@ -1,0 +1,101 @@
+package org.rouse.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.messages.proto.Outcome.COMMITTED;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One commit changes two of a rule's bags, in two buildings. The rule's home hears of one change before the other. */
+class HalfShownTest {
+    private static final String EITHER = "rule dose; when; rd a/tokens (\"t\"); or b/store (\"t\"); do; put a/store (1); end";
+    private static final String BOTH =
+            "rule both; priority safety; when; rd a/store (\"t\"); rd b/tokens (\"t\"); do; put a/lamp (\"v\", 1); end";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"get a/tokens (\"t\"); put b/store (\"t\")", "put b/store (\"t\"); get a/tokens (\"t\")"})
+    void aMatchThatMovesToTheOtherBuildingAndBackIsOneMatch(String move) {
+        TestCampus campus = started(EITHER);
+        commit(campus, move);
+        commit(campus, "get b/store (\"t\"); put a/tokens (\"t\")");
+        commit(campus, move);
+        commit(campus, "put a/tokens (\"t\"); get b/store (\"t\")");
+
+        assertThat(campus.outcomes("dose")).containsExactly(COMMITTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"put a/store (\"t\"); get b/tokens (\"t\")", "get b/tokens (\"t\"); put a/store (\"t\")"})
+    void aMatchThatNeverBeganIsNotMissed(String move) {
+        TestCampus campus = started(BOTH);
+        commit(campus, move);
+        commit(campus, "put b/tokens (\"t\"); get a/store (\"t\")");
+
+        assertThat(campus.outcomes("both")).isEmpty();
+        assertThat(campus.alarms("a")).isEmpty();
+    }
+
+    @Test
+    void aNewLeaderWaitsForTheOtherHalfHoweverLongItTakes() {
+        TestCampus campus = started(EITHER);
+        commitUnheard(campus, "get a/tokens (\"t\"); put b/store (\"t\")");
+        campus.log("a").electAnother();
+        campus.pass(20_000);
+        campus.deaf.clear();
+        campus.pass(3_000);
+
+        assertThat(campus.tuples("b/store")).hasSize(1);
+        assertThat(campus.outcomes("dose")).containsExactly(COMMITTED);
+    }
+
+    @Test
+    void aHalfThatDoesNotComeKeepsNoNewMatchFromFiring() {
+        TestCampus campus = started(EITHER);
+        commit(campus, "get a/tokens (\"t\")");
+        commitUnheard(campus, "put a/tokens (\"t\"); put b/store (\"u\")");
+        campus.pass(3_500);
+
+        assertThat(campus.outcomes("dose")).containsExactly(COMMITTED, COMMITTED);
+    }
+
+    @Test
+    void aHalfThatTheFeedHasPassedOverIsNotAwaitedForEver() {
+        TestCampus campus = started(EITHER);
+        commitUnheard(campus, "get a/tokens (\"t\"); put b/store (\"t\")");
+        campus.deaf.clear();
+        campus.deaf.add("a");
+        campus.pass(3_000);
+        for (int batch = 0; batch < 3; batch++) {
+            commit(campus, "put b/store (1);".repeat(1_500));
+        }
+        campus.deaf.clear();
+        commit(campus, "get b/store (\"t\")");
+        commit(campus, "put b/store (\"t\")");
+
+        assertThat(campus.outcomes("dose")).containsExactly(COMMITTED, COMMITTED);
+    }
+
+    private static TestCampus started(String rule) {
+        TestCampus campus = new TestCampus(rule);
+        campus.pass(1_000);
+        return campus;
+    }
+
+    private static void commit(TestCampus campus, String lines) {
+        var reply = campus.submit(lines);
+        campus.pass(1_000);
+        assertThat(TestCampus.decision(reply).getOutcome()).isEqualTo(COMMITTED);
+    }
+
+    /** Building b is left deaf, with its half prepared. */
+    private static void commitUnheard(TestCampus campus, String lines) {
+        int before = campus.decisions.size();
+        campus.submit(lines);
+        while (campus.decisions.size() == before) {
+            campus.clock.advance(100);
+        }
+        campus.deaf.add("b");
+        campus.pass(100);
+    }
+}
