@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.catalog.Catalog;
@@ -49,6 +50,7 @@ import org.rouse.platform.Loop;
 import org.rouse.replication.Aides;
 import org.rouse.replication.ReplicaNode;
 import org.rouse.replication.Sizes;
+import org.rouse.shard.ReplicaContents;
 import org.rouse.shard.Shard;
 import org.rouse.shard.ShardHost;
 import org.rouse.shard.state.Heap;
@@ -435,6 +437,11 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     @Override
     public void acknowledged(String building, Alarm alarm) {
         listener.acknowledged(building, alarm);
+    }
+
+    @Override
+    public void applied(String building, long index, byte[] entry, Supplier<ReplicaContents> contents) {
+        listener.applied(building, index, entry, contents);
     }
 
     @Override

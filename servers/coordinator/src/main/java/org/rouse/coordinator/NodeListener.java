@@ -1,10 +1,12 @@
 package org.rouse.coordinator;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.shard.ReplicaContents;
 import org.rouse.shard.ShardHost;
 
 /** Hears what a node's shards apply, on every replica and again at a replay. Each shard calls on its own loop. */
@@ -14,6 +16,9 @@ public interface NodeListener {
 
     /** See {@link ShardHost#decided}. */
     default void decided(Decision decision) {}
+
+    /** See {@link ShardHost#applied}. */
+    default void applied(String building, long index, byte[] entry, Supplier<ReplicaContents> contents) {}
 
     /** See {@link ShardHost#acknowledged}. */
     default void acknowledged(String building, Alarm alarm) {}

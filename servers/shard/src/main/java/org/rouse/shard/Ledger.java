@@ -147,6 +147,13 @@ final class Ledger implements ShardState.Listener {
         };
     }
 
+    ReplicaContents contents() {
+        return ReplicaContents.of(
+                state.plan().source().getVersion(),
+                parse(StateImage.parser(), new Capture(state).encode()),
+                keys.answers());
+    }
+
     void restore(List<byte[]> chunks) {
         SnapshotHeader header = parse(SnapshotHeader.parser(), chunks.get(0));
         reach(header.getFormat(), header.getSteadyUs(), header.getWallUs());

@@ -131,6 +131,7 @@ public final class Shard implements Replica.Machine {
         Epoch before = ledger.state().epoch();
         LogEntry own = proposed.poll();
         ledger.apply(own != null ? own : Ledger.parse(LogEntry.parser(), entry));
+        host.applied(building, index, entry, ledger::contents);
         if (replica != null && replica.isUnderWay(term)) {
             ledger.clock().keepUp();
         }

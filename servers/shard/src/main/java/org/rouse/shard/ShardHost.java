@@ -1,6 +1,7 @@
 package org.rouse.shard;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
@@ -38,6 +39,9 @@ public interface ShardHost {
 
     /** This replica has applied a decision of a transaction whose home it is. */
     void decided(Decision decision);
+
+    /** This replica has applied an entry. Its {@code contents} are dear, and can be had only during the call. */
+    default void applied(String building, long index, byte[] entry, Supplier<ReplicaContents> contents) {}
 
     /** This replica is about to close an alarm that a person has acknowledged. */
     default void acknowledged(String building, Alarm alarm) {}

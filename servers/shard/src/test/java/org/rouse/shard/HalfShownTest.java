@@ -9,7 +9,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One commit changes two of a rule's bags, in two buildings. The rule's home hears of one change before the other. */
 class HalfShownTest {
-    private static final String EITHER = "rule dose; when; rd a/tokens (\"t\"); or b/store (\"t\"); do; put a/store (1); end";
+    private static final String EITHER =
+            "rule dose; when; rd a/tokens (\"t\"); or b/store (\"t\"); do; put a/store (1); end";
     private static final String BOTH =
             "rule both; priority safety; when; rd a/store (\"t\"); rd b/tokens (\"t\"); do; put a/lamp (\"v\", 1); end";
 

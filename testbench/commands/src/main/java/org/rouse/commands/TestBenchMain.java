@@ -26,6 +26,7 @@ public final class TestBenchMain {
         commands.put("faults", FaultsCommand.class);
         commands.put("sim", SimCommand.class);
         commands.put("soak", SoakCommand.class);
+        commands.put("fault-search", FaultSearchCommand.class);
         commands.put("shard-bench", ShardBenchCommand.class);
         commands.put("verify", VerifyCommand.class);
         return new Main.Menu(commands, TestBenchMain::asExit);

@@ -50,6 +50,7 @@ import org.rouse.scenario.Stimulus;
 import org.rouse.simulation.play.Cluster;
 import org.rouse.simulation.play.Play;
 import org.rouse.simulation.play.RecordingListener;
+import org.rouse.simulation.play.ReplicaComparison;
 import org.rouse.simulation.play.Survey;
 import org.rouse.site.SiteDevice;
 import org.rouse.site.SiteFiles;
@@ -72,6 +73,7 @@ public final class SimulatedCampus implements Cluster {
     private final Map<String, GatewayMachine> gateways = new LinkedHashMap<>();
     private final Map<String, SimulatedCell> cells = new LinkedHashMap<>();
     private final Map<String, CellSecret> secrets = new HashMap<>();
+    private final ReplicaComparison replicas = new ReplicaComparison();
     private final byte[] campusSecret = new byte[SECRET_BYTES];
     private final CompletableFuture<Long> zeroWallUs = new CompletableFuture<>();
     private BiFunction<String, Loop, Session.Wired> equipment = (gateway, loop) -> Session.Wired.NONE;
@@ -142,16 +144,12 @@ public final class SimulatedCampus implements Cluster {
             coordinators.put(
                     name,
                     new CoordinatorMachine(
-                            name,
-                            clock,
-                            network,
-                            settings,
-                            random.split(),
-                            process -> new RecordingListener(
-                                    recorder,
-                                    clock::wallUs,
-                                    decisions,
-                                    why -> clock.execute(() -> stopItself(name, process, why)))));
+                            name, clock, network, settings, random.split(), process -> new RecordingListener(
+                                            recorder,
+                                            clock::wallUs,
+                                            decisions,
+                                            why -> clock.execute(() -> stopItself(name, process, why)))
+                                    .comparedIn(replicas)));
         }
     }
 
@@ -175,6 +173,10 @@ public final class SimulatedCampus implements Cluster {
     /** Gives each gateway that starts from now on, by its name and loop, something to run its wired devices. */
     void wire(BiFunction<String, Loop, Session.Wired> hosts) {
         equipment = hosts;
+    }
+
+    void compareReplicas() {
+        replicas.begin();
     }
 
     /** For gateways that start from now on. */

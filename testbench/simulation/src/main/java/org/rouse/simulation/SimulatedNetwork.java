@@ -34,6 +34,7 @@ public final class SimulatedNetwork {
     private long jitterUs = USUAL_JITTER_US;
     private double loss;
     private Meddler meddler = Meddler.NONE;
+    private Wiretap wiretap = (from, to, mailbox, message) -> Meddler.UNTOUCHED;
 
     /** Does to single messages what a connection never does, but a relay or a stalled thread may. */
     public interface Meddler {
@@ -42,6 +43,11 @@ public final class SimulatedNetwork {
 
         /** How much later than usual each copy of the message arrives. */
         List<Long> delaysUs(String from, String mailbox);
+    }
+
+    /** A {@link Meddler} that goes by what each message says. */
+    public interface Wiretap {
+        List<Long> delaysUs(String from, String to, String mailbox, byte[] message);
     }
 
     SimulatedNetwork(VirtualClock clock, RandomGenerator random, Settings.Wire wire) {
@@ -58,6 +64,10 @@ public final class SimulatedNetwork {
 
     public void meddle(Meddler from) {
         meddler = from;
+    }
+
+    public void tap(Wiretap with) {
+        wiretap = with;
     }
 
     /** From now on all that the node sends takes this much longer. */
@@ -136,12 +146,14 @@ public final class SimulatedNetwork {
                 return;
             }
             long usualUs = to == this ? 0 : delayUs(node, message.length);
-            for (long laterUs : meddler.delaysUs(name, mailbox)) {
-                clock.after(usualUs + laterUs, () -> {
-                    if (carries(name, node)) {
-                        to.process.deliver(() -> to.receive(name, mailbox, message));
-                    }
-                });
+            for (long heldUs : wiretap.delaysUs(name, node, mailbox, message)) {
+                for (long laterUs : meddler.delaysUs(name, mailbox)) {
+                    clock.after(usualUs + heldUs + laterUs, () -> {
+                        if (carries(name, node)) {
+                            to.process.deliver(() -> to.receive(name, mailbox, message));
+                        }
+                    });
+                }
             }
         }
 

@@ -53,6 +53,7 @@ public final class Simulation {
         decisionsLeft = economy.hasty() ? MOST_HASTY_DECISIONS : Long.MAX_VALUE;
         if (economy.hasty()) {
             play.hasten();
+            campus.compareReplicas();
         }
     }
 
@@ -60,7 +61,7 @@ public final class Simulation {
      * How a test gets much from a short run.
      *
      * @param sizes small ones make it meet snapshots and new log segments
-     * @param hasty see {@link Play#hasten}
+     * @param hasty see {@link Play#hasten}. Such a run is small, so its replicas are also compared whole.
      */
     public record Economy(Sizes sizes, boolean hasty) {}
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,12 @@ public final class Mesh implements Transport {
         }
         loop.execute(mesh::tick);
         return mesh;
+    }
+
+    /** What was sent, from the bytes that one node's mesh passes to another's. */
+    public static byte[] unstamped(byte[] stamped) {
+        return Arrays.copyOf(
+                stamped, Objects.requireNonNull(Stamp.read(stamped)).messageBytes());
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
@@ -22,7 +23,6 @@ import org.rouse.shard.home.Program;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.state.HealthFacts;
 import org.rouse.tuples.Value;
-import java.util.function.Supplier;
 
 /**
  * Picks the program for a rule's firing. Where {@code when} has alternatives, a firing reads one of each group, so only
@@ -77,10 +77,7 @@ final class Choice {
                 failed.clear();
                 best = preferred(pinned);
             }
-            best = best != null
-                    ? best
-                    : requireNonNull(Alternatives.choose(
-                            rule.when(), pinned, bags.get()));
+            best = best != null ? best : requireNonNull(Alternatives.choose(rule.when(), pinned, bags.get()));
             if (!best.equals(when)) {
                 when = best;
                 program = Program.of(when, rule);
@@ -114,9 +111,7 @@ final class Choice {
 
     private Bags without(Predicate<String> hidden) {
         Bags all = bags.get();
-        return (bag, pattern) -> hidden.test(bag)
-                ? Collections.emptyIterator()
-                : all.find(bag, pattern);
+        return (bag, pattern) -> hidden.test(bag) ? Collections.emptyIterator() : all.find(bag, pattern);
     }
 
     private boolean isShunned(@Nullable String bag) {

@@ -1,11 +1,13 @@
 package org.rouse.shard.firing;
 
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.BagChange;
@@ -15,8 +17,6 @@ import org.rouse.shard.proto.Follow;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.SetOff;
 import org.rouse.shard.state.Shelves;
-import java.util.Collections;
-import org.rouse.messages.proto.TxnId;
 
 /**
  * Lets a {@code when} line read another shard. The rule's home logs that shard's numbered changes, one at a time and
@@ -86,7 +86,9 @@ public final class Feeds {
         Feed.Builder feed = Feed.newBuilder().setAfter(cursor).setCursor(cursor);
         awaited.stream().filter(txn -> tenure.state().prepared(txn) == null).forEach(feed::addShown);
         if (feed.getShownCount() > 0) {
-            tenure.log().afterBarrier(() -> peers.send(follower, PeerMessage.newBuilder().setFeed(feed)));
+            tenure.log()
+                    .afterBarrier(
+                            () -> peers.send(follower, PeerMessage.newBuilder().setFeed(feed)));
         }
     }
 
@@ -112,7 +114,8 @@ public final class Feeds {
                 record(feed.toBuilder().setBuilding(building));
             }
         } else if (feed.getAfter() <= cursor && feed.getShownCount() > 0) {
-            if (!Collections.disjoint(feed.getShownList(), tenure.state().spread().awaitedFrom(building))) {
+            if (!Collections.disjoint(
+                    feed.getShownList(), tenure.state().spread().awaitedFrom(building))) {
                 record(Feed.newBuilder().setBuilding(building).setCursor(cursor).addAllShown(feed.getShownList()));
             }
         } else if (feed.getAfter() <= cursor) {
@@ -139,7 +142,9 @@ public final class Feeds {
 
     /** The owner may have heard of the new cluster version first. */
     private BagChange loggable(BagChange change) {
-        return change.hasSpread() && tenure.clusterVersion() < 3 ? change.toBuilder().clearSpread().build() : change;
+        return change.hasSpread() && tenure.clusterVersion() < 3
+                ? change.toBuilder().clearSpread().build()
+                : change;
     }
 
     private void push() {

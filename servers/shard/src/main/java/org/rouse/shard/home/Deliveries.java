@@ -1,21 +1,21 @@
 package org.rouse.shard.home;
 
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Conclusion;
+import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Delivery;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.Settled;
-import java.util.Collection;
-import java.util.stream.Stream;
-import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.SpreadCommit;
 import org.rouse.shard.proto.WatchedWrite;
 
@@ -36,7 +36,8 @@ public final class Deliveries {
     /** What a commit's fact must hold for other shards. {@code watched} has a list for each share. */
     Decided owedBy(TxnId txn, Collection<Share> shares, List<List<WatchedWrite>> watched) {
         Decided.Builder decided = Decided.newBuilder();
-        if (tenure.clusterVersion() >= 3 && watched.stream().filter(writes -> !writes.isEmpty()).count() > 1) {
+        if (tenure.clusterVersion() >= 3
+                && watched.stream().filter(writes -> !writes.isEmpty()).count() > 1) {
             watched.forEach(decided.getSpreadBuilder().setTxn(txn)::addAllWrites);
         }
         for (Share share : shares) {
@@ -59,7 +60,8 @@ public final class Deliveries {
         return share.progress.getAfterList().stream()
                 .flatMap(earlier -> unheard(earlier.getTxn(), share.building))
                 .flatMap(delivery -> delivery.getSpreadsList().stream())
-                .filter(spread -> unheard(spread.getTxn(), share.building).findAny().isPresent())
+                .filter(spread ->
+                        unheard(spread.getTxn(), share.building).findAny().isPresent())
                 .distinct()
                 .toList();
     }

@@ -19,9 +19,9 @@ import org.rouse.platform.Loop;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Rank;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Progress;
 import org.rouse.tuples.Value;
-import org.rouse.shard.proto.Decided;
 
 /**
  * One attempt, with one id and one recorded result.

@@ -16,8 +16,8 @@ import org.rouse.shard.participant.Bindings;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Binding;
 import org.rouse.shard.proto.Progress;
-import org.rouse.shard.state.Ops;
 import org.rouse.shard.proto.WatchedWrite;
+import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.SpreadCommits;
 
 /**

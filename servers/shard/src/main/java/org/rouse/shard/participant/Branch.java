@@ -26,11 +26,11 @@ import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Progress;
+import org.rouse.shard.proto.SpreadCommit;
 import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.ShardState;
 import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Value;
-import org.rouse.shard.proto.SpreadCommit;
 
 /** One round of one transaction, at this shard. */
 final class Branch {

@@ -96,7 +96,8 @@ final class BranchEndings {
         admission.leave(branch);
         branch.end = branch.end != null ? branch.end : branch.lost("", "it is over");
         if (branch.prepared) {
-            Resolved.Builder resolved = Resolved.newBuilder().setTxn(branch.txn).setCommit(commit).setSteadyUs(tenure.steadyUs());
+            Resolved.Builder resolved =
+                    Resolved.newBuilder().setTxn(branch.txn).setCommit(commit).setSteadyUs(tenure.steadyUs());
             if (branch.spread != null && tenure.clusterVersion() >= 3) {
                 resolved.setSpread(branch.spread);
             }

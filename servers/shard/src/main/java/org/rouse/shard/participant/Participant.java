@@ -25,8 +25,8 @@ import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.proto.Settled;
-import org.rouse.shard.state.Ops;
 import org.rouse.shard.proto.SpreadCommit;
+import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.SpreadCommits;
 
 /**
@@ -331,7 +331,8 @@ public final class Participant {
         Progress.Builder done = branch.done(tenure)
                 .setFeedCursor(tenure.state().shelves().feed().cursor());
         if (branch.prepared) {
-            done.addAllOps(branch.ops()).addAllWatchedWrites(SpreadCommits.watchedWrites(tenure.plan(), done.getOpsList()));
+            done.addAllOps(branch.ops())
+                    .addAllWatchedWrites(SpreadCommits.watchedWrites(tenure.plan(), done.getOpsList()));
         }
         if (branch.prepared && branch.unloggedFacts == 0) {
             tell(done.build());

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.shard.proto.Decided;
 
@@ -82,6 +83,16 @@ public final class KeyBook {
             }
         }
         return newest;
+    }
+
+    /** What {@link #find} gives for each key that it knows. It reads the whole book. */
+    public synchronized List<Decided> answers() {
+        return Arrays.stream(places)
+                .filter(this::isLive)
+                .mapToObj(place -> read(place).getDecision().getKey())
+                .distinct()
+                .flatMap(key -> Stream.ofNullable(find(key)))
+                .toList();
     }
 
     public synchronized void add(Decided decided, long steadyUs) {

@@ -2,6 +2,7 @@ package org.rouse.shard.state;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,7 +21,6 @@ import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
-import java.util.HashSet;
 
 /** A building's share of the site, parsed. Followers parse it too, so that a new leader need not. */
 public final class Plan {

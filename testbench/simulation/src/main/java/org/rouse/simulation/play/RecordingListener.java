@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.NodeListener;
 import org.rouse.messages.Protos;
@@ -17,6 +18,7 @@ import org.rouse.record.Outcome;
 import org.rouse.record.RecordLine;
 import org.rouse.record.RecordedOp;
 import org.rouse.record.Recorder;
+import org.rouse.shard.ReplicaContents;
 
 /** Writes a coordinator's part of the record. */
 public final class RecordingListener implements NodeListener {
@@ -24,6 +26,7 @@ public final class RecordingListener implements NodeListener {
     private final LongSupplier wallUs;
     private final Consumer<Decision> afterDecision;
     private final Consumer<String> onFatal;
+    private ReplicaComparison replicas = new ReplicaComparison();
 
     /** {@code afterDecision} hears of each decision once it is written, and before the shard tells anyone of it. */
     public RecordingListener(
@@ -32,6 +35,12 @@ public final class RecordingListener implements NodeListener {
         this.wallUs = wallUs;
         this.afterDecision = afterDecision;
         this.onFatal = onFatal;
+    }
+
+    /** For nodes that share a thread. */
+    public RecordingListener comparedIn(ReplicaComparison comparison) {
+        replicas = comparison;
+        return this;
     }
 
     /** What a client that is shown this decision has been told. */
@@ -65,6 +74,11 @@ public final class RecordingListener implements NodeListener {
                                 decision.getFollows().getNumber())
                         : null));
         afterDecision.accept(decision);
+    }
+
+    @Override
+    public void applied(String building, long index, byte[] entry, Supplier<ReplicaContents> contents) {
+        replicas.applied(building, index, entry, contents);
     }
 
     @Override

@@ -96,13 +96,14 @@ public final class Soak {
         return record;
     }
 
-    private static Verdict verdict(long seed, List<String> failures, RunRecord record) {
+    public static Verdict verdict(long seed, List<String> failures, RunRecord record) {
         long commits = record.transactions().stream().filter(Attempt::committed).count();
         long faults = record.faults().stream().filter(fault -> !fault.healed()).count();
         return new Verdict(seed, failures, commits, record.transactions().size() - commits, faults);
     }
 
-    private static Verdict caught(long seed, Supplier<Verdict> judge) {
+    /** What is thrown counts as a failure. */
+    public static Verdict caught(long seed, Supplier<Verdict> judge) {
         try {
             return judge.get();
         } catch (RuntimeException | AssertionError | StackOverflowError thrown) {
