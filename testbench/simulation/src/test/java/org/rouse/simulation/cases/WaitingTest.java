@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.record.DeviceLine;
 
@@ -78,11 +81,16 @@ class WaitingTest {
                 .isLessThan(10);
     }
 
+    static Stream<Arguments> periodsAndSampleTimes() {
+        return Stream.of(5, 8, 13, 20).flatMap(periodS -> IntStream.rangeClosed(5, 19)
+                .mapToObj(halves -> Arguments.of(periodS, halves * 500)));
+    }
+
     @ParameterizedTest
-    @ValueSource(ints = {5, 8, 13, 20})
-    void aRuleKeepsItsTurnAtAPromisedPointWhileItMeetsASleeper(int periodS) {
-        Played played = hogAndOther(periodS, "")
-                .sample(5_500, "a/co2", 1, "")
+    @MethodSource("periodsAndSampleTimes")
+    void aRuleKeepsItsTurnAtAPromisedPointWhileItMeetsASleeper(int periodS, int sampleMs) {
+        Played played = hogsAndOther(periodS, false)
+                .sample(sampleMs, "a/co2", 1, "")
                 // The valve is no longer attentive, and its windows must be sought afresh.
                 .fault("at: 18s, do: kill, target: device a/valve, for: 1s")
                 .fault("at: 20s, do: kill, target: gateway " + Stage.CELL + ", for: 1s")
@@ -90,18 +98,17 @@ class WaitingTest {
                 .play(70);
 
         assertThat(played.commits("other").get(0).decidedUs())
-                .isLessThanOrEqualTo(played.commits("hog").get(1).decidedUs());
+                .isLessThanOrEqualTo(played.commits("hog-1").get(0).decidedUs());
     }
 
     @ParameterizedTest
     @ValueSource(ints = {5, 8, 13, 20})
     void aRuleThatSetsItselfOffGoesFirstOnlyWithItsOlderMatch(int periodS) {
-        Played played = hogAndOther(periodS, "put a/pile (\"v\", 1)")
-                .sample(3_000, "a/co2", 1, "")
-                .play(100);
+        Played played =
+                hogsAndOther(periodS, true).sample(3_000, "a/co2", 1, "").play(100);
 
         assertThat(played.commits("other").get(0).decidedUs())
-                .isLessThanOrEqualTo(played.commits("hog").get(2).decidedUs());
+                .isLessThanOrEqualTo(played.commits("hog-2").get(0).decidedUs());
     }
 
     @Test
@@ -157,41 +164,40 @@ class WaitingTest {
         assertThat(played.commits("taker")).singleElement().matches(commit -> commit.decidedUs() < 4_000_000);
     }
 
-    /** The shelf is full, so each commit of the hog keeps the fan promised for as long as it may. */
-    private Stage hogAndOther(int periodS, String hogAlsoDoes) {
-        String fill = "put a/shelf (\"v\", 0)\n";
+    /** Each of three hogs promises the fan after a shelf that dies at its decision. {@code inARow} has each set the next off. */
+    private Stage hogsAndOther(int periodS, boolean inARow) {
+        StringBuilder rules = new StringBuilder("""
+                bag a/pile
+                rule other
+                when
+                  rd a/co2 ("v", 1)
+                do
+                  put a/fan ("v", 9)
+                  put a/valve ("v", 9)
+                end
+                """);
+        for (int hog = 0; hog < 3; hog++) {
+            rules.append("""
+                    rule hog-%1$d
+                      deadline 20s
+                    when
+                      get a/pile ("v", %1$d)
+                    do
+                      %2$s
+                      put a/shelf-%1$d ("v", 1)
+                    then
+                      put a/fan ("v", 1)
+                    end
+                    """.formatted(hog, inARow ? "put a/pile (\"v\", " + (hog + 1) + ")" : ""));
+            stage.actuators("a/shelf-" + hog)
+                    .fault("when: decided hog-%1$d, do: kill, target: device a/shelf-%1$d".formatted(hog));
+        }
         return stage.actuators("a/fan")
-                .device("a/shelf", "slot", "0")
                 .device("a/co2", "sensor", "0")
                 .withoutWakeReceiver()
                 .wakePeriodS(periodS)
                 .actuators("a/valve")
-                .rules("""
-                        bag a/pile
-                        rule hog
-                          deadline 20s
-                        when
-                          get a/pile ("v", _)
-                        do
-                          %s
-                          get a/shelf ("v", _)
-                          put a/shelf ("v", 1)
-                        then
-                          put a/shelf ("v", 2)
-                        then
-                          put a/fan ("v", 1)
-                        end
-                        rule other
-                        when
-                          rd a/co2 ("v", 1)
-                        do
-                          put a/fan ("v", 9)
-                          put a/valve ("v", 9)
-                        end""".formatted(hogAlsoDoes))
-                .request(100, "fill-0", 5_000, fill.repeat(16))
-                .request(500, "fill-1", 5_000, fill.repeat(16))
-                .request(900, "fill-2", 5_000, fill.repeat(16))
-                .request(1300, "fill-3", 5_000, fill.repeat(15))
-                .request(2_000, "start", 5_000, "put a/pile (\"v\", 1)");
+                .rules(rules.toString())
+                .request(2_000, "start", 5_000, "put a/pile (\"v\", 0)");
     }
 }
