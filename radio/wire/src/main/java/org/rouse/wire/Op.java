@@ -54,7 +54,10 @@ public sealed interface Op {
     /** Takes a slot's oldest tuple with this value. */
     record Get(int point, Value value) implements Op {}
 
-    /** The event with this sample number is in the bag. */
+    /**
+     * The event with this sample number is in the bag. An actuator has no events, and there the number is the digest that its
+     * holds must have. Firmware of release 0.2.0 refuses that.
+     */
     record RdEvent(int point, long sample) implements Op {}
 
     /** Takes the event with this sample number. */

@@ -10,13 +10,17 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.rouse.coordinator.Coordinator;
+import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.TokenGrant;
 import org.rouse.coordinator.mending.BackupReader;
 import org.rouse.coordinator.mending.BackupWriter;
@@ -30,11 +34,14 @@ import org.rouse.messages.proto.Mended;
  * open, so neither a client that hangs up nor a killed node leaves it behind.
  */
 final class BackupFiles {
+    private static final Duration CLOCKS_AGREE_WITHIN = Duration.ofMinutes(1);
     private static final long MOST_BYTES = 8L << 30;
 
+    private final String node;
     private final Backups backups;
 
     BackupFiles(Coordinator coordinator) {
+        node = coordinator.name();
         backups = new Backups(coordinator);
     }
 
@@ -69,6 +76,8 @@ final class BackupFiles {
             throw Rejection.invalid("a backup needs a Content-Length");
         }
         call.admitBody(MOST_BYTES);
+        String date = request.getHeader(HttpHeaders.DATE);
+        Duration aheadOfClient = date == null ? Duration.ZERO : Duration.between(parseDate(date), Instant.now());
         Path file = temporaryFile();
         BackupReader whole;
         BackupReader pages;
@@ -86,9 +95,14 @@ final class BackupFiles {
                 .toCompletableFuture()
                 .thenComposeAsync(done -> {
                     Backup backup = whole.checkWhole();
+                    checkAgreement(aheadOfClient);
                     Backups.checkClock(backup, wallUs());
                     lacks.addAll(Backups.lacks(backup));
-                    return backups.restore(backup, () -> CompletableFuture.supplyAsync(pages::next), token.name());
+                    return backups.restore(
+                            backup,
+                            () -> CompletableFuture.supplyAsync(pages::next),
+                            token.name(),
+                            Math.max(backup.getTakenWallUs(), wallUs()));
                 })
                 .whenComplete((done, failure) -> {
                     whole.close();
@@ -96,6 +110,24 @@ final class BackupFiles {
                 });
         call.keepAlive();
         Mending.answer(call, restored, json -> JsonWriter.strings(json, "lacks", lacks));
+    }
+
+    private static Instant parseDate(String header) {
+        try {
+            return Instant.from(DateTimeFormatter.RFC_1123_DATE_TIME.parse(header));
+        } catch (DateTimeException unreadable) {
+            throw Rejection.invalid("the header Date must look like Tue, 05 Jan 2027 20:50:44 GMT");
+        }
+    }
+
+    /** The lost cluster may have had epochs after its backup, and only a right clock is sure to be past those. */
+    private void checkAgreement(Duration aheadOfClient) {
+        if (aheadOfClient.abs().compareTo(CLOCKS_AGREE_WITHIN) > 0) {
+            throw new MistakeException(
+                    "the clock of " + node + " is " + aheadOfClient.abs().toSeconds()
+                            + " s " + (aheadOfClient.isNegative() ? "behind" : "ahead of")
+                            + " this machine's, and a restore rests on the date and time; set the one that is wrong, and restore again");
+        }
     }
 
     private static long wallUs() {

@@ -3,10 +3,15 @@ package org.rouse.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +61,33 @@ class BackupFilesTest extends ApiFixture {
                 .extracting(Paused::building)
                 .containsExactly("b1");
         assertThat(cluster.site).isEqualTo(SITE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-2, 2})
+    void aCoordinatorWhoseClockDiffersFromTheClientsRestoresNothing(int hours) throws Exception {
+        cluster.buildings = List.of("b1");
+        cluster.site = SITE;
+        Path file = scratch.resolve("campus.backup");
+        try (SeekableByteChannel saved =
+                Files.newByteChannel(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            whileObeying(() -> client("admin").maintenance().backUp(saved));
+        }
+        cluster.site = SiteFiles.of(Map.of());
+        HttpRequest restore = request("admin", "/v1/backup")
+                .header(
+                        "Date",
+                        DateTimeFormatter.RFC_1123_DATE_TIME.format(
+                                ZonedDateTime.now(ZoneOffset.UTC).plusHours(hours)))
+                .PUT(HttpRequest.BodyPublishers.ofFile(file))
+                .build();
+
+        HttpResponse<String> answer = whileObeying(() ->
+                HTTP.sendAsync(restore, HttpResponse.BodyHandlers.ofString()).join());
+
+        assertThat(answer.statusCode()).isEqualTo(400);
+        assertThat(answer.body()).contains(hours > 0 ? "s behind this machine's" : "s ahead of this machine's");
+        assertThat(cluster.site.files()).isEmpty();
     }
 
     /** Plays the shard, and at each order looks for a temporary file that this process has open under its name. */

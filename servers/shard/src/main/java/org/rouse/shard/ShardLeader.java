@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.FromGateway;
+import org.rouse.messages.proto.Mend;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.TxnId;
@@ -29,6 +30,7 @@ import org.rouse.shard.inspect.Inspector;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.mending.Mender;
+import org.rouse.shard.mending.StorePages;
 import org.rouse.shard.participant.Participant;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
@@ -67,6 +69,7 @@ final class ShardLeader {
     private final LeaderHealth health;
     private final Explainer explainer;
     private final Inspector inspector;
+    private final StorePages pages;
     private final Mender mender;
     private final Release release;
     private final Replies replies = new Replies();
@@ -110,7 +113,8 @@ final class ShardLeader {
 
         warrants = new Warrants(tenure, host);
         submissions = new Submissions(tenure, home, warrants, ledger::keys);
-        mender = new Mender(tenure, cells, healthBag, participant::hasForeignBranches, submissions::answers);
+        pages = new StorePages(tenure, peers, submissions::answers);
+        mender = new Mender(tenure, cells, healthBag, participant::hasForeignBranches, pages);
         reads = new Reads(tenure);
         explainer = new Explainer(tenure, participant, home, ledger.recent());
         inspector = new Inspector(tenure, participant, firings, cells);
@@ -148,7 +152,9 @@ final class ShardLeader {
         if (warrants.isVoid(request.getWarrant())) {
             return Warrants.REVOKED;
         }
-        return request.hasMend() && !release.isReadableAt(tenure.log().latestVersion(), request.getMend())
+        Mend order = request.getMend();
+        return (order.hasLoad() || order.hasLoadPage())
+                        && !release.isReadableAt(tenure.log().latestVersion(), order)
                 ? Replies.unavailable(tenure.building() + " has yet to reach the backup's cluster version")
                 : null;
     }
@@ -198,7 +204,12 @@ final class ShardLeader {
     }
 
     void fromNode(String node, PeerBatch batch) {
-        tenure.agenda().run(() -> peers.receive(node, batch));
+        tenure.agenda().run(() -> {
+            if (batch.hasCut()) {
+                pages.cut(batch.getCut());
+            }
+            peers.receive(node, batch);
+        });
     }
 
     void request(ShardRequest request, Consumer<ShardReply> untracked) {

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rouse.coordinator.mending.BackupReader;
 import org.rouse.coordinator.mending.Backups;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Disable;
@@ -63,7 +62,6 @@ class BackupContentsTest {
     }
 
     @Test
-    @KnownBug(name = "restore-drops-later-hold", failsWith = "the hold that only the device knows")
     void aNewClusterFindsAHoldThatWasMadeAfterTheBackup() {
         byte[] backup = shop.backUp();
         shop.commit("hold b1/fan (\"speed\", 7) as client:permit");
@@ -71,6 +69,30 @@ class BackupContentsTest {
         shop.restore(backup);
 
         assertThat(shop.findings()).as("the hold that only the device knows").containsExactly("b1/fan HELD");
+    }
+
+    @Test
+    void aHoldThatWasReleasedAfterTheBackupIsAFindingAndOneThatASnapshotGaveIsNone() {
+        shop.commit("hold b1/fan (\"speed\", 7) as client:permit; hold b1/lamp (\"on\", 1) for 1h");
+        shop.wipe("b1/lamp");
+        byte[] backup = shop.backUp();
+        shop.commit("release b1/fan (\"speed\") as client:permit");
+        shop.restore(backup);
+
+        assertThat(shop.findings()).containsExactly("b1/fan HELD");
+    }
+
+    @Test
+    void aMomentaryPointIsComparedWithTheValueThatResumingGivesIt() {
+        shop.commit("put b1/door (\"release\", 1)");
+        byte[] backup = shop.backUp();
+        shop.commit("put b1/door (\"release\", 2)");
+        shop.restore(backup);
+        assertThat(shop.findings()).containsExactly("b1/door DIFFERS release 0");
+
+        shop.resume();
+        shop.restore(backup);
+        assertThat(shop.findings()).isEmpty();
     }
 
     @Test

@@ -7,22 +7,30 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.mending.BackupReader;
 import org.rouse.coordinator.mending.BackupWriter;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.BackupPiece;
 import org.rouse.messages.proto.EntryData;
+import org.rouse.messages.proto.Mend;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Recall;
+import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.StorePage;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.record.FaultLine.Target;
@@ -136,7 +144,7 @@ class MendingTest {
     }
 
     @Test
-    void noBackupHoldsHalfOfACommitAcrossBuildings() throws IOException {
+    void noBackupBehindGatesHoldsHalfOfACommitAcrossBuildings() throws IOException {
         Workshop shop = new Workshop(folder);
         int[] committed = new int[2];
         for (int client = 0; client < 6; client++) {
@@ -149,7 +157,7 @@ class MendingTest {
         List<Integer> sizes = new ArrayList<>();
         for (int taken = 0; taken < 20; taken++) {
             shop.passMs(70);
-            byte[] backup = shop.backUp();
+            byte[] backup = shop.backUp(besideOldLeaders(shop.node()));
             List<Integer> notes = List.of(
                     entries(backup, "b1/notes").size(),
                     entries(backup, "b2/notes").size());
@@ -162,7 +170,63 @@ class MendingTest {
         shop.keepSubmitting("put b1/notes (1); put b2/notes (1)", Urgency.SAFETY, reply -> {});
         shop.keepSubmitting("put b2/notes (1); put b1/notes (1)", Urgency.SAFETY, reply -> {});
         shop.passMs(70);
-        assertThatThrownBy(shop::backUp).hasMessageContaining("disturbed");
+        assertThatThrownBy(() -> shop.backUp(besideOldLeaders(shop.node()))).hasMessageContaining("disturbed");
+    }
+
+    /** A leader of release 0.2.0 answers an order that it does not know with nothing. */
+    private static Coordinator besideOldLeaders(Coordinator node) {
+        return (Coordinator) Proxy.newProxyInstance(
+                Coordinator.class.getClassLoader(), new Class<?>[] {Coordinator.class}, (proxy, method, arguments) -> {
+                    if (method.getName().equals("request")
+                            && arguments[1] instanceof ShardRequest request
+                            && request.getMend().hasReadyCut()) {
+                        arguments[1] = request.toBuilder()
+                                .setMend(Mend.getDefaultInstance())
+                                .build();
+                    }
+                    return method.invoke(node, arguments);
+                });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NORMAL", "SAFETY"})
+    void everyBackupSucceedsAndIsWholeWhileTuplesMoveBetweenBuildings(Urgency urgency) throws IOException {
+        Workshop shop = new Workshop(folder);
+        int[] moved = new int[1];
+        for (int tuple = 0; tuple < 4; tuple++) {
+            shop.commit("put b1/notes (" + tuple + ")");
+            for (String lines : List.of(
+                    "get b1/notes (%d); put b2/notes (%<d)",
+                    "put b1/notes (%d); get b2/notes (%<d)",
+                    "get b2/notes (%d); put b1/lamp (\"on\", 1); then; put b1/notes (%<d)")) {
+                shop.keepSubmitting(lines.formatted(tuple), urgency, reply -> {
+                    moved[0] += reply.getAnswer().getDecision().getOutcome() == Outcome.COMMITTED ? 1 : 0;
+                });
+            }
+        }
+        for (int taken = 0; taken < 60; taken++) {
+            shop.passMs(7);
+            byte[] backup = shop.backUp(slowTo(taken % 2 == 0 ? "b1" : "b2", shop));
+
+            assertThat(Stream.of("b1/notes", "b2/notes").flatMap(bag -> entries(backup, bag).stream()))
+                    .map(entry -> Protos.tuple(entry.getTuple()).toString())
+                    .containsExactlyInAnyOrder("(0)", "(1)", "(2)", "(3)");
+        }
+        assertThat(moved[0]).isGreaterThan(100);
+    }
+
+    /** The buildings get each order far enough apart for many commits to come between. */
+    private static Coordinator slowTo(String building, Workshop shop) {
+        return (Coordinator) Proxy.newProxyInstance(
+                Coordinator.class.getClassLoader(), new Class<?>[] {Coordinator.class}, (proxy, method, arguments) -> {
+                    if (!method.getName().equals("request") || !arguments[0].equals(building)) {
+                        return method.invoke(shop.node(), arguments);
+                    }
+                    @SuppressWarnings("unchecked")
+                    Consumer<ShardReply> reply = (Consumer<ShardReply>) arguments[2];
+                    shop.clock.after(50_000, () -> shop.node().request(building, (ShardRequest) arguments[1], reply));
+                    return null;
+                });
     }
 
     @Test

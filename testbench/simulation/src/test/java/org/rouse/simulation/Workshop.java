@@ -61,7 +61,7 @@ final class Workshop {
             Stream.of(1, 2, 3).map(Play::coordinator).toList();
 
     final SimulatedCampus campus;
-    private final VirtualClock clock = new VirtualClock(1_800_000_000_000_000L);
+    final VirtualClock clock = new VirtualClock(1_800_000_000_000_000L);
     private final MemoryRecorder recorder = new MemoryRecorder();
     private final Scenario scenario;
     private final List<String> downlinkNonces = new ArrayList<>();
@@ -262,9 +262,13 @@ final class Workshop {
     }
 
     byte[] backUp() {
+        return backUp(node());
+    }
+
+    byte[] backUp(Coordinator via) {
         ByteArrayOutputStream file = new ByteArrayOutputStream();
         try (BackupWriter writer = new BackupWriter(file)) {
-            writer.finish(await(new Backups(node()).take(clock.wallUs(), page -> {
+            writer.finish(await(new Backups(via).take(clock.wallUs(), page -> {
                 writer.add(page);
                 return CompletableFuture.completedFuture(null);
             })));

@@ -7,6 +7,9 @@ import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -49,6 +52,8 @@ public final class Maintenance {
     public List<Paused> restore(Path file, Consumer<List<String>> lacks) {
         return failover.run(WORK, server -> {
             HttpURLConnection http = server.open("PUT", "/v1/backup", TRY);
+            http.setRequestProperty(
+                    "Date", DateTimeFormatter.RFC_1123_DATE_TIME.format(ZonedDateTime.now(ZoneOffset.UTC)));
             Upload.gzip(http, file);
             try (InputStream answer = Server.body(http)) {
                 Pauses restored = Json.read(answer.readAllBytes(), Pauses.class);

@@ -2,6 +2,8 @@ package org.rouse.tuples;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32;
 
 /** What a device and its shard must both know of holds. */
@@ -21,6 +23,15 @@ public final class HoldTerms {
     /** What is left of a long hold, as a snapshot gives it: never so little that the device would take it for a brief one. */
     public static int leftOfLong(long leftMs) {
         return (int) Math.max(leftMs, LONGEST_BRIEF_MS + 1);
+    }
+
+    /** What stands on the radio for an output's holds that are not brief, given their tuple ids in any order. It is never zero. */
+    public static long digest(LongStream ids) {
+        CRC32 crc = new CRC32();
+        ids.sorted()
+                .forEach(id ->
+                        crc.update(ByteBuffer.allocate(Long.BYTES).putLong(id).flip()));
+        return crc.getValue() + 1;
     }
 
     /** What stands for an owner on the radio. It is zero only for the empty name. */

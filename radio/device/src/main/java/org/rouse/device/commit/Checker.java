@@ -29,7 +29,7 @@ final class Checker {
         // Above the floor, a lower part may have yet to arrive, or be over without the device knowing.
         boolean mayChange = number > memory.floor();
         for (Op op : ops) {
-            if (!bag.meets(op)) {
+            if (!meets(bag, op)) {
                 return mayChange && mayBeMetLater(op) ? Answer.RETRY : Answer.NOK;
             }
             if (overfills(bag, List.of(op))) {
@@ -59,6 +59,16 @@ final class Checker {
             bag.perform(0, 0, op);
         }
         return true;
+    }
+
+    private boolean meets(DeviceBag bag, Op op) {
+        return (op instanceof Op.RdEvent rd && namesHolds(op))
+                ? memory.holds().digest(op.point()) == rd.sample()
+                : bag.meets(op);
+    }
+
+    private boolean namesHolds(Op op) {
+        return op instanceof Op.RdEvent && memory.points().get(op.point()).role() == DevicePoint.Role.ACTUATOR;
     }
 
     private static boolean overfills(DeviceBag bag, List<Op> ops) {
@@ -116,7 +126,7 @@ final class Checker {
         } else if (op instanceof Op.Get) {
             return point.role() == DevicePoint.Role.SLOT;
         } else if (op instanceof Op.GetEvent || op instanceof Op.RdEvent) {
-            return point.role() == DevicePoint.Role.EVENT;
+            return point.role() == DevicePoint.Role.EVENT || namesHolds(op);
         }
         return true;
     }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.rouse.tuples.HoldTerms;
 import org.rouse.wire.DevicePool;
 import org.rouse.wire.Op;
 
@@ -68,6 +69,14 @@ public final class Holds {
                         .max(LOWEST_FIRST)
                         .map(Change.Holding::tuple)
                         .orElse(null);
+    }
+
+    /** See {@link HoldTerms#digest(java.util.stream.LongStream)}. */
+    public long digest(int point) {
+        return HoldTerms.digest(holds.stream()
+                .filter(hold -> hold.op().point() == point
+                        && !HoldTerms.isBrief(hold.op().lastsMs()))
+                .mapToLong(Change.Holding::id));
     }
 
     public Collection<Change.Holding> all() {

@@ -29,18 +29,7 @@ import org.rouse.messages.proto.Unit;
 import org.rouse.shard.state.Epoch;
 import org.rouse.site.SiteFiles;
 
-/**
- * Takes a backup of a running cluster, and restores one.
- *
- * <pre>
- * close every gate, and wait until no shard holds a branch of another -> take every image -> open every gate
- *   -> fetch the store bags that each shard froze with its image
- * </pre>
- *
- * <p>A commit across buildings needs a branch in a shard other than its home, from before its decision until that shard
- * has applied it. So if every gate says that it let none in, each such commit is wholly before all the images or wholly
- * after them. If one cannot say that, the images are thrown away.
- */
+/** Takes a backup of a running cluster, and restores one. */
 public final class Backups {
     /** A large store can cost its shard a leader, and a page is safe to send again. */
     private static final int MOST_TRIES = 10;
@@ -65,7 +54,7 @@ public final class Backups {
                     .source(version)
                     .thenCompose(files -> {
                         backup.putAllFiles(files.files());
-                        return images(new Shards(coordinator, coordinator.buildings()));
+                        return new Imaging(new Shards(coordinator, coordinator.buildings())).images();
                     })
                     .thenCompose(images -> version().thenCompose(after -> {
                         if (!after.equals(version)) {
@@ -87,6 +76,12 @@ public final class Backups {
      */
     public CompletableFuture<Map<String, Mended>> restore(
             Backup backup, Supplier<CompletableFuture<BackupPiece>> pieces, String who) {
+        return restore(backup, pieces, who, backup.getTakenWallUs());
+    }
+
+    /** The same, given a time that has passed. The new epoch is later, whatever the leaders' clocks say. */
+    public CompletableFuture<Map<String, Mended>> restore(
+            Backup backup, Supplier<CompletableFuture<BackupPiece>> pieces, String who, long pastWallUs) {
         Map<String, BuildingImage> images = new HashMap<>();
         backup.getBuildingsList().forEach(image -> images.put(image.getBuilding(), image));
         List<String> buildings = backup.getBuildingsList().stream()
@@ -99,7 +94,7 @@ public final class Backups {
         String why = "restoring a backup of version " + backup.getSiteVersion();
         int epoch = backup.getBuildingsList().stream()
                 .mapToInt(image -> image.getOversight().getEpoch())
-                .reduce(Epoch.at(backup.getTakenWallUs()), Math::max);
+                .reduce(Epoch.at(pastWallUs), Math::max);
         Pause pause = Pause.newBuilder()
                 .setBy(who)
                 .setWhy(why)
@@ -196,25 +191,6 @@ public final class Backups {
                 .exceptionallyCompose(failure -> tries > 1 && failure.getCause() instanceof UnavailableException
                         ? insist(building, order, paused, tries - 1)
                         : CompletableFuture.failedFuture(failure));
-    }
-
-    private CompletableFuture<Map<String, Mended>> images(Shards shards) {
-        return shards.order(building -> Mend.newBuilder().setCloseGate(true)).thenCompose(closed -> shards.order(
-                        building -> Mend.newBuilder().setImage(true))
-                .thenCompose(images -> shards.order(building -> Mend.newBuilder()
-                                .setOpenGate(
-                                        requireNonNull(closed.get(building)).getTicket()))
-                        .thenApply(opened -> {
-                            opened.forEach(Backups::checkUndisturbed);
-                            return images;
-                        })));
-    }
-
-    private static void checkUndisturbed(String building, Mended opened) {
-        if (opened.getTicket() == 0) {
-            throw new UnavailableException("a transaction across buildings, or a failover, disturbed the backup of "
-                    + building + "; ask again");
-        }
     }
 
     /** A cluster that has never had a site gets one with the buildings and nothing in them. */

@@ -3,7 +3,7 @@ package org.rouse.shard.leading;
 import org.rouse.messages.proto.Urgency;
 
 /**
- * Holds back other shards' transactions while a backup is taken. It gives way to a safety transaction, and to any once
+ * Holds back other shards' transactions while a backup is taken beside a leader of release 0.2.0. It gives way to a safety transaction, and to any once
  * the backup has taken too long; the backup then finds its ticket void and starts again. So no clock makes a backup right.
  */
 public final class BackupGate {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Cut;
 import org.rouse.platform.Transport;
 import org.rouse.shard.proto.Describe;
 import org.rouse.shard.proto.PeerBatch;
@@ -23,6 +24,7 @@ public final class ShardSender {
     private final Function<String, List<String>> members;
     private final BiConsumer<String, PeerMessage> receiver;
     private final Map<String, Peer> peers = new HashMap<>();
+    private @Nullable Cut cut;
 
     private static final class Peer {
         final List<PeerMessage> outbox = new ArrayList<>();
@@ -118,18 +120,25 @@ public final class ShardSender {
         return peer.suspect;
     }
 
+    /** Every batch from now on says that it left after this shard's moment in the backup. Null ends that. */
+    public void mark(@Nullable Cut taken) {
+        cut = taken;
+    }
+
     private Peer peer(String building) {
         return peers.computeIfAbsent(building, any -> new Peer());
     }
 
     private void flush(String building, Peer peer) {
-        byte[] batch = PeerBatch.newBuilder()
+        PeerBatch.Builder next = PeerBatch.newBuilder()
                 .setBuilding(tenure.building())
                 .setTerm(tenure.term())
                 .setNumber(++peer.sent)
-                .addAllMessages(peer.outbox)
-                .build()
-                .toByteArray();
+                .addAllMessages(peer.outbox);
+        if (cut != null) {
+            next.setCut(cut);
+        }
+        byte[] batch = next.build().toByteArray();
         peer.outbox.clear();
         if (peer.leader != null && (transport.isGone(peer.leader) || transport.isSilent(peer.leader))) {
             peer.leader = null;

@@ -1,10 +1,11 @@
 package org.rouse.shard.mending;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.ConditionData;
@@ -18,16 +19,19 @@ import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Prepare;
 import org.rouse.messages.proto.ShardItem;
+import org.rouse.messages.proto.ValueData;
 import org.rouse.messages.proto.Verb;
 import org.rouse.messages.proto.Vote;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Numbered;
+import org.rouse.shard.state.ActuatorHolds;
 import org.rouse.shard.state.Plan;
+import org.rouse.tuples.HoldTerms;
 
 /**
- * Asks the devices of a paused shard whether their actuators and slots hold what the store says. Each question is a part
+ * Asks the devices of a paused shard whether their actuators and slots have the values and holds that the store says. Each question is a part
  * that only reads and is never committed, so nothing moves, and a device answers it in whatever incarnation it has.
  * A question ends all of its device's earlier parts, so it waits until they have been applied.
  */
@@ -40,7 +44,7 @@ final class DeviceComparison {
     private final Predicate<DeviceSpec> hasOpenParts;
     private final Map<String, ArrayDeque<Inquiry>> queuedByCell = new LinkedHashMap<>();
     private final Map<String, Inquiry> running = new LinkedHashMap<>();
-    private final List<Finding> findings = new ArrayList<>();
+    private final Set<Finding> findings = new LinkedHashSet<>();
     private int agreeing;
     private int waiting;
 
@@ -77,14 +81,11 @@ final class DeviceComparison {
                         .add(new Inquiry(device, questions));
             }
         }
-        tenure.state().epoch().droppedHolds().stream()
-                .map(hold -> Finding.newBuilder()
-                        .setDevice(hold.getBag())
-                        .setKind(Finding.Kind.HELD)
-                        .setPoint(hold.getEntry().getTuple().getFields(0).getText())
-                        .build())
-                .distinct()
-                .forEach(findings::add);
+        tenure.state()
+                .epoch()
+                .droppedHolds()
+                .forEach(hold -> findHeld(
+                        hold.getBag(), hold.getEntry().getTuple().getFields(0).getText()));
         for (int started = 0; started < AT_ONCE_IN_A_CELL; started++) {
             queuedByCell.keySet().forEach(this::startNext);
         }
@@ -147,8 +148,21 @@ final class DeviceComparison {
                     .distinct()
                     .toList();
             questions.addAll(reads.isEmpty() ? List.of(op.setVerb(Verb.NONE).build()) : reads);
+            if (role == PointSpec.Role.ACTUATOR) {
+                questions.add(DeviceOp.newBuilder()
+                        .setPoint(index)
+                        .setEvent(digestOfHolds(device, device.getPoints(index)))
+                        .build());
+            }
         }
         return questions;
+    }
+
+    private long digestOfHolds(DeviceSpec device, PointSpec point) {
+        return HoldTerms.digest(tenure.state().device(device.getName()).holds().stream()
+                .filter(hold -> ActuatorHolds.point(hold).equals(point.getName())
+                        && ActuatorHolds.outlastsAJoin(hold, tenure.steadyUs()))
+                .mapToLong(ActuatorHolds::id));
     }
 
     private void startNext(String cell) {
@@ -196,26 +210,48 @@ final class DeviceComparison {
     }
 
     private void answered(Inquiry inquiry, Vote.Answer answer) {
-        if (answer != Vote.Answer.OK && answer != Vote.Answer.NOK) {
+        DeviceOp question = inquiry.questions.remove();
+        boolean isOfHolds = question.getEvent() != 0;
+        if (answer == Vote.Answer.NOK) {
+            differs(inquiry, question);
+        } else if (answer != Vote.Answer.OK && !(isOfHolds && answer == Vote.Answer.REFUSED)) {
+            // A device that has just answered for the value, and refuses only the holds, has firmware that cannot tell
+            // them.
             giveUp(inquiry, Finding.Kind.REFUSES);
             return;
-        }
-        DeviceOp question = inquiry.questions.remove();
-        if (answer == Vote.Answer.NOK) {
-            inquiry.agrees = false;
-            Finding.Builder finding = Finding.newBuilder()
-                    .setDevice(inquiry.device.getName())
-                    .setPoint(inquiry.device.getPoints(question.getPoint()).getName());
-            if (question.getVerb() == Verb.RD) {
-                finding.setStored(question.getCondition().getOperand());
-            }
-            findings.add(finding.build());
         }
         if (inquiry.questions.isEmpty()) {
             finish(inquiry);
         } else {
             ask(inquiry);
         }
+    }
+
+    private void differs(Inquiry inquiry, DeviceOp question) {
+        PointSpec point = inquiry.device.getPoints(question.getPoint());
+        ValueData asked = question.getCondition().getOperand();
+        if (question.getEvent() != 0) {
+            inquiry.agrees = false;
+            findHeld(inquiry.device.getName(), point.getName());
+        } else if (point.getMomentary() && question.getVerb() == Verb.RD && !asked.equals(point.getInitial())) {
+            // Resuming gives it its value at rest, and not its last command.
+            DeviceOp.Builder atRest = question.toBuilder();
+            atRest.getConditionBuilder().setOperand(point.getInitial());
+            inquiry.questions.addFirst(atRest.build());
+        } else {
+            inquiry.agrees = false;
+            Finding.Builder finding =
+                    Finding.newBuilder().setDevice(inquiry.device.getName()).setPoint(point.getName());
+            findings.add((question.getVerb() == Verb.RD ? finding.setStored(asked) : finding).build());
+        }
+    }
+
+    private void findHeld(String device, String point) {
+        findings.add(Finding.newBuilder()
+                .setDevice(device)
+                .setKind(Finding.Kind.HELD)
+                .setPoint(point)
+                .build());
     }
 
     private void giveUp(Inquiry inquiry, Finding.Kind kind) {

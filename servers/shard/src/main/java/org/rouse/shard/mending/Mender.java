@@ -1,11 +1,9 @@
 package org.rouse.shard.mending;
 
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Effort;
@@ -19,7 +17,6 @@ import org.rouse.messages.proto.ShardReply;
 import org.rouse.rules.Names;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Tenure;
-import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Fenced;
 import org.rouse.shard.state.DeviceState;
@@ -51,17 +48,13 @@ public final class Mender implements Cells.Listener {
     private long soughtUs = Long.MIN_VALUE / 2;
 
     public Mender(
-            Tenure tenure,
-            Cells cells,
-            Cells.Listener serving,
-            BooleanSupplier hasForeignBranches,
-            Supplier<List<Iterator<Decided>>> answers) {
+            Tenure tenure, Cells cells, Cells.Listener serving, BooleanSupplier hasForeignBranches, StorePages pages) {
         this.tenure = tenure;
         this.cells = cells;
         this.serving = serving;
         this.hasForeignBranches = hasForeignBranches;
         pause = tenure.state().epoch().pause();
-        pages = new StorePages(tenure, answers);
+        this.pages = pages;
     }
 
     public void followPlan() {
@@ -89,12 +82,18 @@ public final class Mender implements Cells.Listener {
                 whenStill(answer.setTicket(tenure.gate().close()), reply);
                 return;
             }
-            case IMAGE -> {
+            case READY_CUT -> answer.setTicket(pages.ready());
+            case CUT -> pages.cut(order.getCut(), answer);
+            case IMAGE, CUT_IMAGE -> {
                 if (tenure.state().epoch().pagesLoaded() > 0) {
                     reply.accept(Overhaul.halfRestored(tenure.building()));
                     return;
                 }
-                pages.freeze(answer);
+                if (order.hasImage()) {
+                    pages.freezeNow(answer);
+                } else {
+                    pages.freeze(order.getCutImage(), answer);
+                }
             }
             case FETCH, LOAD_PAGE -> {
                 ShardReply refusal = order.hasFetch() ? pages.fetch(order.getFetch(), answer) : pages.load(order);

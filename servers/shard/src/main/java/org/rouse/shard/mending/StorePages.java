@@ -2,51 +2,126 @@ package org.rouse.shard.mending;
 
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Cut;
+import org.rouse.messages.proto.CutImage;
 import org.rouse.messages.proto.Mend;
 import org.rouse.messages.proto.Mended;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.StorePage;
 import org.rouse.shard.clients.Replies;
+import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Mending;
-import org.rouse.shard.state.BuildingImages;
+import org.rouse.shard.state.BuildingMoment;
 
-/** Hands the store bags to a backup, and takes them from a restore, in pages. */
-final class StorePages {
+/**
+ * Hands a building to a backup, and takes its store bags from a restore, in pages.
+ *
+ * <pre>
+ * ready --the order, or a batch from a shard that has taken its moment--> moment taken --image--> pages are fetched
+ * </pre>
+ *
+ * <p>So no moment has anything that follows from what another shard did after its own. A step that finds the one before it
+ * undone, as after a failover, gives no ticket.
+ */
+public final class StorePages {
     private static final long KEPT_IDLE_US = 30_000_000;
 
     private final Tenure tenure;
+    private final ShardSender peers;
     private final Supplier<List<Iterator<Decided>>> answers;
+    private @Nullable Taken taken;
     private @Nullable FrozenStores frozen;
+    private long readyTicket;
     private long ticket;
     private long askedUs;
 
-    StorePages(Tenure tenure, Supplier<List<Iterator<Decided>>> answers) {
-        this.answers = answers;
+    private record Taken(BuildingMoment moment, boolean isWhole, List<Iterator<Decided>> answers) {}
+
+    public StorePages(Tenure tenure, ShardSender peers, Supplier<List<Iterator<Decided>>> answers) {
         this.tenure = tenure;
+        this.peers = peers;
+        this.answers = answers;
     }
 
     void tick() {
         if (tenure.steadyUs() - askedUs > KEPT_IDLE_US) {
             frozen = null;
+            endCut();
         }
     }
 
-    /** Takes the building's image, and keeps its store bags of the same moment in place of any earlier backup's. */
-    void freeze(Mended.Builder answer) {
-        BuildingImages.Moment now = BuildingImages.of(tenure.state(), tenure.steadyUs(), tenure::uniqueId);
+    /** Gives the ticket for a cut, in place of any earlier backup's. */
+    long ready() {
+        endCut();
+        readyTicket = tenure.uniqueId();
+        askedUs = tenure.steadyUs();
+        return readyTicket;
+    }
+
+    /** Takes this building's moment, if it is ready for this cut and has yet to. */
+    public void cut(Cut cut) {
+        if (taken == null && isReadyFor(cut)) {
+            taken = now();
+            askedUs = tenure.steadyUs();
+            peers.mark(cut);
+        }
+    }
+
+    void cut(Cut cut, Mended.Builder answer) {
+        cut(cut);
+        if (taken != null && isReadyFor(cut)) {
+            answer.setTicket(readyTicket);
+            taken.moment.deliveries().forEach(delivery -> answer.addCommittedBuilder()
+                    .setBuilding(delivery.getBuilding())
+                    .setToken(delivery.getToken()));
+        }
+    }
+
+    /** Every shard has taken its moment by now. */
+    void freeze(CutImage order, Mended.Builder answer) {
+        if (taken != null && order.getTicket() == readyTicket) {
+            freeze(taken, Set.copyOf(order.getCommittedList()), answer);
+            endCut();
+        }
+    }
+
+    /** Behind a closed gate, where no other shard has a branch here. */
+    void freezeNow(Mended.Builder answer) {
+        freeze(now(), Set.of(), answer);
+    }
+
+    private boolean isReadyFor(Cut cut) {
+        return readyTicket != 0 && cut.getTicketsOrDefault(tenure.building(), 0) == readyTicket;
+    }
+
+    private void endCut() {
+        readyTicket = 0;
+        taken = null;
+        peers.mark(null);
+    }
+
+    private Taken now() {
         // A backup from the middle of an upgrade must be one that the same cluster can load.
         boolean isWhole = tenure.log().latestVersion() >= 3;
-        frozen = new FrozenStores(tenure.building(), now.stores(), isWhole ? answers.get() : List.of());
+        return new Taken(
+                new BuildingMoment(tenure.state(), tenure.steadyUs()), isWhole, isWhole ? answers.get() : List.of());
+    }
+
+    /** Gives the building's image, and keeps its store bags in place of any earlier backup's. */
+    private void freeze(Taken then, Set<Long> committed, Mended.Builder answer) {
+        BuildingMoment.Saved saved = then.moment.save(committed, tenure::uniqueId);
+        frozen = new FrozenStores(tenure.building(), saved.stores(), then.answers);
         ticket = tenure.uniqueId();
         askedUs = tenure.steadyUs();
-        answer.setImage(now.image()).setTicket(ticket);
-        if (isWhole) {
-            answer.getImageBuilder().setOversight(BuildingImages.oversight(tenure.state(), tenure.steadyUs()));
+        answer.setImage(saved.image()).setTicket(ticket);
+        if (!then.isWhole) {
+            answer.getImageBuilder().clearOversight();
         }
     }
 

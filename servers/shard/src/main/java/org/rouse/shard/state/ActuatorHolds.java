@@ -39,6 +39,11 @@ public record ActuatorHolds(List<Holding> all) {
         return isTimed(hold) ? sinceUs + hold.getOp().getLastsMs() * 1000 : Long.MAX_VALUE;
     }
 
+    /** A brief hold ends when its device joins again, as every device does after a pause. */
+    public static boolean outlastsAJoin(Holding hold, long nowUs) {
+        return !isBrief(hold) && endsUs(hold, nowUs) > nowUs;
+    }
+
     public static long id(Holding hold) {
         return hold.getOp().getEntry().getId();
     }

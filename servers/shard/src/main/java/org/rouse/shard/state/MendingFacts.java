@@ -39,7 +39,7 @@ final class MendingFacts {
         } else if (mending.getOrder().hasLoad()) {
             List<Op> held = new ArrayList<>(epoch.droppedHolds());
             state.roll().forEach(device -> device.holds().stream()
-                    .filter(hold -> BuildingImages.outlastsAJoin(hold, mending.getSteadyUs()))
+                    .filter(hold -> ActuatorHolds.outlastsAJoin(hold, mending.getSteadyUs()))
                     .map(Holding::getOp)
                     .forEach(held::add));
             load(state, mending.getOrder().getLoad(), mending.getSteadyUs());

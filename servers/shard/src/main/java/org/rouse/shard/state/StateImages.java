@@ -2,7 +2,6 @@ package org.rouse.shard.state;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.shard.proto.Delivery;
@@ -15,13 +14,6 @@ public final class StateImages {
 
     public static ShardState restore(BuildingPlan plan, StateImage image) {
         return restore(new Plan(plan), image);
-    }
-
-    /** Shares every bag that is not {@code changing}, so it is good only until the original changes. */
-    static ShardState copy(ShardState original, Predicate<String> changing) {
-        ShardState state = new Capture(original, changing).revive();
-        original.shelves.bags.forEach(state.shelves.bags::putIfAbsent);
-        return state;
     }
 
     static void add(ShardState state, String name, DeviceState device) {

@@ -53,7 +53,7 @@ final class Comparisons {
             for (Paused.Finding found : one.findings()) {
                 String stored = found.stored() != null
                         ? found.stored()
-                        : "held".equals(found.kind()) ? "no such hold" : found.point() != null ? "nothing" : "";
+                        : "held".equals(found.kind()) ? "other holds, or none" : found.point() != null ? "nothing" : "";
                 rows.add(found.device(), found.kind(), found.point() == null ? "" : found.point(), stored);
             }
         }

@@ -1,0 +1,79 @@
+package org.rouse.coordinator.mending;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.rouse.coordinator.UnavailableException;
+import org.rouse.messages.proto.Cut;
+import org.rouse.messages.proto.CutImage;
+import org.rouse.messages.proto.Mend;
+import org.rouse.messages.proto.Mended;
+
+/**
+ * Gets an image of every building, such that each commit is wholly in them or not at all. No transaction waits for it.
+ *
+ * <pre>
+ * make every shard ready -> have each take its moment -> tell each which of its branches the others had committed -> images
+ * </pre>
+ *
+ * <p>A shard takes its moment before it reads anything that another sent after its own (Lai and Yang's snapshot). So a commit
+ * that any moment has, its home's has. And where the home's has it, each other shard had applied or at least prepared its branch.
+ * A home keeps its record of a branch until it hears that it was applied.
+ */
+record Imaging(Shards shards) {
+    CompletableFuture<Map<String, Mended>> images() {
+        return shards.order(building -> Mend.newBuilder().setReadyCut(true))
+                .thenCompose(ready -> ready.values().stream().allMatch(answer -> answer.getTicket() != 0)
+                        ? atACut(ready)
+                        : behindGates());
+    }
+
+    private CompletableFuture<Map<String, Mended>> atACut(Map<String, Mended> ready) {
+        Cut.Builder tickets = Cut.newBuilder();
+        ready.forEach((building, answer) -> tickets.putTickets(building, answer.getTicket()));
+        Cut cut = tickets.build();
+        return shards.order(building -> Mend.newBuilder().setCut(cut))
+                .thenApply(taken -> undisturbed(taken, "another backup"))
+                .thenCompose(
+                        taken -> shards.order(building -> Mend.newBuilder().setCutImage(imageOrder(building, taken))))
+                .thenApply(images -> undisturbed(images, "another backup"));
+    }
+
+    private static CutImage.Builder imageOrder(String building, Map<String, Mended> taken) {
+        CutImage.Builder order = CutImage.newBuilder()
+                .setTicket(requireNonNull(taken.get(building)).getTicket());
+        taken.values().stream()
+                .flatMap(home -> home.getCommittedList().stream())
+                .filter(branch -> branch.getBuilding().equals(building))
+                .forEach(branch -> order.addCommitted(branch.getToken()));
+        return order;
+    }
+
+    /**
+     * For leaders of release 0.2.0. A commit across buildings needs a branch in a shard other than its home, from before its
+     * decision until that shard has applied it. So if every gate waited for those to end, and let none in, each such commit is
+     * wholly before all the images or wholly after them.
+     */
+    private CompletableFuture<Map<String, Mended>> behindGates() {
+        return shards.order(building -> Mend.newBuilder().setCloseGate(true)).thenCompose(closed -> shards.order(
+                        building -> Mend.newBuilder().setImage(true))
+                .thenCompose(images -> shards.order(building -> Mend.newBuilder()
+                                .setOpenGate(
+                                        requireNonNull(closed.get(building)).getTicket()))
+                        .thenApply(opened -> {
+                            undisturbed(opened, "a transaction across buildings");
+                            return images;
+                        })));
+    }
+
+    private static Map<String, Mended> undisturbed(Map<String, Mended> answers, String cause) {
+        answers.forEach((building, answer) -> {
+            if (answer.getTicket() == 0) {
+                throw new UnavailableException(
+                        cause + ", or a failover, disturbed the backup of " + building + "; ask again");
+            }
+        });
+        return answers;
+    }
+}
