@@ -71,9 +71,18 @@ class BridgeTest(DemoCase):
         self.rouse("txn", 'put b02/c01/lab-2/fan ("speed", 61.5)', 'alarm "look at the fan"')
         self.heard.printed(r'^rouse/readings/b02/c01/lab-2/fan .*"speed":61.5')
         alarm = self.heard.printed(r'^rouse/alarms .*"id":"([^"]+)".*look at the fan')[1]
+        self.rouse("txn", 'put b02/c01/lab-2/fan ("speed", 61.5)', 'alarm "look at the fan"')
+        self.heard.printed(r'^rouse/alarms .*look at the fan[^}]*"count":2')
         self.rouse("alarms", "--acknowledge", alarm)
         self.heard.printed(r'look at the fan[\s\S]*^rouse/alarms {"total":0')
         self.assertNotEqual(self.speed(), 11)
+
+    def test_a_bridge_that_starts_says_that_it_may_have_missed_outcomes(self):
+        self.publish("marker", "here", "--retain")
+        self.heard = self.start("heard", "mosquitto_sub", *self.login, "-v", "-t", "rouse/#")
+        self.heard.printed("marker")
+        self.start_bridge("viewer")
+        self.heard.printed(r'^rouse/missed/b01 .*"uncounted":true')
 
     def test_a_held_output_is_published_at_its_hold_until_that_runs_out(self):
         damper = "b02/c02/lab-2/damper-b"

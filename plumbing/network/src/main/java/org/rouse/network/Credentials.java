@@ -184,7 +184,6 @@ public final class Credentials {
     /** Issues a new key and certificate, good for serving the API on loopback and under these names and addresses. It ends any earlier one, whose names it keeps if none are given. */
     public Path issueCoordinator(int number, Collection<String> hosts) throws IOException {
         Set<String> names = new LinkedHashSet<>(hosts);
-        names.addAll(List.of("localhost", "127.0.0.1", "::1"));
         Path node = coordinatorFolder(folder, number);
         NodeCredentials.writeFirstTokenHash(node, NodeCredentials.readFirstTokenHash(folder.resolve(AUTHORITY)));
         Identity identity = Identity.coordinator(number);
@@ -194,6 +193,7 @@ public final class Credentials {
             }
             certificates.renew(identity.name());
         }
+        names.addAll(List.of("localhost", "127.0.0.1", "::1"));
         NodeCredentials.issue(node, authority, identity, certificates.of(identity.name()), names);
         return node;
     }

@@ -149,7 +149,7 @@ class CredentialsTest {
         assertThat(NodeCredentials.load(issuer.issueCoordinator(1, List.of()))
                         .certificate()
                         .getSubjectAlternativeNames())
-                .containsExactlyInAnyOrderElementsOf(before);
+                .containsExactlyElementsOf(before);
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -84,6 +85,18 @@ class CommandLineTest {
         assertThat(rouse("init", folder, "--site", site, "--coordinators", 6).out())
                 .contains("1 coordinator and 0 gateways");
         assertThat(Credentials.open(folder).adminToken()).isEqualTo(token);
+    }
+
+    @Test
+    void renewingAGatewayThatIsNamedLikeANumberLeavesThatCoordinatorAlone() throws IOException {
+        Files.writeString(site.resolve("gateways.csv"), "gateway,backup\nb1/gw-a,\n2,\n");
+        Path folder = scratch.resolve("credentials");
+        assertThat(rouse("init", folder, "--site", site).code()).isZero();
+
+        assertThat(rouse("init", folder, "--renew", "2").code()).isZero();
+
+        assertThat(Stream.of("2", "coordinator-2").map(Credentials.open(folder)::renewals))
+                .containsExactly(1, 0);
     }
 
     @Test

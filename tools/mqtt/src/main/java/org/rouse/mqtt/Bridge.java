@@ -98,8 +98,7 @@ public final class Bridge implements RouseClient.Watcher {
 
     @Override
     public boolean following(String building) {
-        return !startedLate.remove(building)
-                || publishEvent("missed/" + building, Map.of("missed", 0, "uncounted", true));
+        return !startedLate.remove(building) || publishEvent("missed/" + building, new Gap(0, true));
     }
 
     static Thread daemon(Runnable task) {
@@ -170,6 +169,8 @@ public final class Bridge implements RouseClient.Watcher {
         outbox.send(topic, Payloads.write(event));
         return true;
     }
+
+    private record Gap(long missed, boolean uncounted) {}
 
     private record Shown(String text, long count) {}
 

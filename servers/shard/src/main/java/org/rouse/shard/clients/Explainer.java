@@ -166,6 +166,10 @@ public final class Explainer {
         if (device != null) {
             explanation.addAllFacts(DeviceStory.of(device, tenure));
         }
+        tenure.state().staged().on(name).stream()
+                .filter(part -> part.getOpsCount() > 0)
+                .forEach(part -> explanation.addFacts(
+                        "Its part of " + Protos.text(part.getStage().getTxn()) + " stands after then, and waits."));
         List<String> users = tenure.plan().rules().values().stream()
                 .filter(rule -> rule.lines().stream().anyMatch(line -> name.equals(line.bag())))
                 .map(Rule::name)
