@@ -33,7 +33,7 @@ looked. The radio has no upload of a bag either. But a part that only reads is a
 |---|---|
 | Dump each building, then check that no cross-building commit came between | A busy campus never passes. |
 | Repair from `Prepared` and `Delivery` records | A home forgets a settled commit, so one image can show it while an earlier one has no trace. |
-| **Close each shard to foreign branches, drain, dump, and check the gates** | Chosen. It is one condition on a path that already refused branches. Safety transactions pass, and void the backup. |
+| **Close each shard to foreign branches, drain, dump, and check the gates** | Chosen. It is one condition on a path that already refused branches. Safety transactions pass, and void the backup. [A cut](bug-no-backup-on-a-bad-day.md) has since replaced it. |
 
 ## Replacing a device
 

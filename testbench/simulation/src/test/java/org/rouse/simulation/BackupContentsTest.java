@@ -11,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rouse.coordinator.MistakeException;
+import org.rouse.coordinator.UnavailableException;
 import org.rouse.coordinator.mending.BackupReader;
 import org.rouse.coordinator.mending.Backups;
 import org.rouse.messages.proto.Backup;
@@ -132,6 +134,17 @@ class BackupContentsTest {
                         .restore(fromAnHourOn, () -> CompletableFuture.completedFuture(pieces.next()), "ann")))
                 .hasMessageContaining("clock");
         assertThat(shop.alarms("b1")).doesNotContain("paused");
+    }
+
+    @Test
+    void aRestoreThatIsRefusedAfterItHasPausedDoesNotSayThatNothingChanged() {
+        byte[] backup = shop.backUp();
+
+        assertThatThrownBy(() -> shop.restore(backup, piece -> {
+                    throw new MistakeException("a page is wrong");
+                }))
+                .hasCauseInstanceOf(UnavailableException.class)
+                .hasMessageContaining("left its buildings paused");
     }
 
     @Test

@@ -90,6 +90,30 @@ class AnswersOnABadDayTest {
     }
 
     @Test
+    void aRevocationThatFailsNamesItsShardsThoughTheLastServerKnowsNothing() {
+        reply(503, "{\"error\": \"unavailable\", \"message\": \"it may not hold yet in b2\"}");
+        reply(503, "{\"error\": \"unavailable\", \"message\": \"the catalog has no leader\"}");
+        String url = "http://localhost:" + server.getAddress().getPort();
+
+        Ran ran = CommandLineTest.rouse(
+                "token", "revoke", "leaver", "--patience=0", "--token=any", "--server=" + url + "," + url);
+
+        assertThat(ran.code()).isEqualTo(1);
+        assertThat(ran.err()).contains("may not hold yet in b2");
+    }
+
+    @Test
+    void aRemovalThatAnEarlierTryMayHaveMadeIsNoBadInput() {
+        reply(503, "{\"error\": \"unavailable\", \"message\": \"the leader changed\"}");
+        reply(400, "{\"error\": \"invalid\", \"message\": \"it is not one of the coordinators\"}");
+
+        Ran ran = rouse("member", "remove", "coordinator-4", "--patience=60");
+
+        assertThat(ran.code()).isEqualTo(1);
+        assertThat(ran.err()).contains("may have made the change");
+    }
+
+    @Test
     void twoPartsThatWaitOnOneBagAreTwoAlarms() {
         replyWithAlarms("its part of b1.1.1", "its part of b1.1.2");
 

@@ -3,7 +3,9 @@ package org.rouse.client;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -122,6 +124,8 @@ final class Failover {
         RejectedException doubted = null;
         boolean mayHaveRun = false;
         String trouble = "";
+        // The last server to be asked may be the one that knows least.
+        Map<Server, String> excuses = new LinkedHashMap<>();
         for (int tried = 1, index = preferred.get(); ; tried++, index = (index + 1) % servers.size()) {
             Server server = servers.get(index);
             try {
@@ -141,6 +145,7 @@ final class Failover {
                     throw rejected;
                 } else {
                     mayHaveRun = true;
+                    excuses.put(server, String.valueOf(rejected.getMessage()));
                 }
             } catch (ConnectException | SSLHandshakeException neverSent) {
                 trouble = mayHaveRun ? trouble : server + ": " + neverSent.getMessage();
@@ -157,12 +162,22 @@ final class Failover {
                     throw doubted;
                 }
                 if (System.nanoTime() - startedNs >= allowed.toNanos()) {
-                    throw new NoAnswerException("no coordinator answered (" + trouble + ")");
+                    throw new NoAnswerException("no coordinator answered (" + withOthers(trouble, excuses) + ")");
                 }
                 pause(ThreadLocalRandom.current().nextLong(pauseMs / 2, pauseMs + 1));
                 pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS);
             }
         }
+    }
+
+    private static String withOthers(String trouble, Map<Server, String> excuses) {
+        StringBuilder all = new StringBuilder(trouble);
+        excuses.forEach((server, excuse) -> {
+            if (all.indexOf(excuse) < 0) {
+                all.append("; ").append(server).append(": ").append(excuse);
+            }
+        });
+        return all.toString();
     }
 
     static void pause(long ms) {

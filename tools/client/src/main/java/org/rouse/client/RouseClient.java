@@ -199,7 +199,7 @@ public final class RouseClient {
     }
 
     public void acknowledge(String building, String alarm) {
-        change("/v1/alarms/acknowledge", Map.of("building", building, "id", alarm), Object.class);
+        change("POST", "/v1/alarms/acknowledge", Map.of("building", building, "id", alarm), Object.class);
     }
 
     /** The devices that drain fastest, of those that have all the words of {@code search} in their name or rule. */
@@ -229,7 +229,7 @@ public final class RouseClient {
     }
 
     public Token createToken(String name, String role, boolean safety) {
-        return change("/v1/tokens", new Token(name, role, safety, null), Token.class);
+        return change("POST", "/v1/tokens", new Token(name, role, safety, null), Token.class);
     }
 
     public void revokeToken(String name) {
@@ -259,7 +259,7 @@ public final class RouseClient {
     }
 
     public void removeCoordinator(String name) {
-        callPatiently("DELETE", "/v1/coordinators/" + encode(name), null, Object.class);
+        change("DELETE", "/v1/coordinators/" + encode(name), Map.of(), Object.class);
     }
 
     private <T> T get(String path, Class<T> type) {
@@ -277,10 +277,10 @@ public final class RouseClient {
     }
 
     /** For a change that is refused the second time. The JDK would quietly send it again, were it not streamed. */
-    private <T> T change(String path, Object body, Class<T> type) {
+    private <T> T change(String method, String path, Object body, Class<T> type) {
         byte[] json = Json.write(body);
         return failover.runChange(server -> {
-            HttpURLConnection http = server.open("POST", path, CATALOG_TRY);
+            HttpURLConnection http = server.open(method, path, CATALOG_TRY);
             http.setFixedLengthStreamingMode(json.length);
             return exchange(http, json, type);
         });

@@ -114,7 +114,15 @@ public final class Backups {
                                         building,
                                         Mend.newBuilder().setBy(who).setLoad(requireNonNull(images.get(building))),
                                         paused,
-                                        MOST_TRIES))));
+                                        MOST_TRIES)))
+                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(afterPausing(failure))));
+    }
+
+    /** A mistake says that nothing has changed. */
+    private static Throwable afterPausing(Throwable failure) {
+        return failure.getCause() instanceof MistakeException mistake
+                ? new UnavailableException("the restore has left its buildings paused: " + mistake.getMessage())
+                : failure;
     }
 
     /** A new epoch is a time, so a clock that is behind the backup would give out the lost cluster's numbers again. */
