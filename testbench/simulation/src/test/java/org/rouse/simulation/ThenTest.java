@@ -83,8 +83,23 @@ class ThenTest {
                 token.follows());
         long earlyUs = before.get(before.size() - 1).decidedUs();
 
-        for (List<Attempt> last :
-                List.of(List.of(token.timed(earlyUs, earlyUs)), List.of(token, again), List.<Attempt>of())) {
+        Attempt triedOnce = new Attempt(
+                token.txn(),
+                null,
+                null,
+                token.begunUs(),
+                token.decidedUs(),
+                Outcome.ABORTED,
+                "deadline",
+                token.ops().get(0).bag(),
+                List.of(),
+                token.follows());
+
+        for (List<Attempt> last : List.of(
+                List.of(token.timed(earlyUs, earlyUs)),
+                List.of(token, again),
+                List.<Attempt>of(),
+                List.of(triedOnce))) {
             assertThat(ward.violationsWith(
                             Stream.concat(before.stream(), last.stream()).toList(), ward.record.bags()))
                     .contains("then-order");

@@ -60,6 +60,16 @@ class BoundsTest {
     }
 
     @Test
+    void aCutLinkIsAnOutageOnlyIfNoMajorityCanGoRoundIt() {
+        command(1000, 60_000).fault(0, 50_000, "cut-link", Target.COORDINATOR, "coordinator-1 coordinator-2");
+        story.with(settings -> settings.withCluster(5, 5));
+        story.fault(0, 50_000, "kill", Target.COORDINATOR, "coordinator-4");
+        story.fault(0, 50_000, "kill", Target.COORDINATOR, "coordinator-5").breaks(Check.LOCK_BOUND, FAN);
+        story.fault(0, 50_000, "cut-link", Target.COORDINATOR, "coordinator-3 coordinator-1");
+        story.passes(Check.LOCK_BOUND);
+    }
+
+    @Test
     void aClusterThatLosesAllPowerMustRecoverByItself() {
         for (int number = 1; number <= 3; number++) {
             story.fault(0, 50_000, "kill", Target.COORDINATOR, "coordinator-" + number);

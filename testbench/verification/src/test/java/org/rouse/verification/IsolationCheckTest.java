@@ -137,14 +137,15 @@ class IsolationCheckTest {
     }
 
     @Test
-    void aHeldSampleMayContradictAVoteForTwoSecondsOrLongerUnderFaults() {
+    void aHeldSampleMayContradictAVoteForTwoSecondsBeforeAnyFaultOfCoordinatorsHeldTheLogUp() {
         Entry high = story.ppm(100, 1500);
         story.sample(1000, CO2, tuple("ppm", 500));
         story.txn(3000).rd(CO2, high, "(\"ppm\", > 1000)").commit();
         story.passes(Check.FRESH_VOTES).passes(Check.VALID_AT_DECISION);
         story.txn(3001).rd(CO2, high, "(\"ppm\", > 1000)").commit();
         story.breaks(Check.FRESH_VOTES, "2001 ms").fault(0, 10, "pause", Target.GATEWAY, "a/gw");
-        story.passes(Check.FRESH_VOTES);
+        story.fault(4000, 5000, "pause", Target.COORDINATOR, "coordinator-1").breaks(Check.FRESH_VOTES, "2001 ms");
+        story.fault(2990, 3000, "pause", Target.COORDINATOR, "coordinator-2").passes(Check.FRESH_VOTES);
     }
 
     @Test

@@ -1,7 +1,6 @@
 package org.rouse.simulation.soak;
 
 import static org.rouse.record.FaultLine.Target.COORDINATOR;
-import static org.rouse.record.FaultLine.Target.GATEWAY;
 import static org.rouse.replication.disk.simulated.SimulatedDisk.USUAL_SYNC_US;
 import static org.rouse.simulation.SimulatedNetwork.USUAL_JITTER_US;
 
@@ -17,9 +16,6 @@ import org.rouse.simulation.play.Play;
 
 /** The faults that a scenario file cannot name: those of the wired network, of disks and clocks, and site edits. */
 final class Mischief {
-
-    /** No leader and no gateway's session lasts at this loss, so the time bounds run from its end. */
-    private static final double CRIPPLING_LOSS = 0.3;
 
     private final Dice dice;
     private final Premises premises;
@@ -73,13 +69,10 @@ final class Mischief {
     }
 
     private void loseMessages() {
-        double loss = victims.anyMayStop() ? dice.pick(List.of(0.0, 0.02, 0.1, CRIPPLING_LOSS)) : 0.01;
+        double loss = victims.anyMayStop() ? dice.pick(List.of(0.0, 0.02, 0.1, 0.3)) : 0.01;
         long jitterUs = dice.pick(List.of(USUAL_JITTER_US, 5_000L, 50_000L));
         forAWhile(begins -> {
             campus.note(COORDINATOR, "coordinators", "lossy", begins);
-            if (loss >= CRIPPLING_LOSS) {
-                premises.gateways().forEach(gateway -> campus.note(GATEWAY, gateway, "isolate", begins));
-            }
             campus.network().degrade(begins ? jitterUs : USUAL_JITTER_US, begins ? loss : 0);
         });
     }
@@ -92,12 +85,13 @@ final class Mischief {
         });
     }
 
-    /** The record counts it as isolated, though it is cut off only from some. */
     private void cutCoordinators() {
         String one = stoppable();
         List<String> others = campus.membersOf(dice.pick(premises.buildings()));
-        forAWhile(begins -> campus.note(COORDINATOR, one, "isolate", begins));
-        cut(one, dice.pick(others, dice.between(1, 4)));
+        List<String> unreached = dice.pick(others, dice.between(1, 4));
+        forAWhile(
+                begins -> unreached.forEach(other -> campus.note(COORDINATOR, one + " " + other, "cut-link", begins)));
+        cut(one, unreached);
     }
 
     /** The record counts each of those coordinators as cut from all gateways. */

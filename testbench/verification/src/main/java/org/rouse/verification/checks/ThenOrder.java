@@ -47,6 +47,7 @@ final class ThenOrder {
     private final Map<Attempt.Stage, List<Attempt>> failures = new HashMap<>();
     private final Map<String, Commit> origins = new HashMap<>();
     private final Set<List<String>> lockers = new HashSet<>();
+    private final Set<String> spent = new HashSet<>();
 
     private ThenOrder(History history, Findings findings) {
         this.history = history;
@@ -69,6 +70,9 @@ final class ThenOrder {
     }
 
     private void file(Attempt attempt) {
+        if ("budget".equals(attempt.reason()) && attempt.bag() != null) {
+            spent.add(attempt.bag());
+        }
         Attempt.Stage follows = attempt.follows();
         if (follows != null && !origins.containsKey(follows.txn())) {
             findings.add(attempt.txn() + " follows something that is not a commit with then", attempt);
@@ -178,8 +182,9 @@ final class ThenOrder {
         long patienceUs = (history.hadFaults() ? PATIENCE_AFTER_FAULTS_US : PATIENCE_US) + 3 * sleepUs;
         return openUs < untilUs
                 && history.outages().preventing(devices).longestGapUs(openUs, untilUs) > patienceUs
+                && !spent.contains(op.bag())
                 && failuresOf(commit, op)
-                        .noneMatch(failure -> op.bag().equals(failure.bag()) && !SUPERSEDED.equals(failure.reason()));
+                        .noneMatch(failure -> op.bag().equals(failure.bag()) && "nok".equals(failure.reason()));
     }
 
     private Stream<Attempt> failuresOf(Commit commit, RecordedOp op) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
+import org.rouse.record.FaultLine;
 import org.rouse.record.RecordedOp;
 import org.rouse.site.Point;
 import org.rouse.tuples.Pattern;
@@ -61,9 +62,13 @@ public final class Votes {
                 || (!pattern.fits(requireNonNull(sample.tuple())) && !Deadbands.hides(device, sample, pattern));
     }
 
+    /** The record has the time of a decision, not of its proposal. Only a fault of coordinators can come between the two. */
     static void fresh(History history, Findings findings) {
-        for (Contradiction stale : history.hadFaults() ? List.<Contradiction>of() : contradictions(history)) {
-            if (stale.staleUs() > STALEST_US + history.record().uncertaintyUs()) {
+        Spans slowLog = history.outages().disturbing(FaultLine.Target.COORDINATOR);
+        for (Contradiction stale : contradictions(history)) {
+            long proposedUs = slowLog.startOfStretchUs(stale.commit().decidedUs());
+            if (proposedUs - stale.sample().atUs()
+                    > STALEST_US + history.record().uncertaintyUs()) {
                 findings.add(
                         "a sample had contradicted an rd for " + Times.text(stale.staleUs()) + " at its commit",
                         stale.sample(),

@@ -1,11 +1,13 @@
 package org.rouse.verification.history;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.rouse.record.FaultLine;
 
 /**
@@ -18,6 +20,7 @@ import org.rouse.record.FaultLine;
  * </pre>
  *
  * <p>A member that is {@code cut} from gateways still serves, as long as they may reach another that can pass their messages on.
+ * So does one with a {@code cut-link}, whose name is those of its two ends, as long as a third member joins them.
  * Neither {@code slow} nor {@code slow-disk} is an excuse.
  *
  * <p>The record does not say which coordinators hold which shard, so a fault counts against every shard. That can
@@ -27,10 +30,13 @@ final class Majority {
     private static final long REJOINING_US = 5 * Times.SECOND_US;
     private static final Set<String> RESTARTS = Set.of("kill", "stop", "wipe", "rollback");
     private static final String CUT = "cut";
+    private static final String CUT_LINK = "cut-link";
     private static final Set<String> ABSENCES = Set.of("pause", "isolate");
 
     private final int replicas;
+    private final List<String> coordinators;
     private final Map<String, Integer> cut = new HashMap<>();
+    private final Map<String, Integer> cutLinks = new HashMap<>();
     private final Map<String, Integer> away = new HashMap<>();
     /** Each member that has yet to rejoin, and when it will if nothing changes. */
     private final Map<String, Long> restarted = new HashMap<>();
@@ -38,17 +44,21 @@ final class Majority {
     private final List<Spans.Span> lacking = new ArrayList<>();
     private long nowUs = -Spans.FOREVER_US;
 
-    private Majority(int replicas) {
+    private Majority(int coordinators, int replicas) {
+        this.coordinators = IntStream.rangeClosed(1, coordinators)
+                .mapToObj(number -> "coordinator-" + number)
+                .toList();
         this.replicas = replicas;
     }
 
-    static Spans lacking(List<FaultLine> faults, int replicas) {
-        Majority majority = new Majority(replicas);
+    static Spans lacking(List<FaultLine> faults, int coordinators, int replicas) {
+        Majority majority = new Majority(coordinators, replicas);
         for (FaultLine fault : faults) {
             if (fault.target() == FaultLine.Target.COORDINATOR
                     && (RESTARTS.contains(fault.action())
                             || ABSENCES.contains(fault.action())
-                            || fault.action().equals(CUT))) {
+                            || fault.action().equals(CUT)
+                            || fault.action().equals(CUT_LINK))) {
                 majority.runUntil(fault.atUs());
                 majority.apply(fault);
             }
@@ -58,7 +68,12 @@ final class Majority {
     }
 
     private void apply(FaultLine fault) {
-        Map<String, Integer> struck = fault.action().equals(CUT) ? cut : away;
+        Map<String, Integer> struck =
+                switch (fault.action()) {
+                    case CUT -> cut;
+                    case CUT_LINK -> cutLinks;
+                    default -> away;
+                };
         struck.merge(fault.name(), fault.healed() ? -1 : 1, Integer::sum);
         struck.values().removeIf(faults -> faults <= 0);
         if (RESTARTS.contains(fault.action())) {
@@ -68,12 +83,13 @@ final class Majority {
 
     private void runUntil(long untilUs) {
         while (nowUs < untilUs) {
-            boolean serving = isServing();
-            boolean canRejoin = serving || away.size() <= (replicas == 5 ? 1 : 0);
+            Set<String> absent = absent();
+            boolean serving = isServing(absent);
+            boolean canRejoin = serving || absent.size() <= (replicas == 5 ? 1 : 0);
             restarted.replaceAll((member, dueUs) ->
-                    canRejoin && !away.containsKey(member) ? Math.min(dueUs, nowUs + REJOINING_US) : Spans.FOREVER_US);
+                    canRejoin && !absent.contains(member) ? Math.min(dueUs, nowUs + REJOINING_US) : Spans.FOREVER_US);
             long nextUs = restarted.values().stream().reduce(untilUs, Math::min);
-            if (!serving || cut.size() + away.size() >= replicas) {
+            if (!serving || cut.size() + absent.size() >= replicas) {
                 lacking.add(new Spans.Span(nowUs, nextUs));
             }
             nowUs = nextUs;
@@ -81,8 +97,27 @@ final class Majority {
         }
     }
 
-    private boolean isServing() {
-        Set<String> out = new HashSet<>(away.keySet());
+    /** Those that are away, and those that the best placed of the others reaches neither directly nor through a third. */
+    private Set<String> absent() {
+        List<String> present =
+                coordinators.stream().filter(name -> !away.containsKey(name)).toList();
+        Set<String> absent = new HashSet<>(away.keySet());
+        present.stream()
+                .map(leader -> present.stream()
+                        .filter(other -> present.stream().noneMatch(via -> linked(leader, via) && linked(via, other)))
+                        .toList())
+                .min(Comparator.comparingInt(List::size))
+                .ifPresent(absent::addAll);
+        return absent;
+    }
+
+    private boolean linked(String one, String other) {
+        return one.equals(other)
+                || !(cutLinks.containsKey(one + " " + other) || cutLinks.containsKey(other + " " + one));
+    }
+
+    private boolean isServing(Set<String> absent) {
+        Set<String> out = new HashSet<>(absent);
         out.addAll(restarted.keySet());
         return out.size() <= replicas / 2;
     }

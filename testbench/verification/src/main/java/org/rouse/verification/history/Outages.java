@@ -19,6 +19,9 @@ public final class Outages {
 
     private record Struck(FaultLine.Target target, String name, String action) {}
 
+    /** How long nodes may take to elect, rejoin and catch up. */
+    private static final long SETTLING_US = 5 * Times.SECOND_US;
+
     private final Scenario scenario;
     private final Map<Struck, List<Spans.Span>> faults = new HashMap<>();
     private final Map<String, Spans> cells = new HashMap<>();
@@ -27,7 +30,8 @@ public final class Outages {
 
     Outages(Scenario scenario, List<FaultLine> lines) {
         this.scenario = scenario;
-        this.shards = Majority.lacking(lines, scenario.settings().replicas());
+        this.shards = Majority.lacking(
+                lines, scenario.settings().coordinators(), scenario.settings().replicas());
         Map<Struck, Deque<Long>> open = new HashMap<>();
         for (FaultLine line : lines) {
             Struck struck = new Struck(line.target(), line.name(), line.action());
@@ -50,6 +54,16 @@ public final class Outages {
     /** When some shard may have had no majority. */
     public Spans ofShards() {
         return shards;
+    }
+
+    /** When any fault was in force on a node of this kind, or had only just ended. */
+    public Spans disturbing(FaultLine.Target target) {
+        return new Spans(faults.entrySet().stream()
+                .filter(struck -> struck.getKey().target() == target)
+                .filter(struck -> !struck.getKey().action().equals("clock-jump"))
+                .flatMap(struck -> struck.getValue().stream())
+                .map(span -> new Spans.Span(span.fromUs(), span.toUs() + SETTLING_US))
+                .toList());
     }
 
     /** When the device lacked power, a radio path, both its gateways, or a shard's majority. */

@@ -40,6 +40,13 @@ public final class Spans {
         return started > 0 && spans.get(started - 1).toUs() >= fromUs;
     }
 
+    /** When the stretch of this set began in which a time lies. A time outside the set is returned as it is. */
+    public long startOfStretchUs(long atUs) {
+        return touches(atUs, atUs)
+                ? spans.get(Times.countUpTo(spans, Span::fromUs, atUs) - 1).fromUs()
+                : atUs;
+    }
+
     /** The longest stretch between two times that lies outside this set. */
     public long longestGapUs(long fromUs, long toUs) {
         long longestUs = 0;
