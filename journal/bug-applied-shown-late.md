@@ -3,7 +3,7 @@
 **How it showed.** A check of the 5 s (P18) was written for [verify-is-blind](bug-verify-is-blind.md). It failed 15 of the first 60 rough seeds, and 2 of about 5,100
 others. Most lags were 5 to 9 s, and the longest was 20 s. The answer errs on the safe side: nothing shows `applied` early.
 
-**Cause.** In a busy cell a rule's acknowledgement goes alone after 3.6 s. If that frame is lost, the gateway polls at its lowest rank, and on three poor hops
+**Cause.** In a busy cell a rule's acknowledgement goes alone after 3.6 s. If that frame is lost or held up, the gateway polls at its lowest rank, and on three poor hops
 only one poll in four comes back. A device without a wake-up receiver can be polled only in its next window.
 
 **Tried,** on the same 60 rough seeds:

@@ -9,7 +9,6 @@ from pathlib import Path
 
 from browser import Browser
 from campus import ROOT, until
-from known_bugs import known_bug
 
 FILES = ROOT / "servers/api/src/main/resources/org/rouse/api"
 HOLD = {"device": "b1/fan", "point": "speed", "value": 0, "owner": "smoke", "priority": "safety", "in_force": True,
@@ -134,10 +133,35 @@ class ConsoleStatesTest(unittest.TestCase):
             return "does not answer" in "".join(self.browser.texts("#trouble"))
         until("the news", change_tabs)
 
-    @known_bug("console-partial-as-whole", fails_with="a user's text")
     def test_a_date_in_a_users_text_is_shown_as_it_was_typed(self):
         typed = "filter due 2031-05-06T07:08:09Z"
-        self.server.answers["why"] = {"kind": "transaction", "facts": [f'Its key is "{typed}".'], "items": []}
+        self.server.answers["why"] = {"kind": "transaction", "items": [],
+                                      "facts": [f"b1.1.1 aborted at 2030-01-02T03:04:05Z with nok (b1/notes: {typed})."]}
         self.show("why/b1.1.1", "filter due")
 
-        self.assertIn(typed, self.browser.texts("#page")[0], "a user's text")
+        self.assertIn(f"aborted at 2 Jan 2030, 03:04:05 with nok (b1/notes: {typed}).", self.browser.texts("#page")[0])
+
+    def test_a_large_bag_says_how_many_tuples_are_left_out(self):
+        self.server.answers["why"] = {"kind": "bag", "facts": [], "items": [
+            {"line": "b1/notes", "verdict": None, "tuples": ["(1)"], "more_tuples": 31, "changed_by": None, "held_by": []}]}
+        self.show("why/b1/notes", "The bag holds|THE BAG HOLDS")
+
+        self.assertIn("(1) and 31 more", self.browser.texts("#page")[0])
+
+    def test_a_timeline_says_which_buildings_new_leaders_have_forgotten_their_share(self):
+        self.server.answers["timelines/b1.1.1"] = {
+            "now_us": 9, "missing": [], "new_leaders": ["b2"], "txn": "b1.1.1", "rule": "vent", "outcome": "committed",
+            "begun_us": 1, "decided_us": 2, "set_off_us": None, "parts": []}
+        self.show("timeline/b1.1.1", "began at")
+
+        self.assertIn("The leader of b2 took over", self.browser.texts("#page")[0])
+
+    def test_a_coordinator_that_was_down_is_not_offered_in_place_of_a_silent_one(self):
+        self.server.answers["status"]["coordinators"] = [
+            {"name": f"coordinator-{number}", "up": number != 2, "url": f"http://127.0.0.1:{self.server.server_port}"}
+            for number in (1, 2, 3)]
+        self.show("alarms", "bed two")
+        self.server.awake.clear()
+        self.browser.await_text("#trouble", "Go on at")
+
+        self.assertEqual(self.browser.texts("#trouble a"), ["coordinator-3"])

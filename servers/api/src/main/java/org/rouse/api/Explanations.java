@@ -39,6 +39,7 @@ final class Explanations {
                     json.writeStringField("line", item.getLine());
                     JsonWriter.textOrNull(json, "verdict", item.getVerdict());
                     JsonWriter.strings(json, "tuples", item.getTuplesList());
+                    json.writeNumberField("more_tuples", item.getMoreTuples());
                     JsonWriter.textOrNull(json, "changed_by", item.getChangedBy());
                     json.writeNumberField("age_ms", item.getAgeMs());
                     JsonWriter.strings(json, "held_by", item.getHeldByList());

@@ -108,7 +108,11 @@ final class Inspections {
                                         Kind.UNAVAILABLE,
                                         "no leader answered for " + String.join(", ", gathered.missing));
                     }
-                    reply(call, gathered, json -> RowWriter.write(json, whole(txn, gathered)));
+                    reply(call, gathered, json -> {
+                        TimelineRow whole = whole(txn, gathered);
+                        JsonWriter.strings(json, "new_leaders", newLeaders(gathered, whole.getBegunUs()));
+                        RowWriter.write(json, whole);
+                    });
                 });
     }
 
@@ -134,7 +138,9 @@ final class Inspections {
                             ? "committed"
                             : "unknown");
         }
+        long begunUs = shares.stream().mapToLong(TimelineRow::getBegunUs).min().orElseThrow();
         boolean confirmed = whole.getOutcome().equals("committed")
+                && newLeaders(gathered, begunUs).isEmpty()
                 && gathered.missing.isEmpty()
                 && parts.stream().allMatch(part -> part.getReleased() || part.getActedUs() != 0);
         return whole.setDoneUs(
@@ -145,9 +151,17 @@ final class Inspections {
                                         .orElse(0)
                                 : 0)
                 .setPartCount(whole.getPartsCount())
-                .setBegunUs(
-                        shares.stream().mapToLong(TimelineRow::getBegunUs).min().orElseThrow())
+                .setBegunUs(begunUs)
                 .build();
+    }
+
+    /** The buildings whose leaders have taken over since then, and so know only a part of that time. */
+    private static List<String> newLeaders(Gathered gathered, long sinceUs) {
+        return gathered.replies.entrySet().stream()
+                .filter(reply -> reply.getValue().getInspection().getLedSinceUs() > sinceUs)
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
     }
 
     void waits(Call call) {
@@ -155,10 +169,12 @@ final class Inspections {
                 call,
                 call.query(List.of("building")),
                 Inspect.newBuilder().setView(View.WAITS),
-                gathered -> reply(
-                        call,
-                        gathered,
-                        json -> WaitChart.write(json, gathered.all.getWaitsList(), gathered.all.getNowUs())));
+                gathered -> reply(call, gathered, json -> {
+                    long nowUs = gathered.all.getNowUs();
+                    long fromUs = nowUs - Figures.WAIT_INTERVALS * Figures.WAIT_INTERVAL_US;
+                    JsonWriter.strings(json, "new_leaders", newLeaders(gathered, fromUs));
+                    WaitChart.write(json, gathered.all.getWaitsList(), nowUs);
+                }));
     }
 
     private <T extends Message> void list(

@@ -649,9 +649,14 @@ components:
       allOf:
         - {$ref: "#/components/schemas/Listed"}
         - {type: object, properties: {rows: {type: array, items: {$ref: "#/components/schemas/TimelineRow"}}}}
+    Traced:
+      type: object
+      properties:
+        new_leaders: {type: array, items: {type: string}, description: The buildings whose leader took over meanwhile. What came before is left out.}
     WholeTimeline:
       allOf:
         - {$ref: "#/components/schemas/Gathered"}
+        - {$ref: "#/components/schemas/Traced"}
         - {$ref: "#/components/schemas/TimelineRow"}
     TimelineRow:
       type: object
@@ -683,6 +688,7 @@ components:
     Waits:
       allOf:
         - {$ref: "#/components/schemas/Gathered"}
+        - {$ref: "#/components/schemas/Traced"}
         - {$ref: "#/components/schemas/WaitFigures"}
         - {type: object, properties: {intervals: {type: array, items: {$ref: "#/components/schemas/WaitInterval"}}}}
     WaitInterval:
@@ -858,6 +864,7 @@ components:
               line: {type: string}
               verdict: {type: string, nullable: true}
               tuples: {type: array, items: {type: string}}
+              more_tuples: {type: integer, description: How many of the bag's tuples are left out.}
               changed_by: {type: string, nullable: true}
               age_ms: {type: integer, format: int64}
               held_by: {type: array, items: {type: string}}

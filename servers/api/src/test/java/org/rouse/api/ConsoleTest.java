@@ -56,6 +56,30 @@ class ConsoleTest extends ApiFixture {
     }
 
     @Test
+    void aTimelineIsNotConfirmedWhereALeaderHasTakenOverSinceItBegan() throws Exception {
+        var answer = get("/v1/timelines/b1.1.7");
+        shardAnswers(Inspection.newBuilder()
+                .addTimelines(TimelineRow.newBuilder()
+                        .setTxn("b1.1.7")
+                        .setOutcome("committed")
+                        .setBegunUs(3)
+                        .addParts(TimelineRow.Part.newBuilder().setToldUs(5).setActedUs(9))));
+        shardAnswers(Inspection.newBuilder().setLedSinceUs(4));
+
+        assertThat(answer.get().body()).contains("\"new_leaders\":[\"b2\"]", "\"done_us\":null");
+    }
+
+    @Test
+    void theWaitsNameABuildingWhoseLeaderHasCountedForUnderFiveMinutes() throws Exception {
+        long nowUs = System.currentTimeMillis() * 1000;
+        var answer = get("/v1/waits");
+        shardAnswers(waits(100, 1).setLedSinceUs(nowUs - 400_000_000));
+        shardAnswers(waits(100, 1).setLedSinceUs(nowUs - 20_000_000));
+
+        assertThat(answer.get().body()).contains("\"new_leaders\":[\"b2\"]");
+    }
+
+    @Test
     void aCellThatSpansBuildingsIsOneRowAndThoseWithoutAGatewayComeFirst() throws Exception {
         var answer = get("/v1/cells");
         CellRow.Builder shared = CellRow.newBuilder()

@@ -154,6 +154,28 @@ class InspectionTest {
         assertThat(inspect(View.TIMELINES, "").getTimelines(0).getKey()).isEqualTo("k4200");
     }
 
+    @Test
+    void aNewLeaderSaysSinceWhenItHasCounted() {
+        campus.pass(10_000);
+        long beforeUs = inspect(View.WAITS, "").getNowUs();
+        campus.log("a").electAnother();
+        campus.pass(2_000);
+
+        assertThat(inspect(View.WAITS, "").getLedSinceUs()).isBetween(beforeUs, beforeUs + 500_000);
+    }
+
+    @Test
+    void whySaysHowManyTuplesOfALargeBagItLeavesOut() {
+        for (int number = 0; number < 39; number++) {
+            campus.submit("put a/store (" + number + ")");
+        }
+        campus.pass(500);
+        List<ShardReply> reply = campus.ask("a", ShardRequest.newBuilder().setExplain("a/store"));
+        campus.pass(20);
+
+        assertThat(reply.get(0).getExplanation().getItems(0).getMoreTuples()).isEqualTo(39 - 8);
+    }
+
     private Inspection inspect(View view, String search) {
         return inspect(Inspect.newBuilder().setView(view).setSearch(search).setLimit(10));
     }

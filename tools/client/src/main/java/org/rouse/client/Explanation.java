@@ -10,6 +10,7 @@ public record Explanation(String name, String kind, List<String> facts, List<Ite
             String line,
             @Nullable String verdict,
             List<String> tuples,
+            long moreTuples,
             @Nullable String changedBy,
             long ageMs,
             List<String> heldBy) {}

@@ -9,10 +9,9 @@ export const consoleLink = (name, url) => /^https?:\/\//.test(url ?? '')
   : name;
 
 export function remember(status) {
-  const known = new Map(urls);
   urls.clear();
-  status.coordinators.filter(node => node.name !== status.node)
-    .forEach(node => urls.set(node.name, node.url ?? known.get(node.name)));
+  status.coordinators.filter(node => node.name !== status.node && node.up)
+    .forEach(node => urls.set(node.name, node.url));
 }
 
 export function otherConsoles() {

@@ -23,8 +23,8 @@ useZone('UTC');
 export const count = number => NUMBER.format(number);
 export const clock = us => us === null ? '' : zone.clock.format(us / 1000);
 export const dateAndTime = iso => iso && zone.full.format(new Date(iso));
-/** For the leaders' own sentences, which give times in UTC. */
-export const inZone = text => text.replace(/\d{4}-\d\d-\d\dT[\d:.]+Z/g, iso => Date.parse(iso) ? dateAndTime(iso) : iso);
+/** For a leader's sentence that opens with a decision and its time in UTC. The rest may quote a user, and stays as it is. */
+export const inZone = text => text.replace(/^(\S+ \w+ at )(\d{4}-\d\d-\d\dT[\d:.]+Z)/, (all, decision, iso) => decision + dateAndTime(iso));
 export const percent = share => `${Math.round(100 * share)}%`;
 
 export function duration(ms) {

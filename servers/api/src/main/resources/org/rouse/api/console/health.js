@@ -4,7 +4,7 @@ import {waitChart} from './chart.js';
 import {consoleLink} from './coordinators.js';
 import {badge, card, link, note, searchLink, tag} from './dom.js';
 import {count, duration} from './format.js';
-import {missing} from './list.js';
+import {forgotten, missing} from './list.js';
 import {cellColumns} from './lists.js';
 import {steady, table} from './table.js';
 import {drawTimeline} from './timeline.js';
@@ -35,6 +35,7 @@ function tiles(status, waits) {
   const allLed = led.length === status.buildings.length;
   const ok = led.reduce((total, building) => total + building.health.ok, 0);
   const alarms = openAlarms(status).length;
+  const isWhole = waits.new_leaders.length === 0;
   return tag('div', {class: 'tiles'},
     part('coordinators up', status.coordinators.filter(node => node.up).length, status.coordinators.length),
     tile('failures to spare', count(status.failures_to_spare), status.failures_to_spare === 0),
@@ -44,7 +45,7 @@ function tiles(status, waits) {
     tile('open alarms', count(alarms), alarms > 0),
     tile('median wait', duration(waits.p50_ms)),
     tile('99th percentile', duration(waits.p99_ms)),
-    tile(`aborted of ${count(waits.aborted + waits.committed)} in 5 min`, count(waits.aborted)));
+    tile(`aborted of ${count(waits.aborted + waits.committed)} ${isWhole ? 'in 5 min' : 'since leaders took over'}`, count(waits.aborted)));
 }
 
 const shortOf = (some, all) => some < all ? tag('span', {class: 'short'}, outOf(some, all)) : `all ${count(all)}`;
@@ -63,7 +64,7 @@ export const health = {
       tiles(status, waits),
       card('The wait', note('From the sample that set a rule off until its last device acted, with any aborted attempts '
         + 'between. A firing counts once all its devices have confirmed, which may take some seconds.'),
-        waitChart(waits.intervals)),
+        waitChart(waits.intervals), forgotten(waits)),
       tag('div', {class: 'pair'},
         card('Buildings', table([
           ['Building', building => building.name],

@@ -4,6 +4,9 @@ import {count} from './format.js';
 import {steady, table} from './table.js';
 
 /** It floats over the page, so that no row moves when it appears. */
+export const forgotten = answer => answer.new_leaders.length > 0
+  && note(`The leader of ${answer.new_leaders.join(', ')} took over meanwhile, so what happened there before is left out.`);
+
 export const missing = answer => answer.missing.length > 0
   && tag('p', {class: 'gap', role: 'alert'}, `No leader answered for ${answer.missing.join(', ')}, so this leaves them out.`);
 

@@ -2,7 +2,7 @@
 
 import {get} from './api.js';
 import {badge, card, link, note} from './dom.js';
-import {dateAndTime} from './format.js';
+import {ago, dateAndTime} from './format.js';
 import {table} from './table.js';
 
 const ROWS = 20;
@@ -15,8 +15,9 @@ const LOOKING = 'Looking…';
 function latest(memory, everyMs, ask) {
   const state = memory.recalled ??= {answer: null, trouble: null, dueMs: 0};
   if (performance.now() >= state.dueMs) {
+    const askedMs = performance.now();
     state.dueMs = Infinity;
-    ask().then(answer => Object.assign(state, {answer, trouble: null}), failure => { state.trouble = failure.message; })
+    ask().then(answer => Object.assign(state, {answer, trouble: null, askedMs}), failure => { state.trouble = failure.message; })
       .finally(() => { state.dueMs = performance.now() + everyMs; });
   }
   return state;
@@ -49,7 +50,7 @@ export function pastDecisions(memory, search, buildings) {
   if (!/^\S+\/\S*[^\s/]$/.test(search) || !buildings.includes(search.split('/')[0])) {
     return null;
   }
-  const {answer, trouble} = latest(memory, HISTORY_EVERY_MS, () => decisionsOf(search));
+  const {answer, trouble, askedMs} = latest(memory, HISTORY_EVERY_MS, () => decisionsOf(search));
   return card(`From the history of ${search}`, trouble && note(trouble), table([
     ['Transaction', one => one.txn],
     ['Decided', one => dateAndTime(one.decided)],
@@ -57,5 +58,6 @@ export function pastDecisions(memory, search, buildings) {
     ['Token', one => one.by ?? ''],
     ['Outcome', one => [badge(one.outcome), ' ', one.reason]],
   ], answer ?? [], answer ? 'Its building has decided nothing on it lately.' : LOOKING, 'history'),
-  note('The latest that its own building decided. “rouse history” goes further back, and asks every building.'));
+  answer && note(`The latest that its own building had decided ${ago(askedMs * 1000, performance.now() * 1000)}. `
+    + '“rouse history” goes further back, and asks every building.'));
 }

@@ -2,7 +2,7 @@ import {get} from './api.js';
 import {legend} from './chart.js';
 import {badge, card, link, note, tag} from './dom.js';
 import {between, clock} from './format.js';
-import {missing} from './list.js';
+import {forgotten, missing} from './list.js';
 import {table} from './table.js';
 
 const MOST_ROWS = 300;
@@ -57,6 +57,7 @@ export const timeline = {
     const txn = await get(`timelines/${encodeURIComponent(name)}`);
     return [
       missing(txn),
+      forgotten(txn),
       card(null, drawTimeline(txn)),
       note('These are the leader\'s times: when it asked the gateway to wake a device, counted its vote, sent it the '
         + 'outcome and heard that it had acted. “Acted” is the gateway\'s estimate. One that only read, acts in '

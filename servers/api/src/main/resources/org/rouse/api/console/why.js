@@ -1,6 +1,6 @@
 import {get} from './api.js';
 import {badge, card, link, searchLink, tag} from './dom.js';
-import {ago, inZone} from './format.js';
+import {ago, count, inZone} from './format.js';
 import {table} from './table.js';
 
 export const why = {
@@ -15,7 +15,7 @@ export const why = {
         table([
           [answer.kind === 'device' || answer.kind === 'bag' ? 'Bag' : 'Line', item => item.line, 'code'],
           ['', item => badge(item.verdict)],
-          ['The bag holds', item => item.tuples.join(' '), 'code'],
+          ['The bag holds', item => [item.tuples.join(' '), item.more_tuples > 0 && ` and ${count(item.more_tuples)} more`], 'code'],
           ['Last changed', item => item.changed_by && `${ago(0, item.age_ms * 1000)} by ${item.changed_by}`],
           ['Held by', item => item.held_by.map(txn => [link('why', txn), ' '])],
         ], answer.items, 'Only the lines of a commit are kept.')),

@@ -192,6 +192,7 @@ public final class Explainer {
                 entries.hasNext() && item.getTuplesCount() < TUPLES_SHOWN; ) {
             item.addTuples(entries.next().tuple().toString());
         }
+        item.setMoreTuples(bag.size() - item.getTuplesCount());
         Notes.Change change = tenure.state().notes().lastChange(name);
         if (change != null) {
             TxnId txn = change.txn();

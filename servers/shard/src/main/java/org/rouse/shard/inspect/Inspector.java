@@ -91,8 +91,9 @@ public final class Inspector {
             case UNRECOGNIZED -> {}
         }
         ShardReply answer = ShardReply.newBuilder()
-                .setInspection(
-                        found.setTotal(search.found()).setNowUs(tenure.loop().wallUs()))
+                .setInspection(found.setTotal(search.found())
+                        .setNowUs(tenure.loop().wallUs())
+                        .setLedSinceUs(tenure.loop().wallUs() - tenure.trace().ageUs()))
                 .build();
         tenure.log().afterCommit(() -> reply.accept(answer));
     }

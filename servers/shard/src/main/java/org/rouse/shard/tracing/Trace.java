@@ -50,6 +50,10 @@ public final class Trace {
         startedUs = loop.nowUs();
     }
 
+    public long ageUs() {
+        return loop.nowUs() - startedUs;
+    }
+
     /** Asking a part again leaves its first time as it is. */
     public void called(TxnId txn, String device, long number) {
         Usage usage = usages.computeIfAbsent(device, any -> new Usage());

@@ -34,7 +34,8 @@ public final class WhyCommand implements Callable<Integer> {
             rows.add(
                     item.line(),
                     Objects.requireNonNullElse(item.verdict(), ""),
-                    String.join(" ", item.tuples()),
+                    String.join(" ", item.tuples())
+                            + (item.moreTuples() == 0 ? "" : " and " + item.moreTuples() + " more"),
                     item.changedBy() == null ? "" : item.ageMs() / 1000 + " s ago by " + item.changedBy(),
                     String.join(" ", item.heldBy()));
         }

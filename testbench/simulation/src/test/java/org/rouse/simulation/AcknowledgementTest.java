@@ -1,0 +1,34 @@
+package org.rouse.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.rouse.gateway.Protocol;
+import org.rouse.knownbugs.KnownBug;
+import org.rouse.scenario.Scenario;
+import org.rouse.scenario.Settings;
+import org.rouse.scenario.generation.Conditions;
+import org.rouse.scenario.generation.RoughRecipe;
+import org.rouse.scenario.generation.RoughWorkload;
+import org.rouse.verification.Verifier;
+
+class AcknowledgementTest {
+    @Test
+    @KnownBug(name = "applied-shown-late", failsWith = "the longest time from acting to showing applied")
+    void farDevicesShowAppliedWithinFiveSecondsOfActing() {
+        Settings.Radio reordering = new Settings.Radio(Duration.ZERO, Duration.ofMillis(12), 0, 0.2);
+        Scenario scenario = new Conditions(true, reordering)
+                .imposeOn(new RoughRecipe(RoughWorkload.ALL_AT_ONCE, 2, 52, 300, 0, 1).generate());
+
+        JsonNode lagMs = Verifier.verify(scenario, Simulation.run(scenario, Protocol.WAKE_AWARE))
+                .json()
+                .get("applied_lag_ms");
+
+        assertThat(lagMs.get("count").intValue()).isGreaterThan(500);
+        assertThat(lagMs.get("max").doubleValue())
+                .as("the longest time from acting to showing applied")
+                .isLessThanOrEqualTo(5_000);
+    }
+}
