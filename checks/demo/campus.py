@@ -12,6 +12,8 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 ROUSE = str(ROOT / "rouse")
+# So that no check passes over an internal error that a coordinator has contained.
+os.environ["ROUSE_STOP_ON_ERROR"] = "1"
 MOSQUITTO = shutil.which("mosquitto", path=os.environ["PATH"] + ":/usr/sbin") or "mosquitto"
 PATIENCE_S = 120
 

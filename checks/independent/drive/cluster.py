@@ -45,7 +45,7 @@ class Cluster:
 
     def node(self, name, *arguments):
         options = LARGE_JVMS[arguments[0]] if len(self._campus.gateways) > CELLS_A_PROCESS else SMALL_JVM
-        environment = {"ROUSE_JAVA_OPTS": f"{options} {QUIET_JVM}", **os.environ}
+        environment = {"ROUSE_JAVA_OPTS": f"{options} {QUIET_JVM}", "ROUSE_STOP_ON_ERROR": "1", **os.environ}
         if self.clocks and arguments[0] != "devices":
             environment |= self.clocks.environment(name)
         return Node(name, self._program, list(map(str, arguments)), environment, self._folder / "logs", self._record)

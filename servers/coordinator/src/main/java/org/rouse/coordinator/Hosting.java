@@ -54,12 +54,15 @@ import org.rouse.shard.ReplicaContents;
 import org.rouse.shard.Shard;
 import org.rouse.shard.ShardHost;
 import org.rouse.shard.state.Heap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a node's groups in step with its copy of the directory. It runs on the node's first loop, with the catalog;
  * what it knows may be read from any thread.
  */
 final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
+    private static final Logger LOG = LoggerFactory.getLogger(Hosting.class);
     private static final long FINDING_OTHERS_US = 15_000_000;
     private static final long INSTALL_LIMIT_US = 30_000_000;
     /** Each is about 1 MiB. */
@@ -427,6 +430,12 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     @Override
     public void decided(Decision decision) {
         listener.decided(decision);
+    }
+
+    @Override
+    public void contained(String group, Throwable error) {
+        LOG.error("{}: the leader on {} has met an internal error. Keep this log for a report.", group, self(), error);
+        listener.contained(group, error);
     }
 
     @Override

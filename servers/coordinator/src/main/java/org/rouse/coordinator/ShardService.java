@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.history.SharedHistory;
 import org.rouse.coordinator.peers.ReplicatedService;
 import org.rouse.coordinator.plans.Packing;
+import org.rouse.coordinator.proto.CatalogReply;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.StoredPlan;
@@ -70,6 +71,13 @@ final class ShardService implements ReplicatedService {
     }
 
     private void install(StoredPlan stored, Consumer<Result> result) {
+        String error = shard.installError(stored.getVersion());
+        if (error != null && shard.installedVersion() < stored.getVersion()) {
+            result.accept(Result.newBuilder()
+                    .setCatalog(CatalogReply.newBuilder().addMistakes(error))
+                    .build());
+            return;
+        }
         if (stored.getPlan().isEmpty() || shard.installedVersion() >= stored.getVersion()) {
             awaitVersion(0, 0, result);
             return;

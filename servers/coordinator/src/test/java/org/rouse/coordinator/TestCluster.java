@@ -14,6 +14,7 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.Gossip;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.ShardReply;
@@ -41,6 +42,13 @@ final class TestCluster {
 
     /** Moves the nodes' clocks on without running anything, as a pause of their processes does. */
     long skippedUs;
+
+    /** A node's clocks throw when they are read from a stack that this picks. Its frames are given as "Class.method". */
+    @Nullable
+    Predicate<List<String>> plantedError;
+
+    /** How many of those a leader has contained. Any other error fails the test. */
+    int containedErrors;
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final Map<Integer, SpareLoop> spareLoops = new HashMap<>();
@@ -132,9 +140,35 @@ final class TestCluster {
                                 settings.sizes(),
                                 release),
                         resources,
-                        why -> {
-                            throw new AssertionError(why);
+                        new NodeListener() {
+                            @Override
+                            public void contained(String group, Throwable error) {
+                                if (!(error instanceof PlantedError)) {
+                                    NodeListener.super.contained(group, error);
+                                }
+                                containedErrors++;
+                            }
+
+                            @Override
+                            public void fatal(String why) {
+                                throw new AssertionError(why);
+                            }
                         }));
+    }
+
+    private void throwIfPlanted() {
+        if (plantedError != null
+                && plantedError.test(StackWalker.getInstance().walk(frames -> frames.map(frame -> frame.getClassName()
+                                        .substring(frame.getClassName().lastIndexOf('.') + 1)
+                                + "." + frame.getMethodName())
+                        .takeWhile(frame -> !frame.startsWith("VirtualClock."))
+                        .toList()))) {
+            throw new PlantedError();
+        }
+    }
+
+    private static final class PlantedError extends RuntimeException {
+        private static final long serialVersionUID = 1;
     }
 
     void kill(int number) {
@@ -193,11 +227,13 @@ final class TestCluster {
 
         @Override
         public long nowUs() {
+            throwIfPlanted();
             return clock.nowUs() + skippedUs;
         }
 
         @Override
         public long wallUs() {
+            throwIfPlanted();
             return clock.wallUs();
         }
 

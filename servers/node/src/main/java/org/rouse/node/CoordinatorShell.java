@@ -107,6 +107,19 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
         return new CoordinatorShell(node, transport, api.url());
     }
 
+    /** For a node in service, which outlives an internal error of a leader. */
+    public static NodeListener inService() {
+        return new NodeListener() {
+            @Override
+            public void contained(String group, Throwable error) {}
+
+            @Override
+            public void fatal(String why) {
+                halt(why);
+            }
+        };
+    }
+
     /** For {@link NodeListener#fatal}. No shutdown hook runs, since the node must do nothing more. */
     public static void halt(String why) {
         LOG.error("this coordinator stops: {}", why);

@@ -121,6 +121,16 @@ final class GroupMember implements Member {
     }
 
     @Override
+    public void resign(long term) {
+        later(() -> {
+            RaftLeader leader = roles.serving();
+            if (leader != null && leader.term() == term) {
+                leader.giveUp();
+            }
+        });
+    }
+
+    @Override
     public void abdicate(String node) {
         // A timer does not queue behind the messages that have piled up.
         seat.loop()

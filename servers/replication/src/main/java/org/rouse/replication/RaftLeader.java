@@ -55,6 +55,7 @@ final class RaftLeader {
     private @Nullable String successor;
     private long handoverEndsUs;
     private boolean successorInvited;
+    private boolean givingUp;
     private Haste haste = Haste.ONCE_COMMITTED;
 
     /** When a successor is invited to stand. */
@@ -163,6 +164,8 @@ final class RaftLeader {
             resign("no majority of rejoined members answers");
         } else if (queuedBytes > MAX_QUEUED_BYTES) {
             resign("the group cannot keep up with what is proposed");
+        } else if (givingUp && (successor == null || nowUs >= handoverEndsUs)) {
+            resign("it has met an internal error");
         } else {
             if (nowUs >= handoverEndsUs) {
                 successor = null;
@@ -179,6 +182,12 @@ final class RaftLeader {
             successorInvited = false;
             handoverEndsUs = seat.nowUs() + patience.handoverUs();
         }
+    }
+
+    /** Hands over if it can, and ends the term in any case. */
+    void giveUp() {
+        givingUp = true;
+        ready().forEach(node -> handOver(node, Haste.ONCE_COMMITTED));
     }
 
     void want(List<String> voters) {

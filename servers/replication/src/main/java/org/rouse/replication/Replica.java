@@ -13,6 +13,11 @@ public interface Replica {
      */
     void propose(long term, byte[] entry);
 
+    /** Ends the term, if this member still leads in it. Another member is asked to lead, but this one may be elected again. */
+    default void resign(long term) {
+        throw new UnsupportedOperationException("this log has no other term");
+    }
+
     /** The node that this member believes to lead. */
     @Nullable
     String leader();

@@ -78,11 +78,11 @@ final class LeaderRunner {
         return leading != null && leading.isServing();
     }
 
-    void open(Supplier<ShardLeader> elected, TookOver.Builder tookOver) {
+    void open(Supplier<ShardLeader> elected, TookOver.Builder tookOver, Consumer<Mishap> onMishap) {
         in.execute(() -> {
             ShardLeader opened = elected.get();
             leader = opened;
-            opened.takeOver(tookOver);
+            opened.takeOver(tookOver, mishap -> handBack(() -> onMishap.accept(mishap)));
         });
     }
 

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.FromGateway;
@@ -19,6 +20,8 @@ import org.rouse.platform.Transport;
 import org.rouse.replication.Replica;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.clients.Replies;
+import org.rouse.shard.leading.Culprit;
+import org.rouse.shard.leading.Quarantine;
 import org.rouse.shard.mending.Overhaul;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.state.Capture;
@@ -30,6 +33,8 @@ import org.rouse.shard.state.Epoch;
  */
 public final class Shard implements Replica.Machine {
     private static final long DRAINED_FOR_US = 250_000;
+    /** So that an error which meets every leader does not have the term go round as fast as it can. */
+    private static final long PAUSE_AFTER_REPEATED_ERROR_US = 1_000_000;
 
     private final String building;
     private final Loop loop;
@@ -46,6 +51,11 @@ public final class Shard implements Replica.Machine {
     private long leadingTerm;
     /** The order that is being logged while this member leads with no leader running. */
     private @Nullable Overhaul overhaul;
+
+    /** What has ended the leader, until it is proposed. */
+    private @Nullable Mishap mishap;
+    /** What is left to do once it is applied. */
+    private @Nullable Runnable resignation;
 
     private boolean overridden;
     private volatile long drainedUntilUs = Long.MIN_VALUE;
@@ -85,6 +95,13 @@ public final class Shard implements Replica.Machine {
     /** The version of the site that is committed here. */
     public long installedVersion() {
         return ledger.state().plan().source().getVersion();
+    }
+
+    /** Why that version of the site is not installed here, if it has met an internal error. */
+    public @Nullable String installError(long version) {
+        Alarm alarm =
+                Quarantine.of(Culprit.site(version), ledger.state().alarms().all());
+        return alarm == null ? null : alarm.getText();
     }
 
     /** What the last entry decided, and a few thousand decisions before. A cursor counts the shard's decisions. */
@@ -143,6 +160,10 @@ public final class Shard implements Replica.Machine {
         }
         ledger.recent().publish();
         ledger.visibility().endEntry(own != null);
+        if (resignation != null && own == null) {
+            resignation.run();
+        }
+        logMishap(term);
         Overhaul logged = overhaul;
         if (logged != null && ledger.state().epoch().termOffset() != before.termOffset()) {
             overhaul = null;
@@ -185,7 +206,13 @@ public final class Shard implements Replica.Machine {
                         own.nowUs() + steadyOffsetUs,
                         ledger,
                         random),
-                ledger.clock().takeOver(ledger.clusterVersion()));
+                ledger.clock().takeOver(ledger.clusterVersion()),
+                ending -> {
+                    if (term == leadingTerm) {
+                        mishap = ending;
+                        logMishap(term);
+                    }
+                });
     }
 
     @Override
@@ -195,8 +222,21 @@ public final class Shard implements Replica.Machine {
             overhaul = null;
         }
         leadingTerm = 0;
+        mishap = null;
+        resignation = null;
         proposed.clear();
         runner.close();
+    }
+
+    private void logMishap(long term) {
+        Mishap last = mishap;
+        if (last != null && proposed.isEmpty()) {
+            Replica member = requireNonNull(replica);
+            long pauseUs = last.isRepeated(ledger) ? PAUSE_AFTER_REPEATED_ERROR_US : 0;
+            mishap = null;
+            resignation = () -> loop.after(pauseUs, () -> member.resign(term));
+            member.propose(term, ledger.encode(last.entry(ledger, loop.wallUs())));
+        }
     }
 
     /** On the leader's loop. */
@@ -217,8 +257,9 @@ public final class Shard implements Replica.Machine {
     /** The entry is encoded here because the leader's loop, where it has its own, is by far the busier. */
     private void propose(long term, LogEntry entry) {
         if (term == leadingTerm) {
+            byte[] encoded = ledger.encode(entry);
             proposed.add(entry);
-            requireNonNull(replica).propose(term, ledger.encode(entry));
+            requireNonNull(replica).propose(term, encoded);
         }
     }
 

@@ -46,6 +46,11 @@ public interface ShardHost {
     /** This replica is about to close an alarm that a person has acknowledged. */
     default void acknowledged(String building, Alarm alarm) {}
 
+    /** A leader has met an internal error, and is about to contain it. Any thread may call. Unless this returns, it is not contained. */
+    default void contained(String group, Throwable error) {
+        throw new IllegalStateException("the leader of " + group + " met an internal error: " + error, error);
+    }
+
     /** The facts of one log entry have been reported, and the shard is about to tell others of them. */
     void beforeTelling();
 

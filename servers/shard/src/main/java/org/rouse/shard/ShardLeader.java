@@ -27,6 +27,7 @@ import org.rouse.shard.home.FollowUps;
 import org.rouse.shard.home.HoldEndings;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.inspect.Inspector;
+import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.mending.Mender;
@@ -71,6 +72,7 @@ final class ShardLeader {
     private final Inspector inspector;
     private final StorePages pages;
     private final Mender mender;
+    private final Containment containment;
     private final Release release;
     private final Replies replies = new Replies();
     private volatile boolean serving;
@@ -118,12 +120,18 @@ final class ShardLeader {
         reads = new Reads(tenure);
         explainer = new Explainer(tenure, participant, home, ledger.recent());
         inspector = new Inspector(tenure, participant, firings, cells);
+        containment = new Containment(tenure, host, peers, home, firings);
         health = new LeaderHealth(tenure, cells, firings, home);
     }
 
     /** Clients are served once the aborts of the last leader's transactions are in the key book. */
-    void takeOver(TookOver.Builder tookOver) {
+    void takeOver(TookOver.Builder tookOver, Consumer<Mishap> onMishap) {
+        tenure.agenda().onError((suspects, error) -> {
+            serving = false;
+            onMishap.accept(containment.leaderFailed(suspects, error));
+        });
         tenure.agenda().run(() -> {
+            tenure.quarantine().followAlarms();
             tenure.log()
                     .record(Fact.newBuilder()
                             .setTookOver(tookOver.setWallUs(tenure.loop().wallUs())));
@@ -177,8 +185,10 @@ final class ShardLeader {
 
     /** A transaction that has a device under its old name must end first, or its commit would not find the device. */
     void install(BuildingPlan plan) {
-        tenure.agenda().run(() -> {
-            if (plan.getVersion() <= tenure.plan().source().getVersion()) {
+        Culprit.Input site = Culprit.site(plan.getVersion());
+        tenure.agenda().run(() -> tenure.agenda().actFor(() -> site, () -> {
+            if (plan.getVersion() <= tenure.plan().source().getVersion()
+                    || tenure.quarantine().holds(site)) {
                 return;
             }
             if (canLog(plan)
@@ -191,7 +201,7 @@ final class ShardLeader {
             } else {
                 tenure.agenda().after(TICK_US, () -> install(plan));
             }
-        });
+        }));
     }
 
     /** The catalog may have heard of a new cluster version before this leader. */
@@ -214,39 +224,50 @@ final class ShardLeader {
 
     void request(ShardRequest request, Consumer<ShardReply> untracked) {
         Consumer<ShardReply> reply = replies.track(untracked);
-        tenure.agenda().run(() -> {
-            ShardReply refusal = refusal(request);
-            if (refusal != null) {
-                reply.accept(refusal);
-            } else if (request.hasRoll()) {
-                warrants.follow(request.getRoll(), submissions, reply);
-            } else if (request.hasStatus()) {
-                reply.accept(ShardReply.newBuilder()
-                        .setStatus(health.status().setLeader(transport.self()))
-                        .build());
-            } else if (tenure.plan().source().getVersion() == 0) {
-                reply.accept(Replies.unavailable("the shard of " + tenure.building() + " has no site yet"));
-            } else if (request.hasSubmit() && tenure.isPaused()) {
-                reply.accept(Replies.unavailable(tenure.building() + " takes no transactions: " + tenure.halted()));
-            } else {
-                switch (request.getKindCase()) {
-                    case SUBMIT -> submissions.submit(request.getSubmit(), request.getWarrant(), reply);
-                    case LOOK_UP -> submissions.lookUp(request.getLookUp(), reply);
-                    case READ -> reads.read(request.getRead(), request.getMostBytes(), reply);
-                    case EXPLAIN -> explainer.explain(request.getExplain(), reply);
-                    case DISABLE -> firings.disable(request.getDisable(), reply);
-                    case INSPECT -> inspector.inspect(request.getInspect(), reply);
-                    case MEND -> mender.request(request.getMend(), reply);
-                    case DUMP -> reads.dump(request.getMostBytes(), reply);
-                    case ACTIONS -> reads.actions(request.getActions(), reply);
-                    case ACKNOWLEDGE -> health.acknowledge(request.getAcknowledge(), reply);
-                    default ->
-                        reply.accept(ShardReply.newBuilder()
-                                .setMistake("the request is empty")
-                                .build());
+        tenure.agenda().run(() -> containment.serve(request, reply, () -> serve(request, reply)));
+    }
+
+    private void serve(ShardRequest request, Consumer<ShardReply> reply) {
+        ShardReply refusal = refusal(request);
+        if (refusal != null) {
+            reply.accept(refusal);
+        } else if (request.hasRoll()) {
+            warrants.follow(request.getRoll(), submissions, reply);
+        } else if (request.hasStatus()) {
+            reply.accept(ShardReply.newBuilder()
+                    .setStatus(health.status().setLeader(transport.self()))
+                    .build());
+        } else if (tenure.plan().source().getVersion() == 0) {
+            reply.accept(Replies.unavailable("the shard of " + tenure.building() + " has no site yet"));
+        } else if (request.hasSubmit() && tenure.isPaused()) {
+            reply.accept(Replies.unavailable(tenure.building() + " takes no transactions: " + tenure.halted()));
+        } else {
+            switch (request.getKindCase()) {
+                case SUBMIT -> submissions.submit(request.getSubmit(), request.getWarrant(), reply);
+                case LOOK_UP -> submissions.lookUp(request.getLookUp(), reply);
+                case READ -> reads.read(request.getRead(), request.getMostBytes(), reply);
+                case EXPLAIN -> explainer.explain(request.getExplain(), reply);
+                case DISABLE -> firings.disable(request.getDisable(), reply);
+                case INSPECT -> inspector.inspect(request.getInspect(), reply);
+                case MEND -> mender.request(request.getMend(), reply);
+                case DUMP -> reads.dump(request.getMostBytes(), reply);
+                case ACTIONS -> reads.actions(request.getActions(), reply);
+                case ACKNOWLEDGE -> {
+                    health.acknowledge(request.getAcknowledge(), reply);
+                    if (tenure.quarantine().followAlarms()) {
+                        firings.followPlan();
+                    }
                 }
+                case RAISE -> {
+                    tenure.quarantine().raise(request.getRaise());
+                    tenure.log().afterCommit(() -> reply.accept(ShardReply.getDefaultInstance()));
+                }
+                default ->
+                    reply.accept(ShardReply.newBuilder()
+                            .setMistake("the request is empty")
+                            .build());
             }
-        });
+        }
     }
 
     private void fromShard(String building, PeerMessage message) {
@@ -257,7 +278,13 @@ final class ShardLeader {
             case DESCRIBE -> home.meanings().describe(building, message.getDescribe());
             case DESCRIBED -> home.meanings().described(building, message.getDescribed());
             case ADVANCE -> participant.advance(message.getAdvance());
-            case PROGRESS -> home.progress(building, message.getProgress());
+            case PROGRESS -> {
+                if (message.getProgress().getInternalError().isEmpty()) {
+                    home.progress(building, message.getProgress());
+                } else {
+                    containment.branchFailed(building, message.getProgress());
+                }
+            }
             case CONCLUSION -> {
                 firings.concluding(message.getConclusion());
                 participant.conclude(message.getConclusion());

@@ -51,7 +51,7 @@ public final class Catalog implements ReplicatedService {
         }
         host.offered(state.directory());
         if (leader != null) {
-            leader.applied();
+            leader.errors.guard(leader::applied);
         }
     }
 
@@ -83,8 +83,15 @@ public final class Catalog implements ReplicatedService {
     @Override
     public void startedLeading(long term) {
         Replica member = Objects.requireNonNull(replica);
-        leader = new CatalogLeader(state, fact -> member.propose(term, fact.toByteArray()), loop, background, host);
-        leader.start(overridden);
+        leader = new CatalogLeader(
+                state,
+                fact -> member.propose(term, fact.toByteArray()),
+                loop,
+                background,
+                host,
+                () -> member.resign(term));
+        CatalogLeader begun = leader;
+        begun.errors.guard(() -> begun.start(overridden));
     }
 
     @Override
@@ -97,11 +104,12 @@ public final class Catalog implements ReplicatedService {
 
     @Override
     public boolean isLeading() {
-        return leader != null && !overridden;
+        return leader != null && !leader.isStopped() && !overridden;
     }
 
     @Override
     public void answer(Question question, Consumer<Result> result) {
-        Objects.requireNonNull(leader).answer(question.getCatalog(), result);
+        CatalogLeader leading = Objects.requireNonNull(leader);
+        leading.errors.guard(result, () -> leading.answer(question.getCatalog(), result));
     }
 }

@@ -13,6 +13,9 @@ public interface CatalogHost {
     /** A directory is on a majority of disks. It may be older than one that the node has heard of. */
     void offered(Directory directory);
 
+    /** The leader has met an internal error, and is about to contain it. */
+    void contained(String group, Throwable error);
+
     Release release();
 
     long heapBytes();

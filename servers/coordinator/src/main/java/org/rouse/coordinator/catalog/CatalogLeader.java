@@ -47,6 +47,7 @@ final class CatalogLeader {
     private static final long TICK_US = 250_000;
     private static final long BUSY_TICK_US = 10_000;
 
+    final CatalogErrors errors;
     private final CatalogState state;
     private final Consumer<CatalogFact> log;
     private final Loop loop;
@@ -65,7 +66,14 @@ final class CatalogLeader {
     private Loop.Timer ticker = () -> {};
     private boolean stopped;
 
-    CatalogLeader(CatalogState state, Consumer<CatalogFact> log, Loop loop, Executor background, CatalogHost host) {
+    CatalogLeader(
+            CatalogState state,
+            Consumer<CatalogFact> log,
+            Loop loop,
+            Executor background,
+            CatalogHost host,
+            Runnable resign) {
+        errors = new CatalogErrors(state, host, loop, this::stop, resign);
         this.state = state;
         this.log = log;
         this.loop = loop;
@@ -92,6 +100,10 @@ final class CatalogLeader {
         ticker.cancel();
         installer.stop();
         editor.stop();
+    }
+
+    boolean isStopped() {
+        return stopped;
     }
 
     void answer(CatalogRequest request, Consumer<Result> result) {
@@ -151,7 +163,7 @@ final class CatalogLeader {
     void applied() {
         Change change = proposed;
         proposed = null;
-        if (change != null) {
+        if (change != null && !stopped) {
             change.logged.accept(reply(CatalogReply.newBuilder()));
         }
         proposeNext();
@@ -161,6 +173,11 @@ final class CatalogLeader {
     void whenInstalled(Runnable task) {
         long siteVersion = state.directory().getSiteVersion();
         whenSpread(() -> await(() -> installer.hasInstalled(siteVersion), task));
+    }
+
+    /** Of the shards that cannot install their plans. */
+    List<String> installFailures() {
+        return installer.failures();
     }
 
     static Result reply(CatalogReply.Builder reply) {
@@ -264,6 +281,9 @@ final class CatalogLeader {
             } catch (Directories.Objection objection) {
                 change.logged.accept(mistakes(List.of(String.valueOf(objection.getMessage()))));
                 continue;
+            } catch (RuntimeException | StackOverflowError error) {
+                change.logged.accept(errors.report(error));
+                continue;
             }
             if (change.site != null) {
                 fact.setSite(change.site);
@@ -350,7 +370,7 @@ final class CatalogLeader {
     private void tickAfter(long delayUs) {
         ticker.cancel();
         if (!stopped) {
-            ticker = loop.after(delayUs, this::tick);
+            ticker = loop.after(delayUs, () -> errors.guard(this::tick));
         }
     }
 

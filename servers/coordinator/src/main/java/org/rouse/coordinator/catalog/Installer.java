@@ -2,8 +2,11 @@ package org.rouse.coordinator.catalog;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.StoredPlan;
@@ -17,7 +20,12 @@ final class Installer {
     private final CatalogHost host;
     private final Map<String, Answer> installed = new HashMap<>();
     private final Set<String> asking = new HashSet<>();
+    /** Why each building has turned its plan down, for an internal error. */
+    private final Map<String, Failure> failures = new HashMap<>();
+
     private boolean stopped;
+
+    private record Failure(long version, String why) {}
 
     /** It holds while that term's leader does: the next may have been forced, and lack the plan. */
     private record Answer(long version, long term) {}
@@ -40,10 +48,25 @@ final class Installer {
         }
     }
 
-    /** Whether no shard still lacks a plan of this version of the site or an earlier one. */
+    /** Whether no shard still lacks a plan of this version of the site or an earlier one, unless it cannot install it. */
     boolean hasInstalled(long siteVersion) {
         return state.plans().stream()
-                .allMatch(plan -> installed(plan.getBuilding()) >= Math.min(siteVersion, plan.getVersion()));
+                .allMatch(plan -> installed(plan.getBuilding()) >= Math.min(siteVersion, plan.getVersion())
+                        || failure(plan) != null);
+    }
+
+    List<String> failures() {
+        return state.plans().stream()
+                .map(this::failure)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private @Nullable String failure(StoredPlan plan) {
+        Failure failure = failures.get(plan.getBuilding());
+        return failure == null || failure.version != plan.getVersion()
+                ? null
+                : "the site is stored, but " + plan.getBuilding() + " goes on with the one before: " + failure.why;
     }
 
     private void ask(StoredPlan sent, StoredPlan plan) {
@@ -55,7 +78,12 @@ final class Installer {
     }
 
     private void answered(StoredPlan sent, StoredPlan plan, long term, Result result) {
-        if (result.hasInstalled()) {
+        if (result.getCatalog().getMistakesCount() > 0) {
+            failures.put(
+                    plan.getBuilding(),
+                    new Failure(plan.getVersion(), result.getCatalog().getMistakes(0)));
+        } else if (result.hasInstalled()) {
+            failures.remove(plan.getBuilding());
             installed.put(plan.getBuilding(), new Answer(result.getInstalled(), term));
             if (!stopped
                     && result.getInstalled() < plan.getVersion()

@@ -28,15 +28,12 @@ import org.rouse.site.Site;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
 import org.rouse.site.SiteMistakes;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Turns a site's files into its next version: queued, compiled off the loop, checked for holds, logged, installed, answered. One site is
  * compiled at a time, and the next only once it has been logged, because each starts from the last one's addresses.
  */
 final class SiteEditor {
-    private static final Logger LOG = LoggerFactory.getLogger(SiteEditor.class);
     private static final int MOST_OPEN = 8;
     private static final int MOST_BUILDINGS = 2000;
 
@@ -95,7 +92,7 @@ final class SiteEditor {
                             : compiled(edit, stored, heapBytes, version, plans, book, unsettled));
             loop.execute(() -> {
                 if (!stopped) {
-                    next.run();
+                    leader.errors.guard(edit.answer, next);
                 }
             });
         });
@@ -107,12 +104,15 @@ final class SiteEditor {
             Draft draft = work.get();
             Strandings strandings =
                     new Strandings(plans, edit.site.getAbandonHolds() ? List.of() : draft.compiled.changedPlans());
-            return new HoldSurvey(host, strandings, () -> log(edit, draft), why -> refuse(edit, why))::askNext;
+            return new HoldSurvey(
+                    host,
+                    strandings,
+                    () -> leader.errors.guard(edit.answer, () -> log(edit, draft)),
+                    why -> refuse(edit, why))::askNext;
         } catch (SiteMistakes mistakes) {
             return () -> refuse(edit, CatalogLeader.mistakes(texts(mistakes.mistakes())));
-        } catch (RuntimeException e) {
-            LOG.error("a site could not be compiled", e);
-            return () -> refuse(edit, CatalogLeader.mistakes(List.of("the site could not be compiled: " + e)));
+        } catch (RuntimeException | StackOverflowError error) {
+            return () -> refuse(edit, leader.errors.report(error));
         }
     }
 
@@ -220,7 +220,11 @@ final class SiteEditor {
         installing++;
         leader.whenInstalled(() -> {
             installing--;
-            edit.answer.accept(CatalogLeader.reply(CatalogReply.newBuilder().setApplied(summary)));
+            List<String> failures = leader.installFailures();
+            edit.answer.accept(
+                    failures.isEmpty()
+                            ? CatalogLeader.reply(CatalogReply.newBuilder().setApplied(summary))
+                            : CatalogLeader.mistakes(failures));
         });
         queue.remove();
         compileNext();

@@ -32,6 +32,7 @@ import org.rouse.shard.home.Home;
 import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.home.Program;
 import org.rouse.shard.home.Work;
+import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Pending;
 import org.rouse.shard.proto.Decided;
@@ -108,13 +109,18 @@ public final class Submissions {
             reply.accept(Replies.unavailable("the shard of " + tenure.building() + " is too busy to take a new key"));
         } else {
             running.put(key, new Running(linesHash, submit.getUrgency(), new ArrayDeque<>(List.of(reply))));
-            start(
-                    submit,
-                    warrant,
-                    Decided.newBuilder()
-                            .setLinesHash(linesHash)
-                            .setDecision(Decision.newBuilder().setKey(key).setBy(submit.getBy()))
-                            .build());
+            Culprit.Client client = new Culprit.Client(Decided.newBuilder()
+                    .setLinesHash(linesHash)
+                    .setDecision(Decision.newBuilder().setKey(key).setBy(submit.getBy()))
+                    .build());
+            if (!tenure.quarantine().isEmpty() && tenure.quarantine().holds(client.lines())) {
+                refuse(
+                        client.cause(),
+                        Reason.INVALID,
+                        "these lines have met an internal error, and are set aside until its alarm is acknowledged");
+            } else {
+                tenure.agenda().actFor(() -> client, () -> start(submit, warrant, client.cause()));
+            }
         }
     }
 

@@ -22,10 +22,12 @@ import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Alternatives;
 import org.rouse.shard.home.Home;
+import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.SetOff;
 import org.rouse.shard.state.BagMap;
@@ -54,32 +56,54 @@ public final class Firings {
         failures = new FailureLog(tenure, home);
     }
 
-    /** A rule whose text is unchanged keeps its match, its timer and its firings. */
+    /** A rule whose text is unchanged keeps its match, its timer and its firings. One that is in quarantine is not run at all. */
     public void followPlan() {
-        Map<Long, Rule> rules = tenure.plan().rules();
+        Map<Long, Rule> rules = new LinkedHashMap<>(tenure.plan().rules());
+        rules.entrySet().removeIf(rule -> isSetAside(rule.getKey(), rule.getValue()));
         triggers.forEach((id, trigger) -> {
             if (!rules.containsKey(id)) {
-                trigger.retire();
+                trigger.retire(
+                        tenure.plan().rules().containsKey(id)
+                                ? "the rule met an internal error"
+                                : "the rule was changed or removed");
             }
         });
         triggers.keySet().retainAll(rules.keySet());
         watching.clear();
         watching.renumber(tenure.plan().numbers());
         schedules.clear();
-        rules.forEach((id, rule) -> {
-            Trigger trigger = triggers.computeIfAbsent(id, any -> Trigger.of(this, id, rule));
-            trigger.watched.forEach(bag ->
-                    watching.computeIfAbsent(bag, any -> new ArrayList<>(2)).add(trigger));
-            if (trigger.watched.contains(Names.CLOCK)) {
-                schedules.add(trigger.schedule);
-            }
-            // Which alternative a firing reads depends on the health of their devices.
-            if (Alternatives.occurIn(rule.when())) {
-                watching.computeIfAbsent(tenure.plan().health(), any -> new ArrayList<>())
-                        .add(trigger);
-            }
-            review(trigger);
-        });
+        rules.forEach(
+                (id, rule) -> tenure.agenda().actFor(() -> Culprit.rule(rule.name(), id), () -> follow(id, rule)));
+        tenure.plan().rules().keySet().stream()
+                .filter(id -> !rules.containsKey(id))
+                .forEach(this::forgetTimer);
+    }
+
+    private boolean isSetAside(long id, Rule rule) {
+        return !tenure.quarantine().isEmpty() && tenure.quarantine().holds(Culprit.rule(rule.name(), id));
+    }
+
+    /** Nobody watches the match of a rule that is set aside, so that time does not count towards its {@code when for}. */
+    private void forgetTimer(long id) {
+        Mark mark = tenure.state().mark(id);
+        if (mark != null && !mark.getFired()) {
+            tenure.log().record(Fact.newBuilder().setMarked(Mark.newBuilder().setRule(id)));
+        }
+    }
+
+    private void follow(long id, Rule rule) {
+        Trigger trigger = triggers.computeIfAbsent(id, any -> Trigger.of(this, id, rule));
+        trigger.watched.forEach(
+                bag -> watching.computeIfAbsent(bag, any -> new ArrayList<>(2)).add(trigger));
+        if (trigger.watched.contains(Names.CLOCK)) {
+            schedules.add(trigger.schedule);
+        }
+        // Which alternative a firing reads depends on the health of their devices.
+        if (Alternatives.occurIn(rule.when())) {
+            watching.computeIfAbsent(tenure.plan().health(), any -> new ArrayList<>())
+                    .add(trigger);
+        }
+        review(trigger);
     }
 
     public void bagChanged(String bag) {
@@ -103,8 +127,9 @@ public final class Firings {
     }
 
     public void disable(Disable order, Consumer<ShardReply> reply) {
-        List<Trigger> named = triggers.values().stream()
-                .filter(trigger -> Notes.names(order.getRule(), trigger.rule.name()))
+        List<String> named = tenure.plan().rules().values().stream()
+                .map(Rule::name)
+                .filter(rule -> Notes.names(order.getRule(), rule))
                 .toList();
         ShardReply.Builder answer =
                 ShardReply.newBuilder().setNotFound("there is no rule or template " + Names.quoted(order.getRule()));
@@ -123,11 +148,12 @@ public final class Firings {
                     enables ? "enable" : "disable",
                     order.getRule(),
                     enables ? "" : "for " + order.getForMs() / 1000 + " s");
-            answer.setExplanation(Explanation.newBuilder()
-                    .addAllFacts(
-                            named.stream().map(trigger -> trigger.rule.name()).toList()));
+            answer.setExplanation(Explanation.newBuilder().addAllFacts(named));
         }
-        for (Trigger trigger : named) {
+        for (Trigger trigger : triggers.values()) {
+            if (!Notes.names(order.getRule(), trigger.rule.name())) {
+                continue;
+            }
             Disabled still = tenure.state().notes().disabled(trigger.rule.name(), tenure.steadyUs());
             if (still != null && order.getForMs() == 0) {
                 answer.setMistake("all of " + still.getRule()
@@ -182,7 +208,7 @@ public final class Firings {
         if (toReview.add(trigger)) {
             tenure.agenda().match(() -> {
                 toReview.remove(trigger);
-                trigger.review();
+                tenure.agenda().actFor(trigger::culprit, trigger::review);
             });
         }
     }

@@ -44,7 +44,6 @@ final class MatchTrigger extends Trigger {
     /** Summer time, or a correction, sets the clocks back by less than this. */
     private static final int LONGEST_REPEAT_MINUTES = 180;
 
-    private final long id;
     private final List<String> used;
     private Map<String, Value> pinned = Map.of();
     private @Nullable HomeTransaction firing;
@@ -55,8 +54,7 @@ final class MatchTrigger extends Trigger {
     private int gaps;
 
     MatchTrigger(Firings firings, long id, Rule rule) {
-        super(firings, rule);
-        this.id = id;
+        super(firings, id, rule);
         gaps = gaps();
         Set<String> inActions = new HashSet<>();
         rule.courses().forEach(course -> course.forEach(line -> inActions.addAll(line.variables())));

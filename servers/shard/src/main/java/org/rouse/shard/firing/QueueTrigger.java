@@ -27,8 +27,8 @@ final class QueueTrigger extends Trigger {
     private boolean cancelling;
     private int changesSeen;
 
-    QueueTrigger(Firings firings, Rule rule) {
-        super(firings, rule);
+    QueueTrigger(Firings firings, long id, Rule rule) {
+        super(firings, id, rule);
     }
 
     @Override

@@ -26,6 +26,7 @@ import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.battery.Spender;
 import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.home.Work;
+import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Disabled;
@@ -42,6 +43,9 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
 
     final Firings firings;
     final Tenure tenure;
+    /** The hash of the rule's text. */
+    final long id;
+
     final Rule rule;
     final Pace pace;
     /** The bags of its {@code when} lines, and those of them that it takes from. */
@@ -74,7 +78,8 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     private long faultLoggedUs = Long.MIN_VALUE / 2;
     private boolean retired;
 
-    Trigger(Firings firings, Rule rule) {
+    Trigger(Firings firings, long id, Rule rule) {
+        this.id = id;
         this.firings = firings;
         this.tenure = firings.tenure;
         this.rule = rule;
@@ -107,7 +112,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
                 .count();
         boolean oneAtATime = !rule.dwell().isZero() || !rule.rest().isZero() || Alternatives.occurIn(rule.when());
         return buildings == 1 && !oneAtATime && !bagsOf(rule, Line.Verb.GET).isEmpty()
-                ? new QueueTrigger(firings, rule)
+                ? new QueueTrigger(firings, id, rule)
                 : new MatchTrigger(firings, id, rule);
     }
 
@@ -119,10 +124,15 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         }
     }
 
-    final void retire() {
+    final void retire(String why) {
         retired = true;
-        cancel("the rule was changed or removed");
-        lapse("the rule was changed or removed");
+        cancel(why);
+        lapse(why);
+    }
+
+    @Override
+    public final Culprit culprit() {
+        return Culprit.rule(rule.name(), id);
     }
 
     final boolean isRetired() {

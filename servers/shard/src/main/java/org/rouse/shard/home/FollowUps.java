@@ -15,6 +15,7 @@ import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
+import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Decided;
@@ -88,9 +89,13 @@ public final class FollowUps {
     }
 
     private void review(TxnId txn) {
-        if (tenure.isPaused()) {
-            return;
+        if (!tenure.isPaused()
+                && (tenure.quarantine().isEmpty() || !tenure.quarantine().holds(Culprit.stagesOf(txn)))) {
+            tenure.agenda().actFor(() -> Culprit.stagesOf(txn), () -> carryOn(txn));
         }
+    }
+
+    private void carryOn(TxnId txn) {
         tenure.state().staged().of(txn).stream()
                 .filter(part -> !part.getSuperseded().isEmpty())
                 .toList()
@@ -127,6 +132,11 @@ public final class FollowUps {
         parts.forEach(part -> course.of(part).notBeforeUs = Long.MAX_VALUE);
         StagedPart first = parts.get(0);
         Work.Owner owner = new Work.Owner() {
+            @Override
+            public Culprit culprit() {
+                return Culprit.stagesOf(first.getStage().getTxn());
+            }
+
             @Override
             public boolean stillWants() {
                 return parts.stream().allMatch(part -> tenure.state().staged().on(part.getBag()).stream()

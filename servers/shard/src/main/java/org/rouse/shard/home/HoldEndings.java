@@ -13,6 +13,7 @@ import org.rouse.rules.Expression;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
 import org.rouse.rules.Owners;
+import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Holding;
@@ -85,7 +86,9 @@ public final class HoldEndings {
 
         /** News from the device, such as a boot or the end of an override, cuts the pause short. */
         void tryIfDue(DeviceState device) {
-            if (running || (tenure.steadyUs() < notBeforeUs && device.loggedSample() == sampleAtLastTry)) {
+            if (running
+                    || tenure.quarantine().holds(culprit())
+                    || (tenure.steadyUs() < notBeforeUs && device.loggedSample() == sampleAtLastTry)) {
                 return;
             }
             running = true;
@@ -105,6 +108,11 @@ public final class HoldEndings {
                             cause,
                             this),
                     null);
+        }
+
+        @Override
+        public Culprit.Input culprit() {
+            return Culprit.holdsOn(hold.getBag());
         }
 
         /** The owner may have held the output afresh meanwhile. If the device has just ended the hold, the release does no harm. */

@@ -9,6 +9,7 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.cells.Cells;
+import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Participant;
@@ -86,8 +87,14 @@ public final class Home {
     public void progress(String building, Progress progress) {
         Round round = round(progress.getTxn(), progress.getRound());
         if (round != null) {
-            round.hear(building, progress);
+            tenure.agenda().actFor(round::culprit, () -> round.hear(building, progress));
         }
+    }
+
+    /** Null once the transaction has ended. */
+    public @Nullable Culprit culprit(TxnId txn) {
+        HomeTransaction transaction = undecided.get(txn);
+        return transaction == null ? null : transaction.work.culprit();
     }
 
     public void inquiry(String building, Conclusion inquiry) {
@@ -103,7 +110,7 @@ public final class Home {
         for (HomeTransaction transaction : List.copyOf(undecided.values())) {
             Round round = transaction.round();
             if (round != null) {
-                round.tick();
+                tenure.agenda().actFor(round::culprit, round::tick);
             }
         }
         turns.tick();

@@ -100,7 +100,7 @@ public final class HomeTransaction {
         this.previous = previous;
         facts = new AttemptFacts(tenure, id, work);
         rank = Rank.of(work.sinceWallUs(), work.urgency(), id);
-        deadline = tenure.agenda().after(work.deadline().toNanos() / 1000, this::expire);
+        deadline = tenure.agenda().after(work.deadline().toNanos() / 1000, own(this::expire));
         deadlineUs = tenure.steadyUs() + work.deadline().toNanos() / 1000;
         if (previous != null) {
             previous.next = this;
@@ -164,8 +164,13 @@ public final class HomeTransaction {
         return kept;
     }
 
+    /** The task, with this transaction to blame for an error in it. */
+    Runnable own(Runnable task) {
+        return () -> tenure.agenda().actFor(work::culprit, task);
+    }
+
     void start() {
-        tenure.agenda().start(rank, this::beginRound);
+        tenure.agenda().start(rank, own(this::beginRound));
     }
 
     @Nullable
@@ -424,7 +429,7 @@ public final class HomeTransaction {
 
     private void setDeadline(long inUs) {
         deadline.cancel();
-        deadline = tenure.agenda().after(inUs, this::expire);
+        deadline = tenure.agenda().after(inUs, own(this::expire));
         deadlineUs = tenure.steadyUs() + inUs;
     }
 
@@ -459,7 +464,7 @@ public final class HomeTransaction {
         if (next != null) {
             HomeTransaction follower = next;
             follower.previous = previous;
-            tenure.agenda().soon(follower::resume);
+            tenure.agenda().soon(follower.own(follower::resume));
         }
         work.owner().ended(this, decision);
     }

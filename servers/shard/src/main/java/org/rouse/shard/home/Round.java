@@ -11,6 +11,7 @@ import org.rouse.messages.VotingTime;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Reason;
 import org.rouse.rules.matching.Effect;
+import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Bindings;
 import org.rouse.shard.proto.Advance;
@@ -60,7 +61,7 @@ final class Round {
         this.transaction = transaction;
         this.script = script;
         this.number = number;
-        resume = () -> tenure.agenda().soon(this::proceed);
+        resume = () -> tenure.agenda().soon(transaction.own(this::proceed));
         shares = new Shares(home, transaction.id, number);
         values = new RoundValues(transaction.bindingsFor(script));
         requests = new RoundRequests(transaction, script, number, values, this::asksLast, this::oldestVoteUs);
@@ -86,6 +87,11 @@ final class Round {
     @Nullable
     List<Effect> takes() {
         return takes;
+    }
+
+    @Nullable
+    Culprit culprit() {
+        return transaction.work.culprit();
     }
 
     void proceed() {

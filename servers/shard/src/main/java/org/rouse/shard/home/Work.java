@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.Line;
+import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.proto.Decided;
 import org.rouse.tuples.Value;
 
@@ -47,6 +48,11 @@ public record Work(
             return cause;
         }
 
+        /** What is set aside if its transaction meets an internal error. */
+        default @Nullable Culprit culprit() {
+            return null;
+        }
+
         /** Asked just before it would commit. */
         default boolean stillWants() {
             return true;
@@ -62,6 +68,11 @@ public record Work(
             return cause.getDecision().getRule().hashCode();
         }
         return 31 * lines.stream().map(Line::bag).distinct().toList().hashCode() + urgency.getNumber();
+    }
+
+    @Nullable
+    Culprit culprit() {
+        return isRule() ? owner.culprit() : new Culprit.Client(cause);
     }
 
     /** Whether no client waits for it: it is a firing, or a follow-up. */

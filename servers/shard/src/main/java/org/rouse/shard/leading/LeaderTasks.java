@@ -1,9 +1,13 @@
 package org.rouse.shard.leading;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.platform.Loop;
 
@@ -30,6 +34,10 @@ public final class LeaderTasks {
     private final PriorityQueue<Start> starts = new PriorityQueue<>(Comparator.comparing(Start::rank));
     private final PriorityQueue<Start> backlog = new PriorityQueue<>(Comparator.comparing(Start::rank));
     private final ArrayDeque<Runnable> endings = new ArrayDeque<>();
+    private final List<Culprit> suspects = new ArrayList<>();
+    private BiConsumer<List<Culprit>, Throwable> onError = (blamed, error) -> {
+        throw new IllegalStateException(error);
+    };
     private int started;
     private int backlogShare = MOST_STARTS_A_TURN;
     private boolean turnOpen;
@@ -50,10 +58,33 @@ public final class LeaderTasks {
             return;
         }
         running = true;
-        for (Runnable task = next(); task != null; task = next()) {
-            task.run();
+        try {
+            for (Runnable task = next(); task != null; task = next()) {
+                task.run();
+            }
+        } catch (RuntimeException | StackOverflowError error) {
+            stop();
+            onError.accept(suspects, error);
         }
         running = false;
+    }
+
+    /** No task runs after one that has thrown. The handler is given what that was acting for, the innermost first. */
+    public void onError(BiConsumer<List<Culprit>, Throwable> handler) {
+        onError = handler;
+    }
+
+    /** Runs part of a task at once, and names what is to blame if it throws. */
+    public void actFor(Supplier<? extends @Nullable Culprit> culprit, Runnable work) {
+        try {
+            work.run();
+        } catch (RuntimeException | StackOverflowError error) {
+            Culprit suspect = culprit.get();
+            if (suspect != null) {
+                suspects.add(suspect);
+            }
+            throw error;
+        }
     }
 
     public Loop.Timer after(long delayUs, Runnable event) {

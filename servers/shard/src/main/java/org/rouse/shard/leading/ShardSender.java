@@ -87,6 +87,15 @@ public final class ShardSender {
         send(building, message);
     }
 
+    /** For a leader that has failed. It goes at once to every member, without whatever was waiting to be sent. */
+    public void sendAlone(String building, PeerMessage.Builder message) {
+        Peer peer = peer(building);
+        peer.leader = null;
+        peer.outbox.clear();
+        peer.outbox.add(message.build());
+        flush(building, peer);
+    }
+
     public void receive(String node, PeerBatch batch) {
         Peer peer = peer(batch.getBuilding());
         if (batch.getTerm() < peer.term || (batch.getTerm() == peer.term && batch.getNumber() <= peer.received)) {

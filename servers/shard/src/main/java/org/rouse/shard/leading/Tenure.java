@@ -35,6 +35,7 @@ public final class Tenure {
     private final Lateness lateness;
     private final Suspensions suspensions;
     private final BackupGate gate = new BackupGate(this);
+    private final Quarantine quarantine = new Quarantine(this);
     private long serial;
     private @Nullable String halted;
     private long haltedWallUs;
@@ -103,6 +104,10 @@ public final class Tenure {
 
     public BackupGate gate() {
         return gate;
+    }
+
+    public Quarantine quarantine() {
+        return quarantine;
     }
 
     public boolean isPaused() {

@@ -127,6 +127,10 @@ final class Admission {
     }
 
     private void attempt(Branch branch) {
+        tenure.agenda().actFor(branch::culprit, () -> bindOrQueue(branch));
+    }
+
+    private void bindOrQueue(Branch branch) {
         if (branch.unbound.isEmpty()) {
             return;
         }

@@ -19,6 +19,7 @@ import org.rouse.messages.proto.Urgency;
 import org.rouse.platform.Loop;
 import org.rouse.rules.Line;
 import org.rouse.rules.matching.Effect;
+import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Proposals;
 import org.rouse.shard.leading.Rank;
 import org.rouse.shard.leading.Tenure;
@@ -231,6 +232,10 @@ final class Branch {
                 }
             }
         }
+    }
+
+    Culprit culprit() {
+        return new Culprit.Branch(txn, round);
     }
 
     Progress lost(String bag, String detail) {

@@ -16,6 +16,7 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.Line;
 import org.rouse.shard.cells.Cells;
+import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Advance;
@@ -125,7 +126,10 @@ public final class Participant {
     /** For another shard, whose request has its lines as text. */
     public void advance(Advance request) {
         Advance first = request.hasFirst() ? request.getFirst() : request;
-        advance(first, Advances.lines(first), request.hasFirst() ? request : null);
+        tenure.agenda()
+                .actFor(
+                        () -> new Culprit.Branch(request.getTxn(), request.getRound()),
+                        () -> advance(first, Advances.lines(first), request.hasFirst() ? request : null));
     }
 
     public void advance(Advance request, List<Line> lines) {
@@ -300,6 +304,10 @@ public final class Participant {
     }
 
     private void checkGoal(Branch branch) {
+        tenure.agenda().actFor(branch::culprit, () -> reportIfAtGoal(branch));
+    }
+
+    private void reportIfAtGoal(Branch branch) {
         ballots.reviewPins(branch);
         if (branch.reachedGoal
                 || branch.end != null

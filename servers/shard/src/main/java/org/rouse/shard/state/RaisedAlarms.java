@@ -19,6 +19,9 @@ public final class RaisedAlarms {
     /** The kind of those that committed {@code alarm} lines have raised. */
     public static final String KIND = "raised";
 
+    /** The kind of those that tell of an internal error. */
+    public static final String ERROR = "error";
+
     private static final int MOST = 2_000;
     private static final Cause OVERFLOW =
             new Cause(KIND, Names.ALARMS, "more alarms were raised than can be kept; the history has them all");
@@ -46,13 +49,17 @@ public final class RaisedAlarms {
                         KIND,
                         commit.hasRule() ? commit.getRule() : commit.getKey(),
                         AlarmText.of(Protos.tuple(op.getEntry().getTuple())));
-                count(cause, commit.getProposedUs());
+                count(cause, commit.getProposedUs(), MOST);
             }
         }
     }
 
-    void raise(Alarm alarm) {
-        count(causeOf(alarm), alarm.getSinceUs());
+    /** A flood of {@code alarm} lines leaves room for the failures of rules, and one of those for internal errors. */
+    void raise(Alarm alarm, int factVersion) {
+        count(
+                causeOf(alarm),
+                alarm.getSinceUs(),
+                (factVersion >= 3 && alarm.getKind().equals(ERROR) ? 3 : 2) * MOST);
     }
 
     void acknowledge(long id) {
@@ -100,9 +107,7 @@ public final class RaisedAlarms {
         return new Cause(alarm.getKind(), alarm.getSubject(), alarm.getText());
     }
 
-    /** A flood of {@code alarm} lines leaves room for the failures of rules. */
-    private void count(Cause given, long wallUs) {
-        int room = given.kind.equals(KIND) ? MOST : 2 * MOST;
+    private void count(Cause given, long wallUs, int room) {
         Cause cause = open.size() < room || open.containsKey(given) ? given : OVERFLOW;
         Alarm known = open.get(cause);
         Alarm.Builder alarm = known != null

@@ -114,7 +114,7 @@ public final class ShardState {
             case DISABLED -> notes.disable(fact.getDisabled());
             case FOLLOWED -> follow(fact.getFollowed());
             case DIAGNOSED -> HealthFacts.diagnose(this, fact.getDiagnosed());
-            case RAISED -> alarms.raise(fact.getRaised());
+            case RAISED -> alarms.raise(fact.getRaised(), factVersion);
             case ACKNOWLEDGED -> alarms.acknowledge(fact.getAcknowledged().getAlarm());
             case ROLLED -> tokens = fact.getRolled();
             case ACTED -> notes.acted(fact.getActed());
@@ -195,6 +195,10 @@ public final class ShardState {
 
     public RaisedAlarms alarms() {
         return alarms;
+    }
+
+    public Collection<Begun> undecided() {
+        return Collections.unmodifiableCollection(undecided.values());
     }
 
     public @Nullable Prepared prepared(TxnId txn) {

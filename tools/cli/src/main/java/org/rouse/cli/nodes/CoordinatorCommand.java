@@ -95,7 +95,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
                         Addresses.parse(api),
                         CoordinatorShell.Rigging.NONE),
                 new Threads(UnaryOperator.identity()),
-                CoordinatorShell::halt);
+                System.getenv("ROUSE_STOP_ON_ERROR") == null ? CoordinatorShell.inService() : CoordinatorShell::halt);
         shell.handOverAtExit();
         output.result(
                 Map.of("node", name, "api", shell.api().toString()), () -> name + " serves the API on " + shell.api());

@@ -1,0 +1,22 @@
+# One error stopped every leader in turn
+
+**Showed.** Each crash that a client's line or a rule could cause halted the node, and the retry took the same input to the next leader,
+until a majority was down. A rule did it again at every start.
+
+**Cause.** A leader's tasks ran on the node's loops with nothing between an exception and the halt, and nothing recorded which input had met it.
+
+**Fix.** `LeaderTasks` stops at the first exception and knows what it was acting for. The leader's state is thrown away, as in a crash. Once
+all that it had proposed is applied, the replica logs one more entry from the committed state alone: an `error` alarm, and the abort of a client's key.
+Then it gives up the term. Later leaders leave alone whatever an open `error` alarm names. A shard that fails on another's transaction tells its home,
+which sets it aside. The catalog answers the request and gives up its term. The entry holds only facts that 0.2.0 knows.
+
+A timed disable was considered for rules and dropped: a disabled rule still follows its match, which may be what throws, and the order would
+replace an operator's.
+
+**Cost.** One change of leader for each error. A rule that met a one-off error, even a `safety` rule, stays off until somebody acknowledges the alarm.
+A 0.2.0 leader sets nothing aside. If the word to a home is lost, its transaction costs another change of leader.
+
+**Not contained.** An error in a tick or in a gateway's message has no input to set aside: no node stops, but if it repeats the building has no
+lasting leader. Errors on the log's own loop, such as in applying an entry or in reading the history, still halt the node.
+
+**Test.** `InternalErrorTest` plants an exception at each of these places in a cluster with real logs. Only `rouse coordinator` goes on after one; every other host rethrows it.

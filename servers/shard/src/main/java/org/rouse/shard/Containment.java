@@ -1,0 +1,132 @@
+package org.rouse.shard;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.shard.clients.Replies;
+import org.rouse.shard.firing.Firings;
+import org.rouse.shard.home.Home;
+import org.rouse.shard.leading.Culprit;
+import org.rouse.shard.leading.Quarantine;
+import org.rouse.shard.leading.ShardSender;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.PeerMessage;
+import org.rouse.shard.proto.Progress;
+
+/**
+ * Keeps an internal error of a leader to the input that met it.
+ *
+ * <pre>
+ * in a request that only reads --> that is answered, and the leader goes on
+ * in anything else --> the leader ends with a {@link Mishap}, and its successor finds the input in {@link Quarantine}
+ * in another shard's transaction --> the same, and its home aborts it and sets it aside
+ * </pre>
+ */
+final class Containment {
+    private final Tenure tenure;
+    private final ShardHost host;
+    private final ShardSender peers;
+    private final Home home;
+    private final Firings firings;
+
+    Containment(Tenure tenure, ShardHost host, ShardSender peers, Home home, Firings firings) {
+        this.tenure = tenure;
+        this.host = host;
+        this.peers = peers;
+        this.home = home;
+        this.firings = firings;
+    }
+
+    void serve(ShardRequest request, Consumer<ShardReply> reply, Runnable work) {
+        switch (request.getKindCase()) {
+            case STATUS, LOOK_UP, READ, EXPLAIN, INSPECT, DUMP, ACTIONS -> {
+                try {
+                    work.run();
+                } catch (RuntimeException | StackOverflowError error) {
+                    host.contained(tenure.building(), error);
+                    Alarm alarm = ofRequest(kind(request), Quarantine.cause(error));
+                    tenure.quarantine().raise(alarm);
+                    reply.accept(Replies.unavailable(alarm.getText()));
+                }
+            }
+            default -> tenure.agenda().actFor(() -> new Culprit.Request(kind(request), reply), work);
+        }
+    }
+
+    /** The leader's tasks have stopped. The suspects are what it was working on, the innermost first. */
+    Mishap leaderFailed(List<Culprit> suspects, Throwable error) {
+        host.contained(tenure.building(), error);
+        String cause = Quarantine.cause(error);
+        Culprit culprit = identified(suspects);
+        Alarm alarm = alarmFor(culprit, cause);
+        if (culprit instanceof Culprit.Request request) {
+            // Not "unavailable", which would have the client bring it to the next leader.
+            request.reply()
+                    .accept(ShardReply.newBuilder().setMistake(alarm.getText()).build());
+        } else if (culprit instanceof Culprit.Branch branch) {
+            Progress.Builder failed = Progress.newBuilder()
+                    .setTxn(branch.txn())
+                    .setRound(branch.round())
+                    .setStatus(Progress.Status.FAILED)
+                    .setReason(Reason.NOK)
+                    .setDetail("it met an internal error in " + tenure.building() + " (" + cause + ")")
+                    .setInternalError(cause);
+            peers.sendAlone(branch.txn().getHome(), PeerMessage.newBuilder().setProgress(failed));
+        }
+        return new Mishap(
+                alarm,
+                culprit instanceof Culprit.Client client ? client.cause() : null,
+                home.nextId(),
+                tenure.steadyUs());
+    }
+
+    /** Another shard's leader has ended on a transaction of this one, whose own state is sound. */
+    void branchFailed(String building, Progress progress) {
+        Culprit culprit = home.culprit(progress.getTxn());
+        home.progress(building, progress);
+        if (culprit != null) {
+            tenure.quarantine().raise(alarmFor(culprit, progress.getInternalError() + ", in " + building));
+            firings.followPlan();
+        }
+    }
+
+    private @Nullable Culprit identified(List<Culprit> suspects) {
+        for (Culprit suspect : suspects) {
+            Culprit culprit = suspect instanceof Culprit.Branch branch
+                            && branch.txn().getHome().equals(tenure.building())
+                    ? home.culprit(branch.txn())
+                    : suspect;
+            if (culprit != null) {
+                return culprit;
+            }
+        }
+        return null;
+    }
+
+    private Alarm alarmFor(@Nullable Culprit culprit, String cause) {
+        if (culprit instanceof Culprit.Input input) {
+            return Quarantine.alarm(input, cause);
+        } else if (culprit instanceof Culprit.Client client) {
+            return Quarantine.alarm(client.lines(), cause);
+        } else if (culprit instanceof Culprit.Request request) {
+            return ofRequest(request.kind(), cause);
+        } else if (culprit instanceof Culprit.Branch branch) {
+            return Quarantine.alarm(
+                    tenure.building(), "a transaction of " + branch.txn().getHome(), cause);
+        }
+        return Quarantine.alarm(tenure.building(), "the leader", cause);
+    }
+
+    private Alarm ofRequest(String kind, String cause) {
+        return Quarantine.alarm(tenure.building(), "a request (" + kind + ")", cause);
+    }
+
+    private static String kind(ShardRequest request) {
+        return request.getKindCase().name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,88 @@
+package org.rouse.shard.leading;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.state.RaisedAlarms;
+
+/**
+ * The inputs that have met an internal error, and that no leader takes up again. The open alarm is the only record of one, so
+ * nothing is set aside unseen, and acknowledging the alarm is what has it tried again.
+ */
+public final class Quarantine {
+    private static final String MET = " met an internal error";
+
+    private final Tenure tenure;
+    private List<Alarm> errors = List.of();
+
+    Quarantine(Tenure tenure) {
+        this.tenure = tenure;
+    }
+
+    /** Says where, and not what the exception says, which may quote a user and differs each time. */
+    public static String cause(Throwable error) {
+        return error.getClass().getSimpleName()
+                + Arrays.stream(error.getStackTrace())
+                        .filter(frame -> frame.getClassName().startsWith("org.rouse."))
+                        .findFirst()
+                        .map(frame -> " at " + frame.getFileName() + ":" + frame.getLineNumber())
+                        .orElse("");
+    }
+
+    public static Alarm alarm(Culprit.Input input, String cause) {
+        return alarm(
+                input.subject(),
+                input.what(),
+                cause,
+                ". It is set aside until this is acknowledged. Keep the coordinators' logs for a report");
+    }
+
+    /** For an error that sets nothing aside. */
+    public static Alarm alarm(String subject, String what, String cause) {
+        return alarm(subject, what, cause, ". Keep the coordinators' logs for a report");
+    }
+
+    /** The alarm that sets the input aside, if one of these does. */
+    public static @Nullable Alarm of(Culprit.Input input, Collection<Alarm> alarms) {
+        return alarms.stream()
+                .filter(alarm -> alarm.getKind().equals(RaisedAlarms.ERROR)
+                        && alarm.getText().startsWith(input.what() + MET))
+                .findFirst()
+                .orElse(null);
+    }
+
+    public boolean isEmpty() {
+        return errors.isEmpty();
+    }
+
+    public boolean holds(Culprit.Input input) {
+        return of(input, errors) != null;
+    }
+
+    public void raise(Alarm alarm) {
+        tenure.log()
+                .record(Fact.newBuilder()
+                        .setRaised(alarm.toBuilder().setSinceUs(tenure.loop().wallUs())));
+        followAlarms();
+    }
+
+    /** True if anything has been set aside or let go since the last call. */
+    public boolean followAlarms() {
+        List<Alarm> before = errors;
+        errors = tenure.state().alarms().all().stream()
+                .filter(alarm -> alarm.getKind().equals(RaisedAlarms.ERROR))
+                .toList();
+        return errors.size() != before.size();
+    }
+
+    private static Alarm alarm(String subject, String what, String cause, String advice) {
+        return Alarm.newBuilder()
+                .setKind(RaisedAlarms.ERROR)
+                .setSubject(subject)
+                .setText(what + MET + " (" + cause + ")" + advice)
+                .build();
+    }
+}
