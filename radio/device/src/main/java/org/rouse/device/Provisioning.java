@@ -43,7 +43,18 @@ public record Provisioning(
         return Nameplate.of(ratings, Nameplate.settings(wakePeriodUs / 1_000, onDemand, allowanceUa, deadbands));
     }
 
-    /** A digest of all that gives the indexes and the address in flash their meaning: the points, their order and the keys. */
+    /** A digest of all that gives the indexes and the address in flash their meaning: the points, their order, the id and the keys. */
+    public int unitDigest() {
+        CRC32 crc = new CRC32();
+        crc.update(ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
+                .putInt(flashDigest())
+                .putLong(hardwareId)
+                .array());
+        crc.update(keys.device().getEncoded());
+        return (int) crc.getValue();
+    }
+
+    /** The same without the id and the device's key. Wired equipment has neither, and firmware before 0.3.0 left them out. */
     public int flashDigest() {
         Nameplate nameplate = installed();
         CRC32 crc = new CRC32();

@@ -64,9 +64,9 @@ final class Inspections {
 
     /** A page has all the holds of its devices, so that the last one's name can begin the next. */
     void holds(Call call) {
-        RequestFields query = call.query(List.of("search", "building", "limit", "after"));
+        RequestFields query = call.query(List.of("search", "building", "limit", "after", "owed"));
         int limit = (int) query.number("limit", DEFAULT_ROWS, MOST_ROWS);
-        gather(call, query, request(View.HOLDS, query, limit), gathered -> {
+        gather(call, query, request(View.HOLDS, query, limit).setOwed(query.number("owed", 0, 1) == 1), gathered -> {
             Collection<List<HoldRow>> byDevice = gathered.all.getHoldsList().stream()
                     .collect(Collectors.groupingBy(HoldRow::getDevice, TreeMap::new, Collectors.toList()))
                     .values();
@@ -143,7 +143,13 @@ final class Inspections {
                 && newLeaders(gathered, begunUs).isEmpty()
                 && gathered.missing.isEmpty()
                 && parts.stream().allMatch(part -> part.getReleased() || part.getActedUs() != 0);
-        return whole.setDoneUs(
+        List<String> dropped = whole.getDroppedList().stream().distinct().toList();
+        List<String> superseded = whole.getSupersededList().stream().distinct().toList();
+        return whole.clearDropped()
+                .addAllDropped(dropped)
+                .clearSuperseded()
+                .addAllSuperseded(superseded)
+                .setDoneUs(
                         confirmed
                                 ? parts.stream()
                                         .mapToLong(part -> Math.max(part.getToldUs(), part.getActedUs()))

@@ -156,6 +156,7 @@ paths:
         - {$ref: "#/components/parameters/OnlyBuilding"}
         - {$ref: "#/components/parameters/Rows"}
         - {$ref: "#/components/parameters/After"}
+        - {name: owed, in: query, description: Also those that commits have yet to make after then., schema: {type: integer, minimum: 1, maximum: 1}}
       responses:
         "200":
           description: What the leaders that answered know.
@@ -673,6 +674,8 @@ components:
         done_us: {$ref: "#/components/schemas/TimeUs"}
         part_count: {type: integer, format: int64}
         parts: {type: array, items: {$ref: "#/components/schemas/TimelinePart"}}
+        dropped: {type: array, items: {type: string}}
+        superseded: {type: array, items: {type: string}}
     TimelinePart:
       type: object
       properties:
@@ -770,7 +773,7 @@ components:
       required: [device, state]
       properties:
         device: {type: string}
-        state: {type: string, enum: [pending, applied, overdue]}
+        state: {type: string, enum: [pending, applied, overdue, dropped, superseded]}
     Tuple:
       type: array
       description: Strings, booleans and exact decimal numbers.
@@ -875,7 +878,7 @@ components:
         files_of: {type: integer, format: int64, description: "In place of files: those of this version."}
         why: {type: string, maxLength: 1000}
         base: {type: integer, format: int64, description: "If given, the change is refused unless this version is in force."}
-        abandon_holds: {type: boolean, description: Applies it even if that leaves holds which no rule can end.}
+        abandon_holds: {type: boolean, description: Applies it even if that leaves holds which no rule can end or cuts off pending parts.}
     AppliedSite:
       type: object
       properties:

@@ -83,7 +83,7 @@ final class Ledger implements ShardState.Listener {
         clock.follow(entry);
         recent.trim(building, host.heap().outcomes());
         for (Fact fact : entry.getFactsList()) {
-            visibility.note(fact, state);
+            visibility.note(fact, entry.getFormat(), state);
             if (fact.hasAcknowledged()) {
                 report(fact.getAcknowledged());
             }

@@ -19,6 +19,8 @@ import org.rouse.shard.clients.Reads;
 import org.rouse.shard.clients.Replies;
 import org.rouse.shard.clients.Submissions;
 import org.rouse.shard.clients.Warrants;
+import org.rouse.shard.editing.Changeover;
+import org.rouse.shard.editing.Handovers;
 import org.rouse.shard.firing.ClockBag;
 import org.rouse.shard.firing.Feeds;
 import org.rouse.shard.firing.Firings;
@@ -38,7 +40,6 @@ import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.PeerBatch;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.TookOver;
-import org.rouse.shard.state.Renames;
 import org.rouse.shard.state.ShardState;
 
 /**
@@ -73,6 +74,8 @@ final class ShardLeader {
     private final StorePages pages;
     private final Mender mender;
     private final Containment containment;
+    private final Changeover changeover;
+    private final Handovers handovers;
     private final Release release;
     private final Replies replies = new Replies();
     private volatile boolean serving;
@@ -89,7 +92,6 @@ final class ShardLeader {
             Ledger ledger,
             RandomGenerator random) {
         this.transport = transport;
-        release = host.release();
         tenure = new Tenure(
                 building,
                 term,
@@ -117,6 +119,9 @@ final class ShardLeader {
         submissions = new Submissions(tenure, home, warrants, ledger::keys);
         pages = new StorePages(tenure, peers, submissions::answers);
         mender = new Mender(tenure, cells, healthBag, participant::hasForeignBranches, pages);
+        release = host.release();
+        changeover = new Changeover(tenure, release, participant, this::followPlan);
+        handovers = new Handovers(tenure, peers, cells);
         reads = new Reads(tenure);
         explainer = new Explainer(tenure, participant, home, ledger.recent());
         inspector = new Inspector(tenure, participant, firings, cells);
@@ -183,30 +188,13 @@ final class ShardLeader {
         tenure.agenda().run(tenure.log()::committed);
     }
 
-    /** A transaction that has a device under its old name must end first, or its commit would not find the device. */
     void install(BuildingPlan plan) {
         Culprit.Input site = Culprit.site(plan.getVersion());
         tenure.agenda().run(() -> tenure.agenda().actFor(() -> site, () -> {
-            if (plan.getVersion() <= tenure.plan().source().getVersion()
-                    || tenure.quarantine().holds(site)) {
-                return;
-            }
-            if (canLog(plan)
-                    && participant
-                            .sweeps()
-                            .vacate(Renames.between(tenure.plan().source(), plan)
-                                    .keySet())) {
-                tenure.log().record(Fact.newBuilder().setInstalled(plan));
-                followPlan();
-            } else {
-                tenure.agenda().after(TICK_US, () -> install(plan));
+            if (!tenure.quarantine().holds(site)) {
+                changeover.install(plan);
             }
         }));
-    }
-
-    /** The catalog may have heard of a new cluster version before this leader. */
-    private boolean canLog(BuildingPlan plan) {
-        return release.isReadableAt(tenure.log().latestVersion(), plan);
     }
 
     void fromGateway(String gateway, FromGateway message) {
@@ -294,6 +282,7 @@ final class ShardLeader {
             case SETTLED -> home.deliveries().settled(message.getSettled());
             case FOLLOW -> feeds.follow(building, message.getFollow());
             case FEED -> feeds.feed(building, message.getFeed(), message.getSetOffList());
+            case HANDOVER -> handovers.heard(building, message.getHandover());
             case KIND_NOT_SET -> {}
         }
     }
@@ -317,6 +306,7 @@ final class ShardLeader {
         firings.followPlan();
         inspector.followPlan();
         mender.followPlan();
+        handovers.followPlan();
     }
 
     private void tick() {
@@ -332,6 +322,8 @@ final class ShardLeader {
         holdEndings.tick();
         feeds.tick();
         mender.tick();
+        changeover.tick();
+        handovers.tick();
         tenure.log().keepTime();
         tenure.indexer().poll();
         tenure.lateness().ticked(TICK_US);

@@ -22,7 +22,7 @@ final class VisibilityReports {
     }
 
     /** The fact is committed, and is about to be applied to this state. */
-    void note(Fact fact, ShardState state) {
+    void note(Fact fact, int version, ShardState state) {
         if (fact.hasSampled() && fact.getSampled().getSample().getPoint() >= 0) {
             String device = fact.getSampled().getDevice();
             long id = DeviceTupleIds.sampled(
@@ -36,7 +36,7 @@ final class VisibilityReports {
             if (part != null) {
                 noteApplied(part.getTxn(), device);
             }
-        } else if (fact.hasJoined()) {
+        } else if (fact.hasJoined() && version < 3) {
             String device = fact.getJoined().getDevice();
             state.device(device).pending().values().forEach(part -> noteApplied(part.getTxn(), device));
         }

@@ -150,7 +150,9 @@ final class TestGateway {
     void send(String device, GatewayItem.Builder... items) {
         DeviceSpec spec = spec(device);
         send(Stream.of(items)
-                .map(item -> item.setDevice(spec.getAddress()).setIncarnation(1).build())
+                .map(item -> item.setDevice(spec.getAddress())
+                        .setIncarnation(Math.max(1, item.getIncarnation()))
+                        .build())
                 .toList());
     }
 

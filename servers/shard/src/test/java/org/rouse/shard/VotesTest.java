@@ -165,18 +165,22 @@ class VotesTest {
     }
 
     @Test
-    void aWipedDevicesSnapshotSettlesItsPendingPart() {
+    void aWipedDevicesPartIsPendingUntilItIsHeardAfterItsSnapshot() {
         leavePending();
         wipe("a/fan");
 
         ShardItem last = gateway.items.get(gateway.items.size() - 1);
         assertThat(Protos.value(last.getWelcome().getTuples(0).getValue())).isEqualTo(Value.of(1));
         assertThat(last.getFloor()).isEqualTo(2);
-        assertThat(campus.ask("a", ShardRequest.newBuilder().setStatus(true))
-                        .get(0)
-                        .getStatus()
-                        .getPendingParts())
-                .isZero();
+        assertThat(pendingParts()).isOne();
+
+        gateway.send(
+                "a/fan",
+                GatewayItem.newBuilder()
+                        .setIncarnation(2)
+                        .setSample(Sample.newBuilder().setNumber(1).setKind(Sample.Kind.BOOT)));
+        campus.pass(100);
+        assertThat(pendingParts()).isZero();
     }
 
     @Test
@@ -227,6 +231,13 @@ class VotesTest {
         campus.submit(PUT_FAN);
         campus.pass(100);
         gateway.told.clear();
+    }
+
+    private long pendingParts() {
+        return campus.ask("a", ShardRequest.newBuilder().setStatus(true))
+                .get(0)
+                .getStatus()
+                .getPendingParts();
     }
 
     private void wipe(String device) {

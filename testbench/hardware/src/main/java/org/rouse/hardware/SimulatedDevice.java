@@ -62,10 +62,10 @@ final class SimulatedDevice implements Station {
                 provisioning.points().stream().map(DevicePoint::name).toList();
         @Nullable Reading[] oldRoom = room;
         @Nullable Value[] oldOutputs = outputs;
-        if (provisioning.flashDigest() != setup.provisioning().flashDigest()) {
+        if (provisioning.unitDigest() != setup.provisioning().unitDigest()) {
             log.wiped();
-            formerDigests.add(provisioning.flashDigest());
-            if (formerDigests.contains(setup.provisioning().flashDigest())) {
+            formerDigests.add(provisioning.unitDigest());
+            if (formerDigests.contains(setup.provisioning().unitDigest())) {
                 // If nothing was written in between, it would remember what the record says that it has lost.
                 flash.wipe();
             }

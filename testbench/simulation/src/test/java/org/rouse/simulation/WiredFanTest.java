@@ -259,8 +259,9 @@ class WiredFanTest {
         narrowed.compute("points.csv", (name, text) -> String.valueOf(text).replace("100,0,holding", "60,0,holding"));
         site.await(site.campus.apply(SiteFiles.of(narrowed)));
         site.pass(10);
+        assertThat(fansPart()).isEqualTo(PartState.State.DROPPED);
         assertThat(decide("put b1/fan (\"speed\", 60)").getOutcome()).isEqualTo(Outcome.COMMITTED);
-        assertThat(alarms()).isEmpty();
+        assertThat(alarms()).containsExactly("dropped", "range");
     }
 
     @Test

@@ -4,11 +4,18 @@ import static org.rouse.verification.Story.FAN;
 import static org.rouse.verification.Story.tuple;
 import static org.rouse.verification.Story.us;
 
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.rouse.record.DeviceLine;
 import org.rouse.record.DeviceLine.Event;
 import org.rouse.record.Energy;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.record.RecordLine;
+import org.rouse.site.SiteFiles;
+import org.rouse.tuples.Entry;
+import org.rouse.tuples.Tuple;
+import org.rouse.tuples.Value;
 import org.rouse.verification.checks.Check;
 
 class BoundsTest {
@@ -83,6 +90,43 @@ class BoundsTest {
         Story.Txn txn = story.txn(1000).put(FAN, story.fresh(tuple("speed", 1))).commit();
         story.line(new RecordLine.ShownApplied(us(1020), txn.id, FAN)).passes(Check.PENDING_UNTIL_APPLIED);
         story.line(new RecordLine.ShownApplied(us(1005), txn.id, FAN)).breaks(Check.PENDING_UNTIL_APPLIED, FAN);
+    }
+
+    @Test
+    void aWipedDevicesPartMustNotShowAsAppliedBeforeItsSnapshot() {
+        Story.Txn txn = story.txn(1000).put(FAN, story.fresh(tuple("speed", 1))).commit();
+        wipeBeforeActing(story, 1)
+                .line(new RecordLine.ShownApplied(us(3010), txn.id, FAN))
+                .passes(Check.PENDING_UNTIL_APPLIED);
+        story.line(new RecordLine.ShownApplied(us(2900), txn.id, FAN)).breaks(Check.PENDING_UNTIL_APPLIED, FAN);
+    }
+
+    @Test
+    void aSnapshotRestsAMomentaryPointAndAppliesNoCommandOfIt() {
+        String points = "device,point,role,type,initial,momentary\n" + FAN + ",speed,actuator,number,0,yes\n";
+        Map<String, String> tables = Map.of(
+                SiteFiles.DEVICES,
+                "device,gateway,wake_period_s,on_demand\n" + FAN + ",a/gw,10,yes\n",
+                SiteFiles.POINTS,
+                points);
+        Story rested = new Story("", tables);
+        Story.Txn txn =
+                rested.txn(1000).put(FAN, rested.fresh(tuple("speed", 1))).commit();
+        wipeBeforeActing(rested, 0).line(new RecordLine.Bag(FAN, List.of(tuple("speed", 0))));
+        rested.line(new RecordLine.Bag("a/tokens", List.of(new Tuple(List.of(Value.of("token"))))))
+                .passes(Check.FINAL_BAGS);
+        rested.line(new RecordLine.ShownApplied(us(3010), txn.id, FAN)).breaks(Check.PENDING_UNTIL_APPLIED, FAN);
+
+        Story repeated = new Story("", tables);
+        repeated.txn(1000).put(FAN, repeated.fresh(tuple("speed", 1))).commit();
+        wipeBeforeActing(repeated, 1).breaks(Check.FINAL_BAGS, "snapshot of " + FAN);
+    }
+
+    private static Story wipeBeforeActing(Story story, long inSnapshot) {
+        return story.without(FAN, DeviceLine.Event.ACT)
+                .without(FAN, DeviceLine.Event.UNLOCK)
+                .line(DeviceLine.wipe(us(1001), FAN))
+                .line(DeviceLine.restore(us(3000), FAN, 2, List.of(new Entry(7, tuple("speed", inSnapshot)))));
     }
 
     @Test

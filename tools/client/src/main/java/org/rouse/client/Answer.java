@@ -52,6 +52,6 @@ public record Answer(
         }
     }
 
-    /** A device's part, whose state is {@code pending}, {@code applied} or {@code overdue}. */
+    /** A device's part, whose state is {@code pending} or {@code overdue}, and in the end {@code applied}, {@code dropped} or {@code superseded}. */
     public record Part(String device, String state) {}
 }

@@ -220,6 +220,16 @@ public final class RouseClient {
         return page("/v1/holds?limit=" + devices + "&after=" + encode(after) + "&search=" + encode(search), Hold.class);
     }
 
+    /** As {@link #holds}, with those that commits have yet to make after {@code then}. It needs cluster version 3. */
+    public Rows<Hold> holdsMadeOrOwed(String after, int devices) {
+        return page("/v1/holds?owed=1&limit=" + devices + "&after=" + encode(after), Hold.class);
+    }
+
+    /** The oldest locks and pending parts of a building. */
+    public Rows<Lock> locks(String building, int limit) {
+        return page("/v1/locks?limit=" + limit + "&building=" + encode(building), Lock.class);
+    }
+
     public Maintenance maintenance() {
         return new Maintenance(this, failover);
     }

@@ -23,6 +23,26 @@ public final class Owners {
         return lines.stream().map(Owners::ofClient).toList();
     }
 
+    /** The rule as it was written before holds had owners. */
+    public static Rule removedFrom(Rule rule) {
+        List<Line> otherwise = rule.otherwise();
+        return new Rule(
+                rule.name(),
+                rule.priority(),
+                rule.deadline(),
+                rule.dwell(),
+                rule.when(),
+                removedFrom(rule.actions()),
+                otherwise == null ? null : removedFrom(otherwise),
+                rule.rest());
+    }
+
+    private static List<Line> removedFrom(List<Line> lines) {
+        return lines.stream()
+                .map(line -> line instanceof Line.Put put ? put.as("") : line)
+                .toList();
+    }
+
     private static Line ofClient(Line line) {
         if (!(line instanceof Line.Put put) || !put.claims()) {
             return line;

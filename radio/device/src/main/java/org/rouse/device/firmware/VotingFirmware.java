@@ -61,8 +61,9 @@ public final class VotingFirmware implements Firmware {
     public void boot() {
         turn(() -> {
             journal.redoLastRecord();
-            if (memory.installed() == null) {
-                journal.note(new Change.Installed(board.provisioning().flashDigest()));
+            Change.Installed stamp = new Change.Installed(board.provisioning().unitDigest());
+            if (!stamp.equals(memory.installed())) {
+                journal.note(stamp);
             }
             link.boot();
         });

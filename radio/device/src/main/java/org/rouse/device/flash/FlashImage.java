@@ -43,7 +43,7 @@ public final class FlashImage {
         List<List<Change>> batches = new ArrayList<>(List.of(ChangeCodec.read(readCheckpoint())));
         endPosition = checkpointPosition;
         readRecords(batches);
-        for (int index = firstSinceInstalled(batches, provisioning.flashDigest()); index < batches.size(); index++) {
+        for (int index = firstSinceInstalled(batches, provisioning); index < batches.size(); index++) {
             List<OutsideEffect> effects = new ArrayList<>();
             batches.get(index).forEach(change -> memory.apply(change, effects));
             lastEffects = index == 0 ? List.of() : effects;
@@ -109,14 +109,15 @@ public final class FlashImage {
 
     /**
      * Where the changes of this installation begin. Those of another name other points by the same indexes, or an address in
-     * another cell, so the device starts blank and takes its shard's word. Changes from before the first stamp go with it.
+     * another cell or for other keys, so the device starts blank and takes its shard's word. Changes from before the first stamp go with it.
      */
-    private static int firstSinceInstalled(List<List<Change>> batches, int digest) {
+    private static int firstSinceInstalled(List<List<Change>> batches, Provisioning provisioning) {
+        List<Integer> digests = List.of(provisioning.unitDigest(), provisioning.flashDigest());
         int first = 0;
         for (int index = 0; index < batches.size(); index++) {
             List<Change> batch = batches.get(index);
             if (!batch.isEmpty() && batch.get(0) instanceof Change.Installed stamp) {
-                first = stamp.digest() == digest ? Math.min(first, index) : batches.size();
+                first = digests.contains(stamp.digest()) ? Math.min(first, index) : batches.size();
             }
         }
         return first;

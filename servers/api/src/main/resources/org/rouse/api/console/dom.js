@@ -17,7 +17,7 @@ export const note = (...text) => tag('p', {class: 'note'}, text);
 export const card = (title, ...body) => tag('section', {}, title && tag('h2', {}, title), body);
 
 const GOOD = ['ok', 'up', 'committed', 'met', 'enabled'];
-const BAD = ['down', 'aborted', 'refused', 'overdue', 'silent', 'fault', 'low', 'low-battery', 'not met', 'leaderless',
+const BAD = ['down', 'aborted', 'refused', 'overdue', 'dropped', 'silent', 'fault', 'low', 'low-battery', 'not met', 'leaderless',
   'unserved', 'unreachable', 'unheard', 'halted', 'safety', 'raised', 'missed', 'blocked', 'unworkable', 'error'];
 const QUIET = ['not reached', 'elsewhere', 'unknown', 'bound', 'out-of-service'];
 

@@ -13,6 +13,7 @@ import org.rouse.coordinator.plans.CompiledSite;
 import org.rouse.coordinator.plans.Packing;
 import org.rouse.coordinator.plans.PlanCompiler;
 import org.rouse.coordinator.plans.Refit;
+import org.rouse.coordinator.plans.RuleMoves;
 import org.rouse.coordinator.plans.Strandings;
 import org.rouse.coordinator.proto.CatalogReply;
 import org.rouse.coordinator.proto.CellEntry;
@@ -30,7 +31,7 @@ import org.rouse.site.SiteLoader;
 import org.rouse.site.SiteMistakes;
 
 /**
- * Turns a site's files into its next version: queued, compiled off the loop, checked for holds, logged, installed, answered. One site is
+ * Turns a site's files into its next version: queued, compiled off the loop, checked with the shards, logged, installed, answered. One site is
  * compiled at a time, and the next only once it has been logged, because each starts from the last one's addresses.
  */
 final class SiteEditor {
@@ -102,13 +103,22 @@ final class SiteEditor {
     private Runnable compile(Edit edit, List<StoredPlan> plans, Supplier<Draft> work) {
         try {
             Draft draft = work.get();
-            Strandings strandings =
-                    new Strandings(plans, edit.site.getAbandonHolds() ? List.of() : draft.compiled.changedPlans());
-            return new HoldSurvey(
-                    host,
-                    strandings,
-                    () -> leader.errors.guard(edit.answer, () -> log(edit, draft)),
-                    why -> refuse(edit, why))::askNext;
+            Strandings strandings = new Strandings(plans, draft.compiled.changedPlans());
+            RuleMoves moves = new RuleMoves(plans, draft.compiled.changedPlans());
+            Consumer<Result> refusal = why -> refuse(edit, why);
+            Runnable logging = () -> leader.errors.guard(
+                    edit.answer, () -> log(edit, draft, strandings.needsVersion3() || moves.movesAny()));
+            DisableCarrier carrier = new DisableCarrier(host, moves, logging, refusal);
+            Runnable carrying = () -> {
+                if (ClusterVersions.of(state.directory()) >= 3) {
+                    carrier.next();
+                } else {
+                    logging.run();
+                }
+            };
+            return edit.site.getAbandonHolds()
+                    ? carrying
+                    : new EditSurvey(host, loop, strandings, carrying, refusal)::askNext;
         } catch (SiteMistakes mistakes) {
             return () -> refuse(edit, CatalogLeader.mistakes(texts(mistakes.mistakes())));
         } catch (RuntimeException | StackOverflowError error) {
@@ -168,7 +178,7 @@ final class SiteEditor {
         }
     }
 
-    private void log(Edit edit, Draft draft) {
+    private void log(Edit edit, Draft draft, boolean needsVersion3) {
         if (stopped) {
             return;
         }
@@ -187,7 +197,9 @@ final class SiteEditor {
                             + ", but version " + (version - 1) + " is in force; plan it again")));
             return;
         }
-        if (!ClusterVersions.canInstall(state.directory(), host.release(), compiled.changedPlans())) {
+        boolean beforeVersion3 = ClusterVersions.of(state.directory()) < 3;
+        if ((needsVersion3 && beforeVersion3)
+                || !ClusterVersions.canInstall(state.directory(), host.release(), compiled.changedPlans())) {
             refuse(
                     edit,
                     CatalogLeader.mistakes(List.of(
@@ -201,7 +213,11 @@ final class SiteEditor {
                         .setVersion(version)
                         .setAtUs(loop.wallUs()))
                 .addAllPlans(compiled.changedPlans())
-                .addAllCells(compiled.book())
+                .addAllCells(compiled.book().stream()
+                        .map(cell -> beforeVersion3
+                                ? cell.toBuilder().clearBuildings().build()
+                                : cell)
+                        .toList())
                 .build();
         leader.change(
                 edit.request,

@@ -1,5 +1,7 @@
 package org.rouse.coordinator.plans;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,6 +41,13 @@ final class AddressBook {
         earlier.forEach(plan -> plan.getDevicesList().forEach(spec -> known.put(spec.getName(), spec)));
         known.values().forEach(spec -> knownHardware.put(Units.hardwareId(spec), spec));
         known.values().forEach(spec -> inUse.add(Map.entry(spec.getCell(), spec.getAddress())));
+        for (CellEntry.Builder cell : cells.values()) {
+            if (cell.getBuildingsCount() == 0 && cell.getLeftCount() > 0) {
+                // Nobody noted where those that have left belonged.
+                earlier.forEach(plan -> cell.addBuildings(plan.getBuilding()));
+            }
+        }
+        known.values().forEach(this::noteBuilding);
     }
 
     /** Opens the cell's entry if it has none. The first keeper is the building with the most devices in the cell. */
@@ -100,10 +109,13 @@ final class AddressBook {
     /** A new unit gets a new address, or the old one would go on obeying. A backup's unit keeps the one in its flash. */
     private int address(DeviceSpec.Builder device) {
         DeviceSpec before = earlier(device);
-        device.clearReturning();
+        device.clearReturning().clearFormerBuildings();
         if (before != null && before.getCell().equals(device.getCell())) {
-            device.setReturning(before.getReturning()
-                    || !Names.building(before.getName()).equals(Names.building(device.getName())));
+            if (Names.building(before.getName()).equals(Names.building(device.getName()))) {
+                device.setReturning(before.getReturning()).addAllFormerBuildings(before.getFormerBuildingsList());
+            } else {
+                markReturning(device);
+            }
             return before.getAddress();
         }
         CellEntry.Builder cell = cells.get(device.getCell());
@@ -113,7 +125,7 @@ final class AddressBook {
         int left = cell.getLeftOrDefault(Units.hardwareId(device), 0);
         if (left != 0) {
             cell.removeLeft(Units.hardwareId(device));
-            device.setReturning(true);
+            markReturning(device);
             return left;
         }
         Unit unit = named.getOrDefault(device.getName(), Unit.getDefaultInstance());
@@ -126,6 +138,20 @@ final class AddressBook {
         cell.setLastAddress(cell.getLastAddress() + 1);
         inUse.add(Map.entry(device.getCell(), cell.getLastAddress()));
         return cell.getLastAddress();
+    }
+
+    private void markReturning(DeviceSpec.Builder device) {
+        device.setReturning(true);
+        requireNonNull(cells.get(device.getCell())).getBuildingsList().stream()
+                .filter(building -> !building.equals(Names.building(device.getName())))
+                .forEach(device::addFormerBuildings);
+    }
+
+    private void noteBuilding(DeviceSpec device) {
+        CellEntry.Builder cell = cells.get(device.getCell());
+        if (cell != null && !cell.getBuildingsList().contains(Names.building(device.getName()))) {
+            cell.addBuildings(Names.building(device.getName()));
+        }
     }
 
     List<CellEntry> entries() {

@@ -2,29 +2,43 @@ package org.rouse.coordinator.plans;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.messages.Units;
 import org.rouse.messages.proto.DeviceSpec;
-import org.rouse.rules.Names;
+import org.rouse.messages.proto.Unit;
 import org.rouse.shard.state.Fittings;
+import org.rouse.shard.state.Succession;
 import org.rouse.site.Site;
 
 /** What the catalog would make of a change from one site to another, worked out without a cluster. */
 public final class SiteChangePreview {
     private final Strandings strandings;
+    private final RuleMoves moves;
+    private final Map<String, String> renames = new HashMap<>();
+    private final Set<String> names = new HashSet<>();
     private final List<String> renamed = new ArrayList<>();
     private final List<String> otherPoints = new ArrayList<>();
     private final List<String> otherSettings = new ArrayList<>();
 
-    public SiteChangePreview(Site before, Site after) {
-        CompiledSite first = PlanCompiler.compile(before, 1, List.of(), List.of(), List.of());
+    /** {@code units} are those of the devices in force that have been replaced. */
+    public SiteChangePreview(Site before, Site after, List<Unit> units) {
+        CompiledSite first = PlanCompiler.compile(before, 1, List.of(), List.of(), units);
         List<StoredPlan> changed = PlanCompiler.compile(after, 2, first.changedPlans(), first.book(), List.of())
                 .changedPlans();
         strandings = new Strandings(first.changedPlans(), changed);
+        moves = new RuleMoves(first.changedPlans(), changed);
         Map<Long, DeviceSpec> earlier = new HashMap<>();
         devices(first.changedPlans()).forEach(device -> earlier.put(Units.hardwareId(device), device));
+        for (StoredPlan next : changed) {
+            first.changedPlans().stream()
+                    .filter(old -> old.getBuilding().equals(next.getBuilding()))
+                    .forEach(old -> renames.putAll(new Succession(Packing.plan(old), Packing.plan(next)).renames()));
+        }
+        earlier.values().forEach(device -> names.add(device.getName()));
         for (DeviceSpec device : devices(changed)) {
             DeviceSpec was = earlier.get(Units.hardwareId(device));
             if (was != null) {
@@ -35,6 +49,24 @@ public final class SiteChangePreview {
 
     public Strandings strandings() {
         return strandings;
+    }
+
+    /** The new names of the devices that keep their state, by the old. */
+    public Map<String, String> renames() {
+        return renames;
+    }
+
+    /** The rules of the new site that would be disabled, given the names that are disabled in each building now. */
+    public Set<String> disabledRules(Map<String, List<String>> orders) {
+        return moves.disabledBy(orders);
+    }
+
+    /** A sentence for each of those orders that would have to end first. */
+    public List<String> strandedOrders(Map<String, List<String>> orders) {
+        return orders.entrySet().stream()
+                .flatMap(building -> building.getValue().stream()
+                        .flatMap(order -> moves.obstacles(building.getKey(), order).stream()))
+                .toList();
     }
 
     /** As "OLD to NEW". */
@@ -52,17 +84,22 @@ public final class SiteChangePreview {
 
     private void compare(DeviceSpec was, DeviceSpec device) {
         if (!was.getName().equals(device.getName())) {
-            boolean stays = Names.building(was.getName()).equals(Names.building(device.getName()));
-            renamed.add(was.getName() + " to " + device.getName()
-                    + (stays
-                            ? ", which keeps its state"
-                            : ", which starts from its initial values in its new building"));
+            renamed.add(was.getName() + " to " + device.getName() + ", which " + fate(was, device));
         }
         if (Fittings.pointsDigest(was) != Fittings.pointsDigest(device)) {
             otherPoints.add(device.getName());
         } else if (was.getSettings() != device.getSettings()) {
             otherSettings.add(device.getName());
         }
+    }
+
+    private String fate(DeviceSpec was, DeviceSpec device) {
+        if (renames.containsKey(was.getName())) {
+            return "keeps its state";
+        }
+        return names.contains(device.getName()) && !renames.containsKey(device.getName())
+                ? "replaces that device's unit, and is given that device's state"
+                : "starts from its initial values in its new building";
     }
 
     private static List<DeviceSpec> devices(List<StoredPlan> plans) {

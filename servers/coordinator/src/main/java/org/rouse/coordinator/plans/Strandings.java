@@ -5,24 +5,39 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.StoredPlan;
-import org.rouse.messages.Units;
+import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.HoldClaim;
 import org.rouse.messages.proto.HoldRow;
+import org.rouse.messages.proto.LockRow;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.rules.Names;
 import org.rouse.rules.Owners;
+import org.rouse.shard.state.GainedOwners;
+import org.rouse.shard.state.Succession;
 
-/** The holds that a change of the site would lose, or leave with no rule to end them. A timed hold ends by itself. */
+/**
+ * What a change of the site would strand: the holds that it would lose or leave with no rule to end them, and the pending parts
+ * that it would cut off. A timed hold ends by itself.
+ */
 public final class Strandings {
+    private static final Set<String> PENDING = Set.of("pending", "overdue");
+
     private final Map<String, Change> changes = new HashMap<>();
+    /** Why each of these devices must have no part pending. */
+    private final Map<String, String> cutOff = new HashMap<>();
+
+    private final Map<String, Long> reseated = new TreeMap<>();
+    private boolean needsVersion3;
 
     /** {@code after} is null if the device's building no longer has it. */
-    private record Change(DeviceSpec before, @Nullable DeviceSpec after) {}
+    private record Change(DeviceSpec before, @Nullable DeviceSpec after, boolean leavesItsNameToAnother) {}
 
     public Strandings(List<StoredPlan> earlierPlans, List<StoredPlan> changedPlans) {
         Map<String, StoredPlan> earlier = new HashMap<>();
@@ -30,7 +45,7 @@ public final class Strandings {
         for (StoredPlan plan : changedPlans) {
             StoredPlan old = earlier.get(plan.getBuilding());
             if (old != null) {
-                compare(Packing.plan(old).getDevicesList(), Packing.plan(plan).getDevicesList());
+                compare(Packing.plan(old), Packing.plan(plan));
             }
         }
     }
@@ -40,10 +55,37 @@ public final class Strandings {
         return new TreeSet<>(changes.keySet().stream().map(Names::building).toList());
     }
 
+    /** Where such parts could be. */
+    public NavigableSet<String> buildingsWithParts() {
+        return new TreeSet<>(cutOff.keySet().stream().map(Names::building).toList());
+    }
+
+    /**
+     * The buildings in which a name would mean another unit or none, each with the version of its present plan. A shard that skipped
+     * that version could take two changes for one of another kind.
+     */
+    public Map<String, Long> reseated() {
+        return reseated;
+    }
+
+    /** Whether a shard of release 0.2.0 would make something else of the change. */
+    public boolean needsVersion3() {
+        return needsVersion3;
+    }
+
+    /** A sentence for each of these locks that is a pending part, and would be cut off. */
+    public List<String> amongParts(Collection<LockRow> locks) {
+        return locks.stream()
+                .filter(lock -> cutOff.containsKey(lock.getBag()) && PENDING.contains(lock.getState()))
+                .map(lock -> lock.getBag() + " has yet to apply its part of " + lock.getTxn() + ", and "
+                        + cutOff.get(lock.getBag()) + "; let it apply that first")
+                .toList();
+    }
+
     /** A sentence for each of these holds that would be stranded, which says how to settle it. */
     public List<String> among(Collection<HoldRow> holds) {
         return holds.stream()
-                .filter(hold -> hold.getUntilUs() == 0 && fate(hold) != null)
+                .filter(hold -> fate(hold) != null)
                 .map(hold -> (hold.getOwner().isEmpty() ? "an earlier rule or client" : hold.getOwner()) + " holds "
                         + hold.getPoint() + " of "
                         + hold.getDevice() + ", and " + fate(hold)
@@ -53,22 +95,28 @@ public final class Strandings {
                 .toList();
     }
 
-    private void compare(List<DeviceSpec> befores, List<DeviceSpec> afters) {
-        Map<Long, DeviceSpec> byHardware = new HashMap<>();
-        Map<String, DeviceSpec> byName = new HashMap<>();
-        for (DeviceSpec device : afters) {
-            byHardware.put(Units.hardwareId(device), device);
-            byName.put(device.getName(), device);
+    private void compare(BuildingPlan old, BuildingPlan plan) {
+        Succession succession = new Succession(old, plan);
+        needsVersion3 |= !succession.isClearBeforeVersion3() || GainedOwners.between(old, plan);
+        if (!succession.unseated().isEmpty()) {
+            reseated.put(old.getBuilding(), old.getVersion());
         }
-        for (DeviceSpec before : befores) {
-            DeviceSpec after = byHardware.getOrDefault(Units.hardwareId(before), byName.get(before.getName()));
+        for (DeviceSpec before : old.getDevicesList()) {
+            DeviceSpec after = succession.heirOf(before.getName());
+            if (after == null) {
+                cutOff.put(before.getName(), "the device would leave its building's site");
+            } else if (before.hasModbus() && !after.getCell().equals(before.getCell())) {
+                cutOff.put(before.getName(), "its present gateway could still write that after the move");
+            }
+            boolean leavesItsName = succession.leavesItsNameToAnother(before.getName());
             boolean hasOutputs =
                     before.getPointsList().stream().anyMatch(point -> point.getRole() == PointSpec.Role.ACTUATOR);
             if (hasOutputs
                     && (after == null
+                            || leavesItsName
                             || !after.getPointsList().containsAll(before.getPointsList())
                             || !after.getClaimsList().containsAll(before.getClaimsList()))) {
-                changes.put(before.getName(), new Change(before, after));
+                changes.put(before.getName(), new Change(before, after, leavesItsName));
             }
         }
     }
@@ -79,6 +127,13 @@ public final class Strandings {
             return null;
         }
         DeviceSpec after = change.after;
+        if (after != null && change.leavesItsNameToAnother) {
+            return "the hold would go with its unit to " + after.getName()
+                    + " while other hardware takes the name; if that is meant, first rename it to a name that is new";
+        }
+        if (hold.getUntilUs() != 0) {
+            return null;
+        }
         if (after == null) {
             return "the device would leave its building's site; to rename it there, give it its hardware_id";
         }

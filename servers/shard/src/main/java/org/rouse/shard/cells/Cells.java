@@ -59,7 +59,10 @@ public final class Cells {
     public void followPlan() {
         Map<String, List<DeviceSpec>> members = new HashMap<>();
         for (DeviceSpec device : tenure.plan().devices().values()) {
-            members.computeIfAbsent(device.getCell(), any -> new ArrayList<>()).add(device);
+            if (!tenure.state().device(device.getName()).awaitsHandover()) {
+                members.computeIfAbsent(device.getCell(), any -> new ArrayList<>())
+                        .add(device);
+            }
         }
         Set<String> urgent = new HashSet<>();
         tenure.plan().source().getSafetyRulesList().forEach(rule -> urgent.addAll(rule.getDevicesList()));

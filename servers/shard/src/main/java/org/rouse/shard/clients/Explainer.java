@@ -27,6 +27,7 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Participant;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Mark;
+import org.rouse.shard.proto.Settled;
 import org.rouse.shard.state.Notes;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.IndexedBag;
@@ -99,6 +100,11 @@ public final class Explainer {
             }
             Set<String> pending = tenure.state().pending().getOrDefault(decision.getTxn(), Set.of());
             pending.forEach(device -> explanation.addFacts("Its part on " + device + " is still pending."));
+            Settled unapplied = tenure.state().unapplied().of(decision.getTxn());
+            unapplied.getDroppedList().forEach(bag -> explanation.addFacts("Its part on " + bag + " was dropped."));
+            unapplied
+                    .getSupersededList()
+                    .forEach(bag -> explanation.addFacts("Its part on " + bag + " was superseded."));
             tenure.state().staged().of(decision.getTxn()).stream()
                     .filter(part -> part.getOpsCount() > 0)
                     .forEach(part ->

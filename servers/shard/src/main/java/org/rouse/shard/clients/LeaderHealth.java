@@ -17,6 +17,7 @@ import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.Notes;
 
 /** A leader's counts and alarms. Apart from those that were raised, an alarm is a condition that clears by itself. */
 public final class LeaderHealth {
@@ -78,8 +79,10 @@ public final class LeaderHealth {
                 .forEach((rule, sinceUs) -> status.addAlarms(
                         deviceAlarms.alarm("throttled", rule, "the rule keeps setting itself off", sinceUs)));
         for (Disabled order : tenure.state().notes().disabled(nowUs)) {
-            status.addAlarms(deviceAlarms.alarm(
-                    "disabled", order.getRule(), order.getBy() + " has disabled it", order.getSinceSteadyUs()));
+            if (tenure.plan().rules().values().stream().anyMatch(rule -> Notes.names(order.getRule(), rule.name()))) {
+                status.addAlarms(deviceAlarms.alarm(
+                        "disabled", order.getRule(), order.getBy() + " has disabled it", order.getSinceSteadyUs()));
+            }
         }
         for (DeviceState state : tenure.state().roll()) {
             status.setJoined(status.getJoined() + (state.loggedSample() > 0 ? 1 : 0));

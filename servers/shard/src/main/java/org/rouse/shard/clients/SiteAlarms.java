@@ -20,6 +20,15 @@ final class SiteAlarms {
         List<DeviceState> roll = tenure.state().roll();
         for (int index = 0; index < roll.size(); index++) {
             DeviceState state = roll.get(index);
+            if (state.awaitsHandover()) {
+                DeviceSpec device = tenure.plan().source().getDevices(index);
+                alarms.add(maker.alarm(
+                        "handover",
+                        device.getName(),
+                        "its unit is not served until " + String.join(", ", device.getFormerBuildingsList())
+                                + " has let it go; see the status for a shard without a leader",
+                        state.diagnosedUs() == 0 ? tenure.steadyUs() : state.diagnosedUs()));
+            }
             boolean unsettled = state.fits() && state.fitting().getOtherSettings();
             if (!unsettled && state.holds().isEmpty()) {
                 continue;

@@ -259,7 +259,7 @@ public final class Submissions {
                     reports.computeIfAbsent(Names.building(device), building -> report(decision.getTxn(), building));
             answer.addParts(PartState.newBuilder()
                     .setDevice(device)
-                    .setState(Ops.writes(op) ? state(device, report) : PartState.State.APPLIED));
+                    .setState(Ops.writes(op) ? state(decision.getTxn(), device, report) : PartState.State.APPLIED));
         });
         return ShardReply.newBuilder().setAnswer(answer).build();
     }
@@ -277,10 +277,17 @@ public final class Submissions {
         return Optional.of(Settled.getDefaultInstance());
     }
 
-    private static PartState.State state(String device, Optional<Settled> report) {
+    private PartState.State state(TxnId txn, String device, Optional<Settled> report) {
+        Settled unapplied = tenure.state().unapplied().of(txn);
+        if (unapplied.getDroppedList().contains(device)) {
+            return PartState.State.DROPPED;
+        }
         if (report.isEmpty() || report.get().getPendingList().contains(device)) {
             return PartState.State.PENDING;
         }
-        return report.get().getOverdueList().contains(device) ? PartState.State.OVERDUE : PartState.State.APPLIED;
+        if (report.get().getOverdueList().contains(device)) {
+            return PartState.State.OVERDUE;
+        }
+        return unapplied.getSupersededList().contains(device) ? PartState.State.SUPERSEDED : PartState.State.APPLIED;
     }
 }

@@ -35,6 +35,9 @@ import org.rouse.shard.state.Notes;
 
 /** The shard's rules, indexed by the bags that they watch, so that a change wakes only the rules that depend on it. */
 public final class Firings {
+    /** An order that ends no more than this before a carried one is the same order, given to each building in turn. */
+    private static final long CARRYING_US = 1_000_000;
+
     final Tenure tenure;
     final Home home;
     final RandomGenerator random;
@@ -133,15 +136,19 @@ public final class Firings {
                 .toList();
         ShardReply.Builder answer =
                 ShardReply.newBuilder().setNotFound("there is no rule or template " + Names.quoted(order.getRule()));
-        if (!named.isEmpty()) {
-            long nowUs = tenure.steadyUs();
-            tenure.log()
-                    .record(Fact.newBuilder()
-                            .setDisabled(Disabled.newBuilder()
-                                    .setRule(order.getRule())
-                                    .setSinceSteadyUs(nowUs)
-                                    .setUntilSteadyUs(nowUs + order.getForMs() * 1000)
-                                    .setBy(order.getBy())));
+        long nowUs = tenure.steadyUs();
+        Disabled fact = Disabled.newBuilder()
+                .setRule(order.getRule())
+                .setSinceSteadyUs(nowUs)
+                .setUntilSteadyUs(nowUs + order.getForMs() * 1000)
+                .setBy(order.getBy())
+                .build();
+        if (order.getCarried() ? outlastsOthers(fact) : !named.isEmpty() || replacesAnother(fact)) {
+            tenure.log().record(Fact.newBuilder().setDisabled(fact));
+        }
+        if (order.getCarried()) {
+            answer.setExplanation(Explanation.getDefaultInstance());
+        } else if (!named.isEmpty()) {
             boolean enables = order.getForMs() == 0;
             tenure.recordAction(
                     order.getBy(),
@@ -164,6 +171,16 @@ public final class Firings {
             review(trigger);
         }
         tenure.log().afterBarrier(() -> reply.accept(answer.build()));
+    }
+
+    private boolean outlastsOthers(Disabled order) {
+        return tenure.state().notes().disabled(order.getRule(), order.getUntilSteadyUs() - CARRYING_US) == null;
+    }
+
+    /** An order stays when its rule leaves, and would hold again if that came back. */
+    private boolean replacesAnother(Disabled order) {
+        return tenure.state().notes().disabled(tenure.steadyUs()).stream()
+                .anyMatch(other -> Notes.names(order.getRule(), other.getRule()));
     }
 
     /** Changes to that building's bags have been passed over, so nobody can tell which matches they made. */

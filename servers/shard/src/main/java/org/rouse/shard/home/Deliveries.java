@@ -71,6 +71,10 @@ public final class Deliveries {
     }
 
     public void settled(Settled settled) {
+        if (tenure.clusterVersion() < 3 && settled.getDroppedCount() + settled.getSupersededCount() > 0) {
+            // That shard has learnt of the new version first. It is asked again.
+            return;
+        }
         for (Delivery delivery : of(settled.getTxn())) {
             if (delivery.getBuilding().equals(settled.getBuilding())
                     && !delivery.getLast().equals(settled)) {

@@ -6,11 +6,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.HoldRow;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.TupleData;
+import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Priority;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Holding;
@@ -36,13 +38,7 @@ public final class HoldRows {
         Set<String> points = new HashSet<>();
         for (Holding hold : device.holds().stream().sorted(MOST_URGENT_FIRST).toList()) {
             if (device.keeps(hold, tenure.steadyUs())) {
-                Op op = hold.getOp();
-                rows.add(HoldRow.newBuilder()
-                        .setDevice(bag)
-                        .setPoint(ActuatorHolds.point(hold))
-                        .setValue(op.getEntry().getTuple().getFields(1))
-                        .setPriority(op.getPriority().name().toLowerCase(Locale.ROOT))
-                        .setOwner(op.getOwner())
+                rows.add(row(bag, hold.getOp())
                         .setInForce(points.add(ActuatorHolds.point(hold)))
                         .setSinceUs(hold.getSinceSteadyUs() <= 0 ? 0 : tenure.wallUs(hold.getSinceSteadyUs()))
                         .setUntilUs(
@@ -53,6 +49,16 @@ public final class HoldRows {
             }
         }
         return rows;
+    }
+
+    /** Those that commits have yet to make after {@code then}. */
+    static Stream<HoldRow> owed(Tenure tenure, String device) {
+        return tenure.state().staged().on(device).stream()
+                .flatMap(part -> part.getOpsList().stream())
+                .filter(op -> op.getVerb() == Verb.HOLD)
+                .map(op -> row(device, op)
+                        .setUntilUs(op.getLastsMs() == 0 ? 0 : tenure.loop().wallUs() + op.getLastsMs() * 1000)
+                        .build());
     }
 
     static List<TupleData> outputs(Tenure tenure, String device, List<HoldRow> holds) {
@@ -69,6 +75,15 @@ public final class HoldRows {
                 .filter(endsUs -> endsUs <= nowUs)
                 .max()
                 .orElse(0);
+    }
+
+    private static HoldRow.Builder row(String device, Op hold) {
+        return HoldRow.newBuilder()
+                .setDevice(device)
+                .setPoint(hold.getEntry().getTuple().getFields(0).getText())
+                .setValue(hold.getEntry().getTuple().getFields(1))
+                .setPriority(hold.getPriority().name().toLowerCase(Locale.ROOT))
+                .setOwner(hold.getOwner());
     }
 
     private static TupleData inForce(TupleData base, List<HoldRow> holds) {

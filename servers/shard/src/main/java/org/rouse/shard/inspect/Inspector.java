@@ -22,6 +22,7 @@ import org.rouse.messages.proto.Inspection;
 import org.rouse.messages.proto.LockRow;
 import org.rouse.messages.proto.RuleRow;
 import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.TimelineRow;
 import org.rouse.messages.proto.TupleData;
 import org.rouse.rules.Fitness;
 import org.rouse.rules.Rule;
@@ -31,6 +32,7 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Participant;
 import org.rouse.shard.participant.Pending;
 import org.rouse.shard.proto.PendingPart;
+import org.rouse.shard.proto.Settled;
 import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
@@ -79,7 +81,8 @@ public final class Inspector {
             case TIMELINES -> timelines(request, search).forEach(timeline -> found.addTimelines(timeline.summary()));
             case TIMELINE ->
                 tenure.trace().timelines().stream()
-                        .flatMap(timeline -> timeline.shareOf(request.getSearch()).stream())
+                        .flatMap(timeline ->
+                                timeline.shareOf(request.getSearch()).map(row -> withUnapplied(timeline, row)).stream())
                         .forEach(found::addTimelines);
             case WAITS -> found.addAllWaits(tenure.trace().waits());
             case CELLS ->
@@ -88,6 +91,12 @@ public final class Inspector {
                         .forEach(found::addCells);
             case METRICS ->
                 found.addAllCells(cells.rows()).setTotals(tenure.trace().totals());
+            case DISABLED ->
+                tenure.state().notes().disabled(tenure.steadyUs()).forEach(order -> found.getDisabledBuilder()
+                        .addOrdersBuilder()
+                        .setRule(order.getRule())
+                        .setLeftMs((order.getUntilSteadyUs() - tenure.steadyUs()) / 1000 + 1)
+                        .setBy(order.getBy()));
             case UNRECOGNIZED -> {}
         }
         ShardReply answer = ShardReply.newBuilder()
@@ -96,6 +105,14 @@ public final class Inspector {
                         .setLedSinceUs(tenure.loop().wallUs() - tenure.trace().ageUs()))
                 .build();
         tenure.log().afterCommit(() -> reply.accept(answer));
+    }
+
+    private TimelineRow withUnapplied(Timeline timeline, TimelineRow row) {
+        Settled unapplied = tenure.state().unapplied().of(timeline.txn());
+        return row.toBuilder()
+                .addAllDropped(unapplied.getDroppedList())
+                .addAllSuperseded(unapplied.getSupersededList())
+                .build();
     }
 
     private Stream<DeviceRow> devices(Inspect request, WordFilter search) {
@@ -169,7 +186,9 @@ public final class Inspector {
         FirstRows<List<HoldRow>> page =
                 new FirstRows<>(Comparator.comparing(rows -> rows.get(0).getDevice()), request.getLimit());
         for (String device : tenure.plan().devices().keySet()) {
-            List<HoldRow> rows = HoldRows.of(tenure, device).stream()
+            List<HoldRow> rows = Stream.concat(
+                            HoldRows.of(tenure, device).stream(),
+                            request.getOwed() ? HoldRows.owed(tenure, device) : Stream.empty())
                     .filter(row -> search.fits(
                             () -> String.join(" ", device, row.getPoint(), row.getPriority(), row.getOwner())))
                     .toList();

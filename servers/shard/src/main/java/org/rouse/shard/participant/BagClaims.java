@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Op;
@@ -14,7 +15,6 @@ import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Prepared;
-import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.Ops;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
@@ -27,6 +27,8 @@ final class BagClaims {
 
     private final Tenure tenure;
     private final Map<String, Held> byBag = new HashMap<>();
+    /** The bags that are being vacated for a new version of the site. */
+    Set<String> closed = Set.of();
 
     /** Readers are kept apart, since thousands may look at one sensor and nobody who binds has to heed them. */
     private record Held(List<BagClaim> ordered, List<BagClaim> readers, List<NumberedPart> parts) {}
@@ -133,9 +135,7 @@ final class BagClaims {
 
     /** The lowest of the device's numbers that is not over. It is true of the log once what is proposed commits. */
     long floor(String device) {
-        DeviceState state = tenure.state().device(device);
-        long floor =
-                state.pending().isEmpty() ? state.nextNumber() : state.pending().firstKey();
+        long floor = tenure.state().device(device).floor();
         for (NumberedPart part : parts(device)) {
             floor = Math.min(floor, part.number);
         }

@@ -111,6 +111,9 @@ final class Binder {
             if (bag == null) {
                 continue;
             }
+            if (claims.closed.contains(bag)) {
+                return branch.stop(Progress.Status.UNREADY, Reason.DEADLINE, bag, "the site is changing");
+            }
             DeviceSpec device = tenure.plan().devices().get(bag);
             String flaw = null;
             if (!tenure.plan().owns(bag)) {

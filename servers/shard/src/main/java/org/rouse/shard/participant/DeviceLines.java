@@ -8,12 +8,12 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
-import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Spelling;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.state.Plan;
+import org.rouse.shard.state.Ranges;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
@@ -78,17 +78,9 @@ final class DeviceLines {
     static @Nullable String refusal(DeviceSpec device, Tuple tuple) {
         PointSpec point = device.getPoints(Plan.pointIndex(device, tuple.get(0)));
         Value value = tuple.get(1);
-        boolean allowed =
-                switch (point.getType()) {
-                    case BOOLEAN -> value instanceof Value.Bool;
-                    case STRING ->
-                        value instanceof Value.Text text && Limits.fitsIn(text.text(), Limits.DEVICE_STRING_BYTES);
-                    default ->
-                        value instanceof Value.Decimal
-                                && (!point.hasMin() || Relation.AT_LEAST.holds(value, Protos.value(point.getMin())))
-                                && (!point.hasMax() || Relation.AT_MOST.holds(value, Protos.value(point.getMax())));
-                };
-        return allowed ? null : Names.quoted(value.toString()) + " is outside the range of " + point.getName();
+        return Ranges.takes(point, value)
+                ? null
+                : Names.quoted(value.toString()) + " is outside the range of " + point.getName();
     }
 
     static int point(DeviceSpec device, Effect effect) {

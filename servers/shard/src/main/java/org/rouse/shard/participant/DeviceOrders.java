@@ -27,6 +27,7 @@ import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.Plan;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.HoldTerms;
+import org.rouse.tuples.Value;
 
 /** What the shard tells devices. Whatever rests on a fact, a floor included, leaves only once that is committed. */
 final class DeviceOrders {
@@ -90,6 +91,9 @@ final class DeviceOrders {
     }
 
     void commitAgain(DeviceSpec device, PendingPart part) {
+        if (part.getInSnapshot() && !tenure.state().device(device.getName()).hasTakenItsSnapshot()) {
+            return;
+        }
         int width =
                 tenure.state().pending().getOrDefault(part.getTxn(), Set.of()).size();
         commit(
@@ -138,7 +142,7 @@ final class DeviceOrders {
     private void addSnapshot(DeviceSpec device, DeviceState state, Welcome.Builder welcome) {
         for (Entry entry : tenure.state().shelves().entries(device.getName())) {
             int point = Plan.pointIndex(device, entry.tuple().get(0));
-            PointSpec.Role role = device.getPoints(point).getRole();
+            PointSpec.Role role = tenure.plan().role(device.getName(), entry.tuple());
             if (role == PointSpec.Role.ACTUATOR || role == PointSpec.Role.SLOT) {
                 welcome.addTuples(Welcome.Held.newBuilder()
                         .setPoint(state.indexOnDevice(point))
@@ -148,6 +152,10 @@ final class DeviceOrders {
         }
         for (Holding hold : state.holds()) {
             long leftMs = (ActuatorHolds.endsUs(hold, tenure.steadyUs()) - tenure.steadyUs()) / 1000;
+            // A log of release 0.2.0 can have a hold on a point that is gone.
+            if (Plan.pointIndex(device, Value.of(ActuatorHolds.point(hold))) < 0) {
+                continue;
+            }
             if (!ActuatorHolds.isTimed(hold) || leftMs > 0) {
                 Op op = hold.getOp();
                 TupleData tuple = op.getEntry().getTuple();

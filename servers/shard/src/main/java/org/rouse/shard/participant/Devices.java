@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Member;
@@ -25,6 +26,7 @@ import org.rouse.platform.TokenBucket;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Dropped;
 import org.rouse.shard.proto.Expired;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Holding;
@@ -33,6 +35,7 @@ import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Sampled;
 import org.rouse.shard.state.ActuatorHolds;
 import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.Snapshots;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.IndexedBag;
@@ -87,6 +90,24 @@ public final class Devices implements Cells.Listener {
                 withEvents.put(name, Long.MIN_VALUE);
             }
         }
+    }
+
+    /** Lets go of what has been heard from these devices and is not in the log, before a new site gives their names to others. */
+    public void forgetUnlogged(Set<String> devices) {
+        offers.decline(devices);
+        earlySamples.keySet().removeAll(devices);
+    }
+
+    /** Gives up a pending part, with an alarm. */
+    public void drop(String device, PendingPart part, String why) {
+        tenure.log()
+                .record(Fact.newBuilder()
+                        .setDropped(Dropped.newBuilder()
+                                .setDevice(device)
+                                .setNumber(part.getNumber())
+                                .setWallUs(tenure.loop().wallUs())
+                                .setWhy(why)));
+        onApplied.accept(part.getTxn());
     }
 
     /** The devices that do not answer, and since when on the steady clock. */
@@ -190,6 +211,9 @@ public final class Devices implements Cells.Listener {
                     removeEvent(device.getName(), entry.id());
                 }
             }
+            if (tenure.clusterVersion() >= 3 && state.fits()) {
+                noteWhatNoSnapshotCarries(device, state);
+            }
             tenure.log()
                     .record(Fact.newBuilder()
                             .setJoined(Joined.newBuilder()
@@ -198,6 +222,36 @@ public final class Devices implements Cells.Listener {
             tenure.wakeups().signal(device.getName());
         }
         orders.welcome(device);
+    }
+
+    private void noteWhatNoSnapshotCarries(DeviceSpec device, DeviceState state) {
+        for (PendingPart part : Snapshots.leftOut(state, tenure.steadyUs())) {
+            drop(device.getName(), part, "the device lost its memory, and the command cannot be given again");
+        }
+        for (String point : Snapshots.outOfRange(tenure.state(), device)) {
+            tenure.log()
+                    .record(Fact.newBuilder()
+                            .setRaised(Alarm.newBuilder()
+                                    .setKind("range")
+                                    .setSubject(device.getName())
+                                    .setText("a command or hold of " + point
+                                            + " was outside its new range, and is now the nearest value within it")
+                                    .setSinceUs(tenure.loop().wallUs())));
+        }
+    }
+
+    /**
+     * A radio device moves its outputs before it sends its first sample. Equipment on a wire takes its own time, and may refuse,
+     * so its gateway is asked as it is after any commit.
+     */
+    private void tookSnapshot(DeviceSpec device, DeviceState state) {
+        for (PendingPart part : List.copyOf(state.pending().values())) {
+            if (part.getInSnapshot() && device.hasModbus()) {
+                orders.commitAgain(device, part);
+            } else if (part.getInSnapshot()) {
+                applied(device, part, 0);
+            }
+        }
     }
 
     /** A device has only so many incarnations, and a stolen gateway must not use them up. */
@@ -238,6 +292,9 @@ public final class Devices implements Cells.Listener {
                                 .setDevice(name)
                                 .setSample(sample)
                                 .setTakenSteadyUs(takenUs)));
+        if (sample.getNumber() == 1 && state.hasTakenItsSnapshot()) {
+            tookSnapshot(device, state);
+        }
         tenure.trace()
                 .sampled(name, DeviceTupleIds.sampled(state.incarnation(), sample.getNumber()), tenure.wallUs(takenUs));
         IndexedBag bag = requireNonNull(tenure.state().shelves().bag(name));

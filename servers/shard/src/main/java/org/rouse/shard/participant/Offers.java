@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.rouse.messages.Seat;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Offer;
 import org.rouse.rules.matching.Effect;
@@ -119,6 +120,17 @@ final class Offers {
         unused.keySet().stream().filter(key -> devices.contains(key.device)).forEach(awaitingTurns::add);
     }
 
+    /** The devices' names are about to mean other units, or none. */
+    void decline(Set<String> devices) {
+        for (Key key : List.copyOf(unused.keySet())) {
+            DeviceSpec device = tenure.plan().devices().get(key.device);
+            if (device != null && devices.contains(key.device)) {
+                unused.remove(key);
+                declineIfUnused(device, key);
+            }
+        }
+    }
+
     private void keep(DeviceSpec device, Key key, Offer offer) {
         long nowUs = tenure.steadyUs();
         Unused earlier = unused.get(key);
@@ -156,11 +168,16 @@ final class Offers {
     }
 
     private void declineIfUnused(DeviceSpec device, Key key) {
-        if (claims.numbered(key.device, key.number) != null
-                || !tenure.plan().devices().containsKey(key.device)) {
+        if (claims.numbered(key.device, key.number) != null || !isStillAt(device)) {
             return;
         }
         orders.spend(device, key.number);
         ballots.tellOutcome(device, key.number);
+    }
+
+    /** Otherwise the unit repeats its offer, under whatever name it now has. */
+    private boolean isStillAt(DeviceSpec device) {
+        DeviceSpec now = tenure.plan().devices().get(device.getName());
+        return now != null && Seat.of(now).equals(Seat.of(device));
     }
 }

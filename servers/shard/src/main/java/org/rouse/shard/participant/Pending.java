@@ -8,7 +8,6 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Settled;
-import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.StagedParts;
 
 /** Tells which of this shard's devices have yet to apply a commit. */
@@ -18,21 +17,26 @@ public final class Pending {
     private Pending() {}
 
     public static Settled of(Tenure tenure, TxnId txn) {
-        Settled.Builder settled = Settled.newBuilder().setTxn(txn).setBuilding(tenure.building());
+        Settled.Builder settled =
+                tenure.state().unapplied().of(txn).toBuilder().setTxn(txn).setBuilding(tenure.building());
         for (String device : tenure.state().pending().getOrDefault(txn, Set.of())) {
-            boolean overdue = tenure.state().device(device).pending().values().stream()
-                    .anyMatch(part -> part.getTxn().equals(txn) && tenure.steadyUs() > dueUs(tenure, device, part));
-            if (overdue) {
-                settled.addOverdue(device);
-            } else {
-                settled.addPending(device);
+            for (PendingPart part : tenure.state().device(device).pending().values()) {
+                if (part.getTxn().equals(txn)) {
+                    String named = part.getCommittedAs().isEmpty() ? device : part.getCommittedAs();
+                    if (tenure.steadyUs() > dueUs(tenure, device, part)) {
+                        settled.addOverdue(named);
+                    } else {
+                        settled.addPending(named);
+                    }
+                }
             }
         }
         int stage = tenure.state().staged().firstUnfinished(txn);
         if (stage != StagedParts.NO_STAGE) {
-            Set<String> told = new HashSet<>(tenure.state().pending().getOrDefault(txn, Set.of()));
+            Set<String> told = new HashSet<>(settled.getPendingList());
+            told.addAll(settled.getOverdueList());
             tenure.state().staged().of(txn).stream()
-                    .map(StagedPart::getBag)
+                    .map(StagedParts::nameInCommit)
                     .filter(told::add)
                     .forEach(settled::addPending);
             settled.setStage(stage);

@@ -3,8 +3,11 @@ package org.rouse.shard.participant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.ShardSender;
@@ -77,14 +80,29 @@ public final class Sweeps {
         }
     }
 
-    /** Stops the branches that hold any of these bags. False if one is left, which is prepared and waits for its home. */
-    public boolean vacate(Collection<String> bags) {
+    /** Ends the branches and kept locks on these bags, and admits no others until {@link #reopen}. A prepared branch stays. */
+    public void vacate(Set<String> bags) {
+        claims.closed = bags;
         for (String bag : bags) {
+            List.copyOf(claims.parts(bag)).forEach(sharing::close);
             for (BagClaim claim : claims.allOn(bag)) {
                 stop.accept(claim.branch, claim.branch.lost(bag, "the site is changing"));
             }
         }
-        return bags.stream().allMatch(bag -> claims.allOn(bag).isEmpty());
+    }
+
+    public void reopen() {
+        Set<String> bags = claims.closed;
+        claims.closed = Set.of();
+        bags.forEach(tenure.wakeups()::signal);
+    }
+
+    /** The transactions that hold any of these bags. */
+    public Set<TxnId> holders(Set<String> bags) {
+        return bags.stream()
+                .flatMap(bag -> claims.allOn(bag).stream())
+                .map(claim -> claim.branch.txn)
+                .collect(Collectors.toSet());
     }
 
     /** Stops the branches that hold a bag which the new version of the site has changed or dropped. */

@@ -32,7 +32,7 @@ final class DeviceFacts {
     private DeviceFacts() {}
 
     /**
-     * The device's snapshot settles its pending parts, and its events went with its flash. Its readings stay until new
+     * The device's snapshot takes in its pending parts, and its events went with its flash. Its readings stay until new
      * ones come, or a match that never ended would fire again.
      */
     static void join(ShardState state, Joined joined) {
@@ -44,7 +44,12 @@ final class DeviceFacts {
         device.leftStanding = device.fits() ? List.of() : device.leftStanding;
         device.loggedSample = 0;
         device.condition = Sample.Kind.FIT;
-        settleAll(state, name);
+        if (state.factVersion < 3) {
+            settleAll(state, name);
+        } else if (device.fits()) {
+            Snapshots.takeInPending(device);
+            Snapshots.conform(state, name);
+        }
         interruptHolds(state, name);
         restMomentary(state, name);
         for (Entry entry : state.shelves.entries(name)) {

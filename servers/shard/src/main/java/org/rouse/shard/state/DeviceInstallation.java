@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
+import org.rouse.messages.Seat;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.shard.proto.Fitting;
@@ -41,8 +42,21 @@ final class DeviceInstallation {
     private void install() {
         DeviceState device = state.devices.computeIfAbsent(name, any -> DeviceState.unheard());
         if (before == null ? spec.getReturning() : isElsewhere(before)) {
-            MendingFacts.fence(state, name, 0);
+            if (state.factVersion >= 3) {
+                UnitCounters.pass(state, name, state.highest);
+                // A lock that this unit has under one of their numbers is for something else.
+                Snapshots.takeInPending(device);
+            } else {
+                MendingFacts.fence(state, name, 0);
+            }
             device.fitting = Fitting.getDefaultInstance();
+        }
+        if (before == null || !Seat.of(before).equals(Seat.of(spec))) {
+            device.awaitsHandover = spec.getFormerBuildingsCount() > 0;
+        }
+        if (before != null && state.factVersion >= 3 && !keepsItsOutputs(before)) {
+            device.pending.replaceAll(
+                    (number, part) -> part.toBuilder().setFleeting(true).build());
         }
         if (before == null && !spec.getReturning()) {
             device.leftStanding = List.of();
@@ -65,7 +79,21 @@ final class DeviceInstallation {
 
     private boolean isElsewhere(DeviceSpec earlier) {
         return earlier.getReplacements() != spec.getReplacements()
+                || (state.factVersion >= 3 && earlier.getAddress() != spec.getAddress())
                 || (!isFirstFormat() && !earlier.getCell().equals(spec.getCell()));
+    }
+
+    /** Whether a snapshot could still carry whatever has been put on the device. */
+    private boolean keepsItsOutputs(DeviceSpec earlier) {
+        return earlier.getPointsList().stream()
+                .filter(was -> was.getRole() == PointSpec.Role.ACTUATOR || was.getRole() == PointSpec.Role.SLOT)
+                .allMatch(was -> {
+                    PointSpec is = named(spec, Value.of(was.getName()));
+                    return is != null
+                            && stays(Value.of(was.getName()))
+                            && is.getMomentary() == was.getMomentary()
+                            && Ranges.covers(is, was);
+                });
     }
 
     /** Whether the point still holds what it held. */

@@ -24,6 +24,7 @@ public final class DeviceState {
     int incarnation;
     long nonce;
     boolean mustJoin;
+    boolean awaitsHandover;
     long loggedSample;
     long sampledUs;
     Sample.Kind condition = Sample.Kind.FIT;
@@ -65,6 +66,7 @@ public final class DeviceState {
         incarnation = other.incarnation;
         nonce = other.nonce;
         mustJoin = other.mustJoin;
+        awaitsHandover = other.awaitsHandover;
         loggedSample = other.loggedSample;
         sampledUs = other.sampledUs;
         condition = other.condition;
@@ -86,6 +88,7 @@ public final class DeviceState {
         incarnation = image.getIncarnation();
         nonce = image.getNonce();
         mustJoin = image.getMustJoin();
+        awaitsHandover = image.getAwaitsHandover();
         loggedSample = image.getLoggedSample();
         sampledUs = image.getSampledSteadyUs();
         condition =
@@ -111,6 +114,7 @@ public final class DeviceState {
                 .setIncarnation(incarnation)
                 .setNonce(nonce)
                 .setMustJoin(mustJoin)
+                .setAwaitsHandover(awaitsHandover)
                 .setLoggedSample(loggedSample)
                 .setSampledSteadyUs(sampledUs)
                 .setCondition(condition)
@@ -135,6 +139,26 @@ public final class DeviceState {
     /** Whether no unit has this incarnation: the device was replaced, or its shard has a new epoch. */
     public boolean mustJoin() {
         return mustJoin;
+    }
+
+    /** Whether another building's shard may still serve its unit. It is in no roster meanwhile. */
+    public boolean awaitsHandover() {
+        return awaitsHandover;
+    }
+
+    /** Whether it has been heard since it took a snapshot of the site's points. */
+    public boolean hasTakenItsSnapshot() {
+        return loggedSample > 0 && fits();
+    }
+
+    /** The lowest number of a pending part for which it may have a lock, or else its next. */
+    public long floor() {
+        for (PendingPart part : pending.values()) {
+            if (!part.getInSnapshot()) {
+                return part.getNumber();
+            }
+        }
+        return nextNumber;
     }
 
     public long nonce() {

@@ -1,6 +1,9 @@
 package org.rouse.shard.state;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.rules.Names;
@@ -12,6 +15,12 @@ final class Installation {
     private Installation() {}
 
     static void install(ShardState state, Plan plan) {
+        Map<String, IndexedBag> followed = new HashMap<>();
+        if (state.factVersion >= 3) {
+            state.highest = UnitCounters.highest(state);
+            GainedOwners.carryOver(state, state.plan.source(), plan.source());
+            state.plan.exported().forEach(bag -> followed.put(bag, state.shelves.bag(bag)));
+        }
         Plan old = Renames.carryOut(state, state.plan, plan);
         if (state.factVersion >= 3) {
             DroppedOutputs.note(state, old, plan);
@@ -45,9 +54,20 @@ final class Installation {
             }
         }
         plan.devices().values().forEach(device -> DeviceInstallation.install(state, old, device));
-        plan.exported().stream().filter(bag -> !old.exported().contains(bag)).forEach(state.shelves::feedWhole);
+        for (String bag : plan.exported()) {
+            if (!old.exported().contains(bag)
+                    || (followed.containsKey(bag) && !isSame(followed.get(bag), state.shelves.bag(bag)))) {
+                state.shelves.feedWhole(bag);
+            }
+        }
         state.staged.followPlan();
         state.spread.followPlan();
+    }
+
+    /** False if the name has passed to another bag, of whose tuples its followers know nothing. */
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean isSame(@Nullable IndexedBag before, @Nullable IndexedBag now) {
+        return before == now;
     }
 
     /** Negative, so as not to meet a leader's ids, and different if the bag is dropped and made again. */

@@ -2,6 +2,7 @@ package org.rouse.shard.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.EntryData;
@@ -131,10 +132,12 @@ final class MendingFacts {
         state.alarms.restore(image.getOversight());
         state.staged.forgetAll();
         state.marks.clear();
+        Map<Long, Long> newIds = state.factVersion >= 3 ? GainedOwners.idsByFormer(state.plan.source()) : Map.of();
         for (BuildingImage.Fired fired : image.getFiredList()) {
-            if (state.plan.rules().containsKey(fired.getRule())) {
+            long rule = newIds.getOrDefault(fired.getRule(), fired.getRule());
+            if (state.plan.rules().containsKey(rule)) {
                 state.mark(Mark.newBuilder()
-                        .setRule(fired.getRule())
+                        .setRule(rule)
                         .setMatching(true)
                         .setSinceSteadyUs(steadyUs)
                         .setFired(true)

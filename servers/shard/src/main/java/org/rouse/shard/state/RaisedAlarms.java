@@ -54,9 +54,9 @@ public final class RaisedAlarms {
         }
     }
 
-    /** A flood of {@code alarm} lines leaves room for the failures of rules, and one of those for internal errors. */
-    void raise(Alarm alarm, int factVersion) {
-        count(
+    /** A flood of {@code alarm} lines leaves room for the failures of rules, and one of those for internal errors. Gives its id. */
+    long raise(Alarm alarm, int factVersion) {
+        return count(
                 causeOf(alarm),
                 alarm.getSinceUs(),
                 (factVersion >= 3 && alarm.getKind().equals(ERROR) ? 3 : 2) * MOST);
@@ -107,7 +107,7 @@ public final class RaisedAlarms {
         return new Cause(alarm.getKind(), alarm.getSubject(), alarm.getText());
     }
 
-    private void count(Cause given, long wallUs, int room) {
+    private long count(Cause given, long wallUs, int room) {
         Cause cause = open.size() < room || open.containsKey(given) ? given : OVERFLOW;
         Alarm known = open.get(cause);
         Alarm.Builder alarm = known != null
@@ -119,5 +119,6 @@ public final class RaisedAlarms {
                         .setText(cause.text)
                         .setSinceUs(wallUs);
         open.put(cause, alarm.setCount(alarm.getCount() + 1).build());
+        return alarm.getId();
     }
 }

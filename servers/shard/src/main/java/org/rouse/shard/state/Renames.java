@@ -1,24 +1,26 @@
 package org.rouse.shard.state;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.rouse.messages.Seat;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.tuples.IndexedBag;
 
-/** Devices that a new plan calls by other names. An address in a cell only ever belongs to one piece of hardware. */
-public final class Renames {
+/** Moves what a shard knows of the devices that a new plan calls by other names. */
+final class Renames {
     private Renames() {}
 
-    /** The new names, by the old. */
-    public static Map<String, String> between(BuildingPlan old, BuildingPlan plan) {
-        Map<List<?>, String> oldNames = new HashMap<>();
-        old.getDevicesList().forEach(device -> oldNames.put(place(device), device.getName()));
+    /** The new names by the old, as entries before cluster version 3 have them. */
+    static Map<String, String> byAddress(Collection<DeviceSpec> before, Collection<DeviceSpec> after) {
+        Map<Seat, String> oldNames = new HashMap<>();
+        before.forEach(device -> oldNames.put(Seat.of(device), device.getName()));
         Map<String, String> renames = new LinkedHashMap<>();
-        for (DeviceSpec device : plan.getDevicesList()) {
-            String oldName = oldNames.get(place(device));
+        for (DeviceSpec device : after) {
+            String oldName = oldNames.get(Seat.of(device));
             if (oldName != null && !oldName.equals(device.getName())) {
                 renames.put(oldName, device.getName().intern());
             }
@@ -31,7 +33,9 @@ public final class Renames {
      * device that had one of those names and has no other is gone.
      */
     static Plan carryOut(ShardState state, Plan old, Plan plan) {
-        Map<String, String> renames = between(old.source(), plan.source());
+        Map<String, String> renames = state.factVersion >= 3
+                ? new Succession(old.source(), plan.source()).renames()
+                : byAddress(old.source().getDevicesList(), plan.source().getDevicesList());
         if (renames.isEmpty()) {
             return old;
         }
@@ -49,6 +53,11 @@ public final class Renames {
         renames.forEach((from, to) -> {
             HealthFacts.forget(state, from);
             DeviceState left = state.device(from);
+            if (state.factVersion >= 3) {
+                left.pending.replaceAll((number, part) -> part.getCommittedAs().isEmpty()
+                        ? part.toBuilder().setCommittedAs(from).build()
+                        : part);
+            }
             devices.put(to, new DeviceState(left));
             bags.put(to, state.shelves.bags.remove(from));
             left.pending.clear();
@@ -58,7 +67,9 @@ public final class Renames {
         devices.forEach((name, device) -> device.holds = device.holds.on(name));
         state.devices.putAll(devices);
         state.shelves.bags.putAll(bags);
-        bags.keySet().stream().filter(old.exported()::contains).forEach(state.shelves::feedWhole);
+        if (state.factVersion < 3) {
+            bags.keySet().stream().filter(old.exported()::contains).forEach(state.shelves::feedWhole);
+        }
         state.pending.values().forEach(waiting -> {
             List<String> names = waiting.stream()
                     .map(name -> renames.getOrDefault(name, name))
@@ -68,9 +79,5 @@ public final class Renames {
         });
         state.staged.rename(renames);
         return new Plan(renamed.build(), old.rules());
-    }
-
-    private static List<?> place(DeviceSpec device) {
-        return List.of(device.getCell(), device.getAddress());
     }
 }

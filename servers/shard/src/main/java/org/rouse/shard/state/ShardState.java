@@ -18,6 +18,7 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Names;
 import org.rouse.shard.proto.BagChange;
 import org.rouse.shard.proto.Begun;
+import org.rouse.shard.proto.Counters;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Delivery;
 import org.rouse.shard.proto.Fact;
@@ -57,6 +58,10 @@ public final class ShardState {
     final RaisedAlarms alarms = new RaisedAlarms();
     final Notes notes = new Notes();
     final StagedParts staged = new StagedParts(this);
+    final UnappliedParts unapplied = new UnappliedParts();
+    /** A device's counters are lost with its name, so these are noted before each change of the site. */
+    Counters highest = Counters.getDefaultInstance();
+
     Epoch epoch = Epoch.FIRST;
     TokenRoll tokens = TokenRoll.getDefaultInstance();
     long committed;
@@ -115,8 +120,13 @@ public final class ShardState {
             case FOLLOWED -> follow(fact.getFollowed());
             case DIAGNOSED -> HealthFacts.diagnose(this, fact.getDiagnosed());
             case RAISED -> alarms.raise(fact.getRaised(), factVersion);
-            case ACKNOWLEDGED -> alarms.acknowledge(fact.getAcknowledged().getAlarm());
             case ROLLED -> tokens = fact.getRolled();
+            case ACKNOWLEDGED -> {
+                alarms.acknowledge(fact.getAcknowledged().getAlarm());
+                staged.acknowledged(fact.getAcknowledged().getAlarm());
+            }
+            case DROPPED -> UnappliedParts.drop(this, fact.getDropped());
+            case HANDED_OVER -> UnitCounters.handedOver(this, fact.getHandedOver());
             case ACTED -> notes.acted(fact.getActed());
             case CELL_OUTAGE -> notes.note(fact.getCellOutage());
             case MENDING -> MendingFacts.mend(this, fact.getMending());
@@ -191,6 +201,10 @@ public final class ShardState {
 
     public StagedParts staged() {
         return staged;
+    }
+
+    public UnappliedParts unapplied() {
+        return unapplied;
     }
 
     public RaisedAlarms alarms() {

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Stage;
@@ -21,6 +22,7 @@ import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.RuleText;
 import org.rouse.shard.proto.StagedPart;
+import org.rouse.tuples.Tuple;
 
 /**
  * What commits with {@code then} still owe this shard's bags.
@@ -73,6 +75,11 @@ public final class StagedParts {
                 .mapToInt(part -> part.getStage().getNumber())
                 .min()
                 .orElse(NO_STAGE);
+    }
+
+    /** Its bag may have been renamed since. */
+    public static String nameInCommit(StagedPart part) {
+        return part.getCommittedAs().isEmpty() ? part.getBag() : part.getCommittedAs();
     }
 
     void promise(TxnId txn, List<Op> ops, Urgency urgency, long steadyUs) {
@@ -132,10 +139,35 @@ public final class StagedParts {
         List<StagedPart> parts = byBag.getOrDefault(bag, List.of());
         for (int index = 0; index < parts.size(); index++) {
             if (parts.get(index).getStage().equals(stage)) {
+                if (state.factVersion >= 3) {
+                    state.unapplied.superseded(stage.getTxn(), nameInCommit(parts.get(index)));
+                }
                 replace(parts, index, parts.get(index).toBuilder().clearSuperseded());
             }
         }
         sweep(bag);
+    }
+
+    /** The device's part with this number has been given up. */
+    void dropped(String bag, long number, long alarm) {
+        List<StagedPart> parts = byBag.getOrDefault(bag, List.of());
+        for (int index = 0; index < parts.size(); index++) {
+            StagedPart part = parts.get(index);
+            if (part.getNumber() == number) {
+                state.unapplied.dropped(part.getStage().getTxn(), nameInCommit(part));
+                replace(parts, index, part.toBuilder().setAwaitsAlarm(alarm));
+            }
+        }
+    }
+
+    void acknowledged(long alarm) {
+        for (StagedPart part : all()) {
+            if (alarm != 0 && part.getAwaitsAlarm() == alarm) {
+                List<StagedPart> parts = requireNonNull(byBag.get(part.getBag()));
+                replace(parts, parts.indexOf(part), part.toBuilder().clearAwaitsAlarm());
+                sweep(part.getBag());
+            }
+        }
     }
 
     /** Gives up what the new version of the site has no place for. */
@@ -147,10 +179,11 @@ public final class StagedParts {
                     ? !state.plan.stores().contains(op.getBag())
                     : role != PointSpec.Role.ACTUATOR && (role != PointSpec.Role.SLOT || op.getVerb() != Verb.PUT);
         };
+        Predicate<Op> impossible = homeless.or(op -> state.factVersion >= 3 && op.getNumber() > 0 && isRefused(op));
         for (List<StagedPart> parts : byBag.values()) {
             for (int index = 0; index < parts.size(); index++) {
-                if (parts.get(index).getOpsList().stream().anyMatch(homeless)) {
-                    replace(parts, index, without(parts.get(index), homeless, "a new version of the site"));
+                if (parts.get(index).getOpsList().stream().anyMatch(impossible)) {
+                    replace(parts, index, without(parts.get(index), impossible, "a new version of the site"));
                 }
             }
         }
@@ -192,6 +225,9 @@ public final class StagedParts {
         for (StagedPart part : parts) {
             String bag = renames.getOrDefault(part.getBag(), part.getBag());
             StagedPart.Builder moved = part.toBuilder().setBag(bag);
+            if (state.factVersion >= 3 && !bag.equals(part.getBag())) {
+                moved.setCommittedAs(nameInCommit(part));
+            }
             moved.getOpsBuilderList().forEach(op -> op.setBag(bag));
             add(moved.build());
         }
@@ -208,10 +244,20 @@ public final class StagedParts {
         changed.clear();
     }
 
+    /** Whether the write's point, which the site still has, would no longer take it. */
+    private boolean isRefused(Op op) {
+        DeviceSpec device = requireNonNull(state.plan.devices().get(op.getBag()));
+        Tuple tuple = Protos.tuple(op.getEntry().getTuple());
+        PointSpec point = device.getPoints(Plan.pointIndex(device, tuple.get(0)));
+        return op.getVerb() != Verb.RELEASE
+                && (!Ranges.takes(point, tuple.get(1)) || (op.getVerb() == Verb.HOLD && !point.hasInitial()));
+    }
+
     private boolean isOver(StagedPart part) {
         DeviceState device = state.plan.devices().containsKey(part.getBag()) ? state.device(part.getBag()) : null;
         return part.getOpsCount() == 0
                 && part.getSuperseded().isEmpty()
+                && part.getAwaitsAlarm() == 0
                 && (device == null || (device.loggedSample > 0 && !device.pending.containsKey(part.getNumber())));
     }
 

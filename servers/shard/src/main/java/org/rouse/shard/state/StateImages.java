@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.shard.proto.Counters;
 import org.rouse.shard.proto.Delivery;
 import org.rouse.shard.proto.StateImage;
 import org.rouse.tuples.IndexedBag;
@@ -48,6 +49,10 @@ public final class StateImages {
         state.takenAbroad.writeTo(image);
         state.spread.writeTo(image);
         state.alarms.writeTo(image);
+        state.unapplied.writeTo(image);
+        if (!state.highest.equals(Counters.getDefaultInstance())) {
+            image.setHighest(state.highest);
+        }
         state.notes.writeTo(image);
         state.followed.forEach((building, cursor) -> image.addFollowed(
                 StateImage.Cursor.newBuilder().setBuilding(building).setCursor(cursor)));
@@ -74,6 +79,8 @@ public final class StateImages {
         state.takenAbroad.readFrom(image);
         state.spread.readFrom(image);
         state.alarms.readFrom(image);
+        state.unapplied.readFrom(image);
+        state.highest = image.getHighest();
         image.getStagedList().forEach(state.staged::add);
         state.notes.readFrom(image);
         state.tokens = image.getRoll();

@@ -117,6 +117,7 @@ final class TransactionFacts {
     }
 
     static void settle(ShardState state, Settled settled) {
+        state.unapplied.note(settled);
         List<Delivery> left = new ArrayList<>();
         for (Delivery delivery : state.deliveries.getOrDefault(settled.getTxn(), List.of())) {
             if (!delivery.getBuilding().equals(settled.getBuilding())) {
@@ -177,6 +178,10 @@ final class TransactionFacts {
                 .setTxn(txn)
                 .setSinceSteadyUs(steadyUs)
                 .setUrgency(urgency);
+        if (state.factVersion >= 3) {
+            PendingPart earlierOps = state.device(op.getBag()).pending.get(op.getNumber());
+            part.setFleeting((earlierOps != null && earlierOps.getFleeting()) || Snapshots.isFleeting(state.plan, op));
+        }
         boolean commands = op.getVerb() == Verb.PUT || (op.getVerb() == Verb.HOLD && state.factVersion >= 3);
         if (commands && !op.getEntry().getTuple().getFields(1).hasText()) {
             part.setValue(op.getEntry().getTuple().getFields(1));

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +88,12 @@ final class FinalBags {
     private void commanded(BagHistory bag, DeviceHistory device, RecordLine.Bag line) {
         List<Tuple> held =
                 line.tuples().stream().filter(tuple -> !device.senses(tuple)).toList();
-        List<Tuple> expected = tuples(bag, life -> life.remover() == null);
+        List<Tuple> expected = bag.lives().stream()
+                .filter(life -> life.remover() == null)
+                .map(life -> device.restores().stream().anyMatch(restore -> life.isHeldBelow(restore.number()))
+                        ? inSnapshot(device, life.tuple())
+                        : life.tuple())
+                .toList();
         // A part that is still on its way is judged by the time bounds.
         if (device.parts().stream().allMatch(CommittedPart::applied)) {
             compare(bag.name(), held, expected, line, lastCommit(bag));
@@ -123,8 +129,14 @@ final class FinalBags {
                 .filter(entry -> requireNonNull(bag.device()).claim(entry.id()) == null)
                 .map(Entry::tuple)
                 .toList();
-        List<Tuple> expected = tuples(bag, life -> life.isHeldBelow(restore.number()));
+        List<Tuple> expected = tuples(bag, life -> life.isHeldBelow(restore.number())).stream()
+                .map(tuple -> inSnapshot(requireNonNull(bag.device()), tuple))
+                .toList();
         compare("the snapshot of " + bag.name(), held, expected, restore, null);
+    }
+
+    private static Tuple inSnapshot(DeviceHistory device, Tuple tuple) {
+        return Objects.requireNonNullElse(device.restOf(tuple), tuple);
     }
 
     private void compare(

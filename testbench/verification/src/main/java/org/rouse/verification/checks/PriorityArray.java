@@ -258,6 +258,7 @@ final class PriorityArray {
         }
         holds.all()
                 .removeIf(hold -> hold.isBrief()
+                        || device.restOf(hold.op().tuple()) != null
                         || (hold.isLong()
                                 && !restored.contains(hold.op().id())
                                 && (mayEndAtABoot(hold) || mayBeOver(hold, line.atUs()))));

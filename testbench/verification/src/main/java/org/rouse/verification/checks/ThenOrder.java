@@ -44,6 +44,7 @@ final class ThenOrder {
 
     private final History history;
     private final Findings findings;
+    private final DroppedParts dropped;
     private final Map<Attempt.Stage, List<Attempt>> failures = new HashMap<>();
     private final Map<String, Commit> origins = new HashMap<>();
     private final Set<List<String>> lockers = new HashSet<>();
@@ -52,6 +53,7 @@ final class ThenOrder {
     private ThenOrder(History history, Findings findings) {
         this.history = history;
         this.findings = findings;
+        dropped = new DroppedParts(history);
     }
 
     static void check(History history, Findings findings) {
@@ -84,7 +86,7 @@ final class ThenOrder {
     private void follow(Commit commit) {
         List<Write> unclaimed = new ArrayList<>();
         commit.followUps().forEach(followUp -> followUp.ops().forEach(op -> unclaimed.add(write(followUp, op))));
-        long overUs = commit.parts().stream().mapToLong(ThenOrder::appliedUs).reduce(commit.decidedUs(), Math::max);
+        long overUs = commit.parts().stream().mapToLong(this::appliedUs).reduce(commit.decidedUs(), Math::max);
         for (int stage = 1; stage <= Limits.STAGES; stage++) {
             long openUs = overUs;
             for (RecordedOp op : commit.attempt().ops()) {
@@ -216,8 +218,23 @@ final class ThenOrder {
         return part == null ? write.commit.decidedUs() : appliedUs(part);
     }
 
-    private static long appliedUs(CommittedPart part) {
+    private long appliedUs(CommittedPart part) {
+        if (dropped.has(part)) {
+            return dropped.isAcknowledged(part) ? nextStageUs(part.commit()) : Spans.FOREVER_US;
+        }
         return part.applied() ? part.appliedUs() : Spans.FOREVER_US;
+    }
+
+    /** The record does not say when an alarm was acknowledged, so that is taken to be when the next stage began. */
+    private long nextStageUs(Commit commit) {
+        Attempt.Stage follows = commit.attempt().follows();
+        Commit origin = follows == null ? commit : origins.getOrDefault(follows.txn(), commit);
+        return origin.followUps().stream()
+                .filter(later ->
+                        requireNonNull(later.attempt().follows()).number() > (follows == null ? 0 : follows.number()))
+                .mapToLong(Commit::decidedUs)
+                .min()
+                .orElse(Spans.FOREVER_US);
     }
 
     private static boolean carriesOut(Write write, RecordedOp promised) {

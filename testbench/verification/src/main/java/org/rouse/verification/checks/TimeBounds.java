@@ -51,15 +51,13 @@ final class TimeBounds {
         }
     }
 
-    /** A snapshot settles a part when the shard logs it, which is before the device has it. */
     static void pendingUntilApplied(History history, Findings findings) {
         List<RecordLine.ShownApplied> shown = history.record().extras(RecordLine.ShownApplied.class);
         for (RecordLine.ShownApplied line : shown) {
             CommittedPart part = history.part(line.txn(), line.device());
             if (part != null
                     && part.writes()
-                    && !(part.lock() != null && part.lock().wiped())
-                    && (!part.applied() || line.atUs() + history.slackUs() < part.appliedUs())) {
+                    && (!part.applied() || part.lost() || line.atUs() + history.slackUs() < part.appliedUs())) {
                 findings.add(
                         "a part showed as applied before " + line.device() + " had applied it", line, lastLine(part));
             }

@@ -1,5 +1,7 @@
 package org.rouse.verification.history;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -7,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordedOp;
 import org.rouse.site.Point;
+import org.rouse.tuples.HoldTerms;
+import org.rouse.tuples.Tuple;
 
 /** What one commit asks of one device, set against what the device did about it. */
 public final class CommittedPart {
@@ -64,6 +68,12 @@ public final class CommittedPart {
         return restore;
     }
 
+    /** Whether its device was wiped before a command that no snapshot repeats. It is over then, but was not carried out. */
+    public boolean lost() {
+        return restore != null && missing.stream().anyMatch(this::isFleeting);
+    }
+
+    /** Or {@link #lost}. */
     public boolean applied() {
         return missing.isEmpty() || restore != null;
     }
@@ -127,6 +137,14 @@ public final class CommittedPart {
                 && (previous.event() == DeviceLine.Event.HOLD || previous.event() == DeviceLine.Event.RELEASE)
                 && DeviceHistory.point(previous.tuple()).equals(DeviceHistory.point(change.tuple()))
                 && open.stream().noneMatch(op -> op.verb() == RecordedOp.Verb.PUT && op.id() == change.id());
+    }
+
+    private boolean isFleeting(RecordedOp op) {
+        Tuple rest = device.restOf(op.tuple());
+        if (op.verb() == RecordedOp.Verb.HOLD) {
+            return rest != null || HoldTerms.isBrief(requireNonNull(op.claim()).lastsUs() / 1000);
+        }
+        return op.verb() == RecordedOp.Verb.PUT && rest != null && !rest.equals(op.tuple());
     }
 
     private boolean isUnderItsNumber(DeviceLine line) {

@@ -97,6 +97,14 @@ public final class DeviceHistory {
         return restores;
     }
 
+    /** What a snapshot has in place of this command, if its point is momentary. */
+    public @Nullable Tuple restOf(@Nullable Tuple command) {
+        Point point = spec().point(point(command));
+        return point == null || !point.momentary() || point.initial() == null
+                ? null
+                : Tuple.point(point.name(), point.initial());
+    }
+
     /** The committed {@code hold} or {@code release} with this id. */
     public @Nullable RecordedOp claim(long id) {
         return claims.get(id);

@@ -41,7 +41,7 @@ final class Sending {
             description = "safety, manual, normal or comfort (${DEFAULT-VALUE}).")
     private String priority;
 
-    @Option(names = "--wait", order = 103, description = "After a commit, wait until each part is applied or overdue.")
+    @Option(names = "--wait", order = 103, description = "After a commit, wait until no part is pending.")
     private boolean waiting;
 
     @Mixin

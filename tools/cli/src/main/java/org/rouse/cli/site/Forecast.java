@@ -9,13 +9,18 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.Together;
 import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
 import org.rouse.rules.Line;
+import org.rouse.rules.Owners;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.site.Point;
@@ -24,12 +29,13 @@ import org.rouse.site.SiteDevice;
 import org.rouse.site.SiteDifference;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
+import org.rouse.tuples.Value;
 
 /**
  * What the new and changed rules of a site would do at once, by the bags as they are now.
  *
  * @param chargeUc what those firings are likely to cost, over all their devices
- * @param rules each new or changed rule
+ * @param rules each rule that is new or changed, or reads a name that passes to another device
  */
 record Forecast(long chargeUc, List<Prospect> rules) {
     private static final double SECONDS_A_DAY = 86_400;
@@ -41,23 +47,54 @@ record Forecast(long chargeUc, List<Prospect> rules) {
             int devices,
             @Nullable Long affordableADay) {}
 
-    static Forecast of(Site site, SiteDifference difference, RouseClient client) {
+    /**
+     * What the change starts from.
+     *
+     * @param renames the new names of the devices that keep their bags, by the old
+     * @param disabled the rules of the new site that would be disabled
+     */
+    record Before(List<Rule> rules, Map<String, String> renames, Set<String> disabled) {
+        static final Before NOTHING = new Before(List.of(), Map.of(), Set.of());
+    }
+
+    static Forecast of(Site site, SiteDifference difference, Before before, Function<String, List<Tuple>> reader) {
+        Set<Rule> old = new HashSet<>(before.rules);
+        Predicate<Rule> keepsItsMatch = rule -> old.contains(rule) || old.contains(Owners.removedFrom(rule));
         Set<String> names = new HashSet<>(difference.rules().added());
         names.addAll(difference.rules().changed());
+        Map<String, String> formerNames = new HashMap<>();
+        before.renames.forEach((from, to) -> formerNames.put(to, from));
         List<Rule> rules = site.rules().stream()
-                .filter(rule -> names.contains(rule.name()))
+                .filter(rule -> names.contains(rule.name()) || watched(rule).anyMatch(formerNames::containsKey))
                 .toList();
-        Map<String, List<Tuple>> bags = firstTuples(site, difference);
-        List<String> asked = rules.stream()
-                .flatMap(rule -> rule.when().stream())
-                .map(Line::bag)
-                .filter(bag -> bag != null && !bags.containsKey(bag))
+        Set<String> added = new HashSet<>(difference.devices().added());
+        before.renames.keySet().stream()
+                .filter(name -> site.device(name) != null)
+                .forEach(added::add);
+        added.removeAll(formerNames.keySet());
+        Map<String, List<Tuple>> fresh = firstTuples(site, difference, added);
+        List<String> asked = Stream.concat(
+                        rules.stream()
+                                .flatMap(Forecast::watched)
+                                .filter(bag -> !fresh.containsKey(bag))
+                                .map(bag -> formerNames.getOrDefault(bag, bag)),
+                        rules.stream().filter(keepsItsMatch).flatMap(Forecast::watched))
                 .distinct()
                 .toList();
-        Together.map(asked, bag -> Map.entry(bag, read(client, bag)))
-                .forEach(read -> bags.put(read.getKey(), read.getValue()));
-        List<Prospect> prospects =
-                rules.stream().map(rule -> prospect(site, rule, bags)).toList();
+        Map<String, List<Tuple>> now = new HashMap<>();
+        Together.map(asked, bag -> Map.entry(bag, reader.apply(bag)))
+                .forEach(read -> now.put(read.getKey(), read.getValue()));
+        List<Prospect> prospects = new ArrayList<>();
+        for (Rule rule : rules) {
+            Map<String, Value> match = match(
+                    rule,
+                    bag -> fresh.getOrDefault(bag, now.getOrDefault(formerNames.getOrDefault(bag, bag), List.of())));
+            boolean isNew = match != null
+                    && !(keepsItsMatch.test(rule)
+                            && match.equals(match(rule, bag -> now.getOrDefault(bag, List.of()))));
+            prospects.add(
+                    prospect(site, rule, isNew && rule.dwell().isZero() && !before.disabled.contains(rule.name())));
+        }
         return new Forecast(
                 Math.round(PART_UC
                         * prospects.stream()
@@ -67,31 +104,49 @@ record Forecast(long chargeUc, List<Prospect> rules) {
                 prospects);
     }
 
-    private static Prospect prospect(Site site, Rule rule, Map<String, List<Tuple>> bags) {
+    private static Stream<String> watched(Rule rule) {
+        return rule.when().stream().map(Line::bag).filter(Objects::nonNull);
+    }
+
+    /** The values that the rule's actions would use, or null if it does not match. */
+    private static @Nullable Map<String, Value> match(Rule written, Function<String, List<Tuple>> bags) {
+        Rule rule = written.runnable();
         Matcher.Result match = Matcher.solve(rule.when(), Map.of(), (bag, pattern) -> {
-            List<Tuple> tuples = bags.getOrDefault(bag, List.of());
+            List<Tuple> tuples = bags.apply(bag);
             return IntStream.range(0, tuples.size())
                     .mapToObj(id -> new Entry(id, tuples.get(id)))
                     .filter(entry -> pattern.fits(entry.tuple()))
                     .iterator();
         });
+        if (!(match instanceof Matcher.Solution solution)) {
+            return null;
+        }
+        Map<String, Value> used = new HashMap<>(solution.bindings());
+        used.keySet()
+                .retainAll(rule.courses().stream()
+                        .flatMap(List::stream)
+                        .flatMap(line -> line.variables().stream())
+                        .toList());
+        return used;
+    }
+
+    private static Prospect prospect(Site site, Rule rule, boolean firesAtOnce) {
         List<SiteDevice> devices = site.devicesOf(rule);
         Long affordable = devices.stream()
                 .map(device -> (long) (device.allowanceUa() * SECONDS_A_DAY / PART_UC))
                 .min(Long::compare)
                 .orElse(null);
-        return new Prospect(
-                rule.name(), rule.dwell().isZero() && match instanceof Matcher.Solution, devices.size(), affordable);
+        return new Prospect(rule.name(), firesAtOnce, devices.size(), affordable);
     }
 
     /** What the bags that do not exist yet will start with. */
-    private static Map<String, List<Tuple>> firstTuples(Site site, SiteDifference difference) {
+    private static Map<String, List<Tuple>> firstTuples(Site site, SiteDifference difference, Set<String> devices) {
         Map<String, List<Tuple>> bags = new HashMap<>();
         Set<String> added = new HashSet<>(difference.bags().added());
         site.bags().stream()
                 .filter(bag -> added.contains(bag.name()))
                 .forEach(bag -> bags.put(bag.name(), bag.holds()));
-        for (String name : difference.devices().added()) {
+        for (String name : devices) {
             List<Tuple> tuples = new ArrayList<>();
             for (Point point : requireNonNull(site.device(name)).points()) {
                 if (point.initial() != null && point.role() != Point.Role.SENSOR) {
@@ -103,7 +158,7 @@ record Forecast(long chargeUc, List<Prospect> rules) {
         return bags;
     }
 
-    private static List<Tuple> read(RouseClient client, String bag) {
+    static List<Tuple> read(RouseClient client, String bag) {
         try {
             return client.read(bag, null).entries().stream()
                     .map(entry -> Tuple.ofPlain(entry.tuple()))

@@ -15,6 +15,7 @@ import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Status;
+import org.rouse.coordinator.plans.SiteChangePreview;
 import org.rouse.site.Site;
 import org.rouse.site.SiteDifference;
 import org.rouse.site.SiteFiles;
@@ -55,13 +56,18 @@ public final class PlanCommand implements Callable<Integer> {
         long base = status.siteVersion();
         Site inForce = base == 0 ? null : SiteLoader.loadStored(SiteFiles.of(client.source(base)));
         SiteDifference difference = SiteDifference.of(inForce, site);
-        Upheaval upheaval = inForce == null ? Upheaval.NONE : Upheaval.of(inForce, site, client);
+        SiteChangePreview preview = inForce == null ? null : Upheaval.preview(inForce, site, client);
+        Upheaval upheaval = preview == null ? Upheaval.NONE : Upheaval.of(preview, status, client);
+        Forecast.Before before = inForce == null || preview == null
+                ? Forecast.Before.NOTHING
+                : new Forecast.Before(
+                        inForce.rules(), preview.renames(), preview.disabledRules(Upheaval.disabled(status)));
         Plan plan = new Plan(
                 base,
                 difference,
                 upheaval,
                 Commissioning.of(inForce, site, client),
-                Forecast.of(site, difference, client),
+                Forecast.of(site, difference, before, bag -> Forecast.read(client, bag)),
                 RadioOutlook.of(site, status, client),
                 HeartbeatCost.of(inForce, site));
         plan.radio.warnings().forEach(warning -> output.progress("warning: " + warning));
@@ -91,6 +97,9 @@ public final class PlanCommand implements Callable<Integer> {
         list(lines, "Cannot join until it is given keys ('rouse keys')", "device", plan.needSecrets.devices());
         list(lines, "Needs new credentials ('rouse init --site')", "gateway", plan.needSecrets.gateways());
         list(lines, "Cannot be applied until these have ended", "hold", plan.upheaval.strandedHolds());
+        list(lines, "Cannot be applied while these stay pending", "part", plan.upheaval.pendingParts());
+        list(lines, "Cannot be applied while these are disabled", "rule", plan.upheaval.strandedOrders());
+        list(lines, "May strand holds where no leader answered", "building", plan.upheaval.unknownHolds());
         List<Forecast.Prospect> rules = plan.forecast.rules();
         list(
                 lines,

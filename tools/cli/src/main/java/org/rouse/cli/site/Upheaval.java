@@ -1,14 +1,29 @@
 package org.rouse.cli.site;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.rouse.cli.asking.ActiveHolds;
+import org.rouse.cli.asking.AllDevices;
+import org.rouse.client.Device;
 import org.rouse.client.Hold;
 import org.rouse.client.RouseClient;
+import org.rouse.client.Status;
 import org.rouse.coordinator.plans.SiteChangePreview;
+import org.rouse.coordinator.plans.Strandings;
 import org.rouse.messages.proto.HoldRow;
+import org.rouse.messages.proto.LockRow;
+import org.rouse.messages.proto.Unit;
 import org.rouse.site.Site;
+import org.rouse.site.SiteDevice;
+import org.rouse.wire.HardwareId;
 
 /**
  * What a change of the site would do to devices that are at work.
@@ -17,23 +32,87 @@ import org.rouse.site.Site;
  * @param otherPoints the devices that would take no part until they are installed again
  * @param otherSettings those that would go on by their old settings until then
  * @param strandedHolds a sentence for each hold that has to end first
+ * @param unknownHolds the buildings that may have such holds, and did not answer
+ * @param pendingParts a sentence for each part that has to be applied first
+ * @param strandedOrders a sentence for each disabled rule that could not stay so
  */
 record Upheaval(
-        List<String> renamed, List<String> otherPoints, List<String> otherSettings, List<String> strandedHolds) {
-    static final Upheaval NONE = new Upheaval(List.of(), List.of(), List.of(), List.of());
+        List<String> renamed,
+        List<String> otherPoints,
+        List<String> otherSettings,
+        List<String> strandedHolds,
+        List<String> unknownHolds,
+        List<String> pendingParts,
+        List<String> strandedOrders) {
+    static final Upheaval NONE =
+            new Upheaval(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
 
-    static Upheaval of(Site before, Site after, RouseClient client) {
-        SiteChangePreview preview = new SiteChangePreview(before, after);
-        List<String> stranded = new ArrayList<>();
-        if (!preview.strandings().buildings().isEmpty()) {
-            ActiveHolds active = ActiveHolds.of(client, "");
-            stranded.addAll(preview.strandings()
-                    .among(active.holds().stream().map(Upheaval::row).toList()));
-            active.missing().stream()
-                    .filter(preview.strandings().buildings()::contains)
-                    .forEach(building -> stranded.add("no leader of " + building + " has told its holds"));
+    private static final int OLDEST_LOCKS = 1_000;
+    private static final int MOST_UNITS = 1_000;
+
+    static SiteChangePreview preview(Site before, Site after, RouseClient client) throws IOException {
+        Set<Long> given = before.devices().stream()
+                .map(SiteDevice::hardwareId)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
+        List<Unit> units = new ArrayList<>();
+        // Only the cluster knows the id of a device that has been replaced.
+        if (after.devices().stream()
+                .anyMatch(device -> device.hardwareId() != null && !given.contains(device.hardwareId()))) {
+            for (Device device : AllDevices.of(client)) {
+                SiteDevice listed = before.device(device.name());
+                if (listed != null && listed.hardwareId() == null && device.hardwareId() != null) {
+                    IntStream.range(0, MOST_UNITS)
+                            .filter(replaced -> HardwareId.text(HardwareId.of(device.name(), replaced + 1))
+                                    .equals(device.hardwareId()))
+                            .findFirst()
+                            .ifPresent(replaced -> units.add(Unit.newBuilder()
+                                    .setDevice(device.name())
+                                    .setReplacements(replaced)
+                                    .build()));
+                }
+            }
         }
-        return new Upheaval(preview.renamed(), preview.otherPoints(), preview.otherSettings(), stranded);
+        return new SiteChangePreview(before, after, units);
+    }
+
+    static Upheaval of(SiteChangePreview preview, Status status, RouseClient client) {
+        Strandings strandings = preview.strandings();
+        ActiveHolds active = strandings.buildings().isEmpty()
+                ? new ActiveHolds(List.of(), new TreeSet<>())
+                : status.clusterVersion() >= 3 ? ActiveHolds.madeOrOwed(client) : ActiveHolds.of(client, "");
+        List<LockRow> locks = strandings.buildingsWithParts().stream()
+                .flatMap(building -> client.locks(building, OLDEST_LOCKS).rows().stream())
+                .map(lock -> LockRow.newBuilder()
+                        .setBag(lock.bag())
+                        .setTxn(lock.txn())
+                        .setState(lock.state())
+                        .build())
+                .toList();
+        return new Upheaval(
+                preview.renamed(),
+                preview.otherPoints(),
+                preview.otherSettings(),
+                strandings.among(active.holds().stream().map(Upheaval::row).toList()),
+                active.missing().stream()
+                        .filter(strandings.buildings()::contains)
+                        .toList(),
+                strandings.amongParts(locks),
+                preview.strandedOrders(disabled(status)));
+    }
+
+    /** The rules and templates that are disabled, by building. */
+    static Map<String, List<String>> disabled(Status status) {
+        Map<String, List<String>> orders = new TreeMap<>();
+        for (Status.Building building : status.buildings()) {
+            orders.put(
+                    building.name(),
+                    building.alarms().stream()
+                            .filter(alarm -> alarm.kind().equals("disabled"))
+                            .map(Status.Alarm::subject)
+                            .toList());
+        }
+        return orders;
     }
 
     private static HoldRow row(Hold hold) {

@@ -1,0 +1,91 @@
+package org.rouse.coordinator.catalog;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.rouse.coordinator.peers.LeaderCaller;
+import org.rouse.coordinator.plans.RuleMoves;
+import org.rouse.coordinator.proto.Question;
+import org.rouse.coordinator.proto.Result;
+import org.rouse.messages.proto.Disable;
+import org.rouse.messages.proto.DisabledRules;
+import org.rouse.messages.proto.Inspect;
+import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.ShardRequest;
+
+/** Before a change of the site is logged, disables each rule that it {@link RuleMoves moves} under its new name and in its new home. */
+final class DisableCarrier {
+    private final CatalogHost host;
+    private final RuleMoves moves;
+    private final Runnable done;
+    private final Consumer<Result> refusal;
+    private final Deque<String> unasked;
+    private final Map<RuleMoves.Placed, DisabledRules.Order> toCarry = new LinkedHashMap<>();
+    private final List<String> obstacles = new ArrayList<>();
+
+    DisableCarrier(CatalogHost host, RuleMoves moves, Runnable done, Consumer<Result> refusal) {
+        this.host = host;
+        this.moves = moves;
+        this.done = done;
+        this.refusal = refusal;
+        unasked = new ArrayDeque<>(moves.buildings());
+    }
+
+    void next() {
+        if (!unasked.isEmpty()) {
+            collect(unasked.remove());
+        } else if (!obstacles.isEmpty()) {
+            refusal.accept(CatalogLeader.mistakes(obstacles));
+        } else if (!toCarry.isEmpty()) {
+            Map.Entry<RuleMoves.Placed, DisabledRules.Order> first =
+                    toCarry.entrySet().iterator().next();
+            carry(first.getKey(), first.getValue());
+        } else {
+            done.run();
+        }
+    }
+
+    private void collect(String building) {
+        ShardRequest.Builder request =
+                ShardRequest.newBuilder().setInspect(Inspect.newBuilder().setView(Inspect.View.DISABLED));
+        ask(building, request, ShardReply::hasInspection, reply -> {
+            for (DisabledRules.Order order : reply.getInspection().getDisabled().getOrdersList()) {
+                obstacles.addAll(moves.obstacles(building, order.getRule()));
+                moves.escaping(building, order.getRule())
+                        .forEach(rule -> toCarry.merge(
+                                rule, order, (one, other) -> one.getLeftMs() >= other.getLeftMs() ? one : other));
+            }
+        });
+    }
+
+    private void carry(RuleMoves.Placed rule, DisabledRules.Order order) {
+        Disable.Builder ahead = Disable.newBuilder()
+                .setRule(rule.rule())
+                .setForMs(order.getLeftMs())
+                .setBy(order.getBy())
+                .setCarried(true);
+        ask(
+                rule.home(),
+                ShardRequest.newBuilder().setDisable(ahead),
+                ShardReply::hasExplanation,
+                reply -> toCarry.remove(rule));
+    }
+
+    private void ask(
+            String building, ShardRequest.Builder request, Predicate<ShardReply> isAnswer, Consumer<ShardReply> then) {
+        host.call(building, Question.newBuilder().setShard(request).build(), result -> {
+            if (isAnswer.test(result.getShard())) {
+                then.accept(result.getShard());
+                next();
+            } else {
+                refusal.accept(LeaderCaller.unavailable(
+                        building + " has no leader to keep its disabled rules disabled through this change"));
+            }
+        });
+    }
+}

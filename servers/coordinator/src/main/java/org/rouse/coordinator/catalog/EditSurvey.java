@@ -1,0 +1,137 @@
+package org.rouse.coordinator.catalog;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.rouse.coordinator.peers.LeaderCaller;
+import org.rouse.coordinator.plans.Strandings;
+import org.rouse.coordinator.proto.Question;
+import org.rouse.coordinator.proto.Result;
+import org.rouse.coordinator.proto.StoredPlan;
+import org.rouse.messages.proto.HoldRow;
+import org.rouse.messages.proto.Inspect;
+import org.rouse.messages.proto.Inspection;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.platform.Loop;
+
+/**
+ * Asks the shards, one after another, whether a change of the site is safe: that they have the version before it, and that it would
+ * cut off no pending part and strand no hold. A rule may still commit between their answers and the change, and its shard then raises
+ * the alarm {@code dropped} or {@code orphan}.
+ */
+final class EditSurvey {
+    private static final int DEVICES_A_PAGE = 1_000;
+    private static final int OLDEST_LOCKS = 10_000;
+    private static final int MOST_TOLD = 100;
+    private static final long POLL_US = 100_000;
+    /** How long a shard has to install the version before, and a device to apply a part. */
+    private static final long PATIENCE_US = 5_000_000;
+
+    private final CatalogHost host;
+    private final Loop loop;
+    private final Strandings strandings;
+    private final Runnable clear;
+    private final Consumer<Result> refusal;
+    private final Deque<Runnable> questions = new ArrayDeque<>();
+    private final List<String> stranded = new ArrayList<>();
+    private boolean strandsHolds;
+
+    EditSurvey(CatalogHost host, Loop loop, Strandings strandings, Runnable clear, Consumer<Result> refusal) {
+        this.host = host;
+        this.loop = loop;
+        this.strandings = strandings;
+        this.clear = clear;
+        this.refusal = refusal;
+        strandings
+                .reseated()
+                .forEach((building, version) ->
+                        questions.add(() -> awaitVersion(building, version, loop.nowUs() + PATIENCE_US)));
+        strandings
+                .buildingsWithParts()
+                .forEach(
+                        building -> questions.add(() -> awaitParts(building, any -> true, loop.nowUs() + PATIENCE_US)));
+        strandings.buildings().forEach(building -> questions.add(() -> askHolds(building, "")));
+    }
+
+    void askNext() {
+        if (!questions.isEmpty() && stranded.size() < MOST_TOLD) {
+            questions.remove().run();
+        } else if (stranded.isEmpty()) {
+            clear.run();
+        } else {
+            List<String> told = new ArrayList<>(stranded.subList(0, Math.min(stranded.size(), MOST_TOLD)));
+            told.set(
+                    told.size() - 1,
+                    told.get(told.size() - 1)
+                            + (strandsHolds ? ". 'rouse holds --release OWNER' ends all the holds of one owner" : "")
+                            + "; if a device cannot be reached any more, --abandon-holds applies the site regardless");
+            refusal.accept(CatalogLeader.mistakes(told));
+        }
+    }
+
+    private void awaitVersion(String building, long version, long untilUs) {
+        Question question = Question.newBuilder()
+                .setInstall(StoredPlan.newBuilder().setBuilding(building).setVersion(version))
+                .build();
+        host.call(building, question, result -> {
+            if (result.getInstalled() >= version) {
+                askNext();
+            } else if (loop.nowUs() < untilUs) {
+                loop.after(POLL_US, () -> awaitVersion(building, version, untilUs));
+            } else {
+                refusal.accept(LeaderCaller.unavailable(
+                        building + " has no leader, or has yet to install version " + version + " of the site"));
+            }
+        });
+    }
+
+    /** Only the parts that were pending at the first look count, or a busy device could never be removed. */
+    private void awaitParts(String building, Predicate<String> counts, long untilUs) {
+        inspect(building, Inspect.newBuilder().setView(Inspect.View.LOCKS).setLimit(OLDEST_LOCKS), found -> {
+            List<String> parts = strandings.amongParts(found.getLocksList()).stream()
+                    .filter(counts)
+                    .toList();
+            if (!parts.isEmpty() && loop.nowUs() < untilUs) {
+                loop.after(POLL_US, () -> awaitParts(building, Set.copyOf(parts)::contains, untilUs));
+            } else {
+                stranded.addAll(parts);
+                askNext();
+            }
+        });
+    }
+
+    private void askHolds(String building, String after) {
+        Inspect.Builder page = Inspect.newBuilder()
+                .setView(Inspect.View.HOLDS)
+                .setOwed(true)
+                .setAfter(after)
+                .setLimit(DEVICES_A_PAGE);
+        inspect(building, page, found -> {
+            List<HoldRow> holds = found.getHoldsList();
+            strandsHolds |= stranded.addAll(strandings.among(holds));
+            if (holds.size() < DEVICES_A_PAGE) {
+                askNext();
+            } else {
+                askHolds(building, holds.get(holds.size() - 1).getDevice());
+            }
+        });
+    }
+
+    private void inspect(String building, Inspect.Builder view, Consumer<Inspection> then) {
+        Question question = Question.newBuilder()
+                .setShard(ShardRequest.newBuilder().setInspect(view))
+                .build();
+        host.call(building, question, result -> {
+            if (result.getShard().hasInspection()) {
+                then.accept(result.getShard().getInspection());
+            } else {
+                refusal.accept(LeaderCaller.unavailable(
+                        building + " has no leader to tell which holds and parts this change would strand"));
+            }
+        });
+    }
+}

@@ -1,0 +1,176 @@
+package org.rouse.coordinator.plans;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.rouse.coordinator.proto.StoredPlan;
+import org.rouse.messages.Units;
+import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.shard.state.Notes;
+
+/**
+ * The rules that a change of the site takes out of reach of an order that disables them. An order is kept by name in the shard
+ * that ran the rule, so it misses a rule that gets another home, one whose zone is renamed, and a template's first in a building.
+ */
+public final class RuleMoves {
+    /** A rule by name, and the building that runs it. */
+    public record Placed(String rule, String home) {}
+
+    private final Map<String, String> homesBefore = new LinkedHashMap<>();
+    private final Map<String, String> homesAfter = new LinkedHashMap<>();
+    private final Set<String> buildingsBefore = new HashSet<>();
+    /** The rules of the new site that carry on one of the old, under another name or in another home. */
+    private final Map<Placed, List<Placed>> heirs = new HashMap<>();
+    /** By template, the rules that are new and carry on no other. */
+    private final Map<String, List<Placed>> newcomers = new HashMap<>();
+    /** By template, the rules that are in the new site and were not in the old, in that home. */
+    private final Map<String, List<Placed>> arrivals = new HashMap<>();
+
+    public RuleMoves(List<StoredPlan> earlierPlans, List<StoredPlan> changedPlans) {
+        Map<String, BuildingPlan> plans = new TreeMap<>();
+        earlierPlans.forEach(stored -> plans.put(stored.getBuilding(), Packing.plan(stored)));
+        List<BuildingPlan> before = List.copyOf(plans.values());
+        buildingsBefore.addAll(plans.keySet());
+        changedPlans.forEach(stored -> plans.put(stored.getBuilding(), Packing.plan(stored)));
+        before.forEach(plan -> noteHomes(plan, homesBefore));
+        plans.values().forEach(plan -> noteHomes(plan, homesAfter));
+
+        Map<String, Set<String>> zones = renamedZones(before, List.copyOf(plans.values()));
+        Set<String> takenOver = zones.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
+        homesBefore.forEach((rule, home) -> {
+            if (!homesAfter.getOrDefault(rule, home).equals(home)) {
+                inherit(rule, rule);
+            }
+            boolean givesUpItsName = !homesAfter.containsKey(rule) || takenOver.contains(zone(rule));
+            for (String zone : givesUpItsName ? zones.getOrDefault(zone(rule), Set.of()) : Set.<String>of()) {
+                String heir = template(rule) + ":" + zone;
+                if (homesAfter.containsKey(heir) && (!homesBefore.containsKey(heir) || zones.containsKey(zone))) {
+                    inherit(rule, heir);
+                }
+            }
+        });
+        Set<Placed> inheriting = heirs.values().stream().flatMap(List::stream).collect(Collectors.toSet());
+        homesAfter.forEach((rule, home) -> {
+            Placed placed = new Placed(rule, home);
+            if (!home.equals(homesBefore.get(rule))) {
+                arrivals.computeIfAbsent(template(rule), any -> new ArrayList<>())
+                        .add(placed);
+                if (!inheriting.contains(placed)) {
+                    newcomers
+                            .computeIfAbsent(template(rule), any -> new ArrayList<>())
+                            .add(placed);
+                }
+            }
+        });
+    }
+
+    /** Whether a rule gets another name or home. */
+    public boolean movesAny() {
+        return !heirs.isEmpty();
+    }
+
+    /** Where there may be an order that matters. */
+    public NavigableSet<String> buildings() {
+        NavigableSet<String> buildings = new TreeSet<>();
+        heirs.keySet().forEach(rule -> buildings.add(rule.home));
+        homesBefore.forEach((rule, home) -> {
+            if (arrivals.containsKey(template(rule))) {
+                buildings.add(home);
+            }
+        });
+        return buildings;
+    }
+
+    /** The rules of the new site that an order in this building has to be given to afresh. */
+    public List<Placed> escaping(String building, String order) {
+        List<Placed> rules = new ArrayList<>(heirs.getOrDefault(new Placed(order, building), List.of()));
+        arrivals.getOrDefault(order, List.of()).stream()
+                .filter(rule -> !rule.home.equals(building) && !rules.contains(rule))
+                .forEach(rules::add);
+        return rules;
+    }
+
+    /** A sentence for each reason why an order in this building cannot be carried over. */
+    public List<String> obstacles(String building, String order) {
+        List<String> obstacles = new ArrayList<>();
+        escaping(building, order).stream()
+                .filter(rule -> !buildingsBefore.contains(rule.home))
+                .findFirst()
+                .ifPresent(rule -> obstacles.add(order + " is disabled, and " + rule.rule
+                        + " would run in the new building " + rule.home
+                        + "; first add that building with nothing but a bag, or enable the rule"));
+        List<Placed> added = newcomers.getOrDefault(template(order), List.of());
+        if (building.equals(homesBefore.get(order))
+                && !homesAfter.containsKey(order)
+                && !heirs.containsKey(new Placed(order, building))
+                && !added.isEmpty()) {
+            obstacles.add(order + " is disabled, and would be removed while "
+                    + added.get(0).rule
+                    + " is added, which may be the same place; give its devices their hardware_id if they are renamed,"
+                    + " or remove and add in two steps, or enable the rule");
+        }
+        return obstacles;
+    }
+
+    /** Which rules of the new site the orders, by building, keep from firing. */
+    Set<String> disabledBy(Map<String, List<String>> orders) {
+        Set<String> rules = new HashSet<>();
+        orders.forEach((building, names) -> names.forEach(order -> {
+            escaping(building, order).forEach(rule -> rules.add(rule.rule));
+            homesAfter.forEach((rule, home) -> {
+                if (home.equals(building) && Notes.names(order, rule)) {
+                    rules.add(rule);
+                }
+            });
+        }));
+        return rules;
+    }
+
+    private void inherit(String rule, String heir) {
+        heirs.computeIfAbsent(new Placed(rule, homesBefore.getOrDefault(rule, "")), any -> new ArrayList<>())
+                .add(new Placed(heir, homesAfter.getOrDefault(heir, "")));
+    }
+
+    /** A unit that goes from a/lab/fan to b/lab/fan says so of that name, of a/lab and of a. */
+    private static Map<String, Set<String>> renamedZones(List<BuildingPlan> before, List<BuildingPlan> after) {
+        Map<Long, DeviceSpec> units = before.stream()
+                .flatMap(plan -> plan.getDevicesList().stream())
+                .collect(Collectors.toMap(Units::hardwareId, Function.identity(), (first, second) -> first));
+        Map<String, Set<String>> zones = new HashMap<>();
+        after.stream().flatMap(plan -> plan.getDevicesList().stream()).forEach(device -> {
+            String from = units.getOrDefault(Units.hardwareId(device), device).getName();
+            for (String to = device.getName(); !from.equals(to) && !from.isEmpty() && !to.isEmpty(); to = parent(to)) {
+                zones.computeIfAbsent(from, any -> new TreeSet<>()).add(to);
+                from = parent(from);
+            }
+        });
+        return zones;
+    }
+
+    private static void noteHomes(BuildingPlan plan, Map<String, String> homes) {
+        plan.getRulesList()
+                .forEach(text -> homes.put(text.substring("rule ".length(), text.indexOf('\n')), plan.getBuilding()));
+    }
+
+    private static String parent(String name) {
+        return name.substring(0, Math.max(0, name.lastIndexOf('/')));
+    }
+
+    private static String template(String rule) {
+        return rule.contains(":") ? rule.substring(0, rule.indexOf(':')) : rule;
+    }
+
+    private static String zone(String rule) {
+        return rule.contains(":") ? rule.substring(rule.indexOf(':') + 1) : "";
+    }
+}

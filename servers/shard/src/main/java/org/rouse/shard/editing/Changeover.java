@@ -1,0 +1,146 @@
+package org.rouse.shard.editing;
+
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Release;
+import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.StoreBagSpec;
+import org.rouse.messages.proto.TxnId;
+import org.rouse.shard.leading.Culprit;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.participant.Participant;
+import org.rouse.shard.participant.Pending;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.PendingPart;
+import org.rouse.shard.state.GainedOwners;
+import org.rouse.shard.state.Plan;
+import org.rouse.shard.state.Succession;
+
+/**
+ * Logs a new plan once nothing is under way on the bags whose meaning it changes. A commit that was promised under the old plan
+ * would otherwise land on a point that is gone, or on another unit.
+ *
+ * <pre>
+ * wanted --its bags are closed, and their branches stopped--> vacating --the prepared ones have ended--> logged
+ * vacating --a prepared branch's home does not answer--> open again --that branch has ended--> vacating
+ * </pre>
+ */
+public final class Changeover {
+    private static final long FIRST_PATIENCE_US = 1_000_000;
+    /** How long a device that is leaving has to apply what has just been committed. */
+    private static final long LAST_PARTS_US = 2_000_000;
+
+    private static final long OPEN = Long.MAX_VALUE;
+
+    private final Tenure tenure;
+    private final Release release;
+    private final Participant participant;
+    private final Runnable onInstalled;
+    private @Nullable Wanted wanted;
+    private long closedSinceUs = OPEN;
+    private long patienceUs = FIRST_PATIENCE_US;
+    private Set<TxnId> inDoubt = Set.of();
+
+    /** {@code leaving} and {@code bags} have the names of the plan in force. */
+    private record Wanted(BuildingPlan plan, Set<String> bags, List<String> leaving, boolean needsVersion3) {}
+
+    public Changeover(Tenure tenure, Release release, Participant participant, Runnable onInstalled) {
+        this.release = release;
+        this.tenure = tenure;
+        this.participant = participant;
+        this.onInstalled = onInstalled;
+    }
+
+    /** Does nothing unless the plan is newer than any that it has been given. */
+    public void install(BuildingPlan plan) {
+        Plan old = tenure.plan();
+        if (plan.getVersion() <= (wanted == null ? old.source() : wanted.plan).getVersion()) {
+            return;
+        }
+        Succession succession = new Succession(old.source(), plan);
+        wanted = new Wanted(
+                plan,
+                changedBags(old, plan, succession),
+                old.devices().keySet().stream()
+                        .filter(name -> succession.heirOf(name) == null)
+                        .toList(),
+                !succession.isClearBeforeVersion3() || GainedOwners.between(old.source(), plan));
+        participant.sweeps().reopen();
+        closedSinceUs = OPEN;
+        patienceUs = FIRST_PATIENCE_US;
+        tick();
+    }
+
+    public void tick() {
+        Wanted next = wanted;
+        if (next == null
+                || !canLog(next)
+                || !Collections.disjoint(inDoubt, participant.sweeps().holders(next.bags))) {
+            return;
+        }
+        closedSinceUs = Math.min(closedSinceUs, tenure.steadyUs());
+        long closedForUs = tenure.steadyUs() - closedSinceUs;
+        participant.sweeps().vacate(next.bags);
+        Set<TxnId> prepared = participant.sweeps().holders(next.bags);
+        inDoubt = Set.of();
+        if (prepared.isEmpty()
+                && (closedForUs >= LAST_PARTS_US || next.leaving.stream().noneMatch(this::isAboutToApply))) {
+            tenure.agenda().actFor(() -> Culprit.site(next.plan.getVersion()), () -> log(next));
+        } else if (!prepared.isEmpty() && closedForUs >= patienceUs) {
+            // One building that is down must not keep all of these bags from their rules.
+            inDoubt = prepared;
+            patienceUs *= 2;
+            closedSinceUs = OPEN;
+            participant.sweeps().reopen();
+        }
+    }
+
+    /** The catalog may have heard of a new cluster version before this leader. */
+    private boolean canLog(Wanted next) {
+        int version = tenure.log().latestVersion();
+        return (version >= 3 || !next.needsVersion3) && release.isReadableAt(version, next.plan);
+    }
+
+    private void log(Wanted next) {
+        wanted = null;
+        participant.devices().forgetUnlogged(next.bags);
+        for (String device : tenure.clusterVersion() >= 3 ? next.leaving : List.<String>of()) {
+            for (PendingPart part :
+                    List.copyOf(tenure.state().device(device).pending().values())) {
+                participant.devices().drop(device, part, "the device left its building's site");
+            }
+        }
+        tenure.log().record(Fact.newBuilder().setInstalled(next.plan));
+        participant.sweeps().reopen();
+        onInstalled.run();
+    }
+
+    private boolean isAboutToApply(String device) {
+        return tenure.state().device(device).pending().values().stream()
+                .anyMatch(part -> tenure.steadyUs() < Pending.dueUs(tenure, device, part));
+    }
+
+    private static Set<String> changedBags(Plan old, BuildingPlan plan, Succession succession) {
+        Set<String> bags = new LinkedHashSet<>(succession.unseated());
+        for (DeviceSpec device : old.devices().values()) {
+            DeviceSpec heir = succession.heirOf(device.getName());
+            if (heir == null || !heir.getName().equals(device.getName())) {
+                bags.add(old.health());
+            } else if (!heir.getPointsList().equals(device.getPointsList())) {
+                bags.add(device.getName());
+            }
+        }
+        Set<String> stores =
+                plan.getBagsList().stream().map(StoreBagSpec::getName).collect(Collectors.toSet());
+        old.source().getBagsList().stream()
+                .map(StoreBagSpec::getName)
+                .filter(bag -> !stores.contains(bag))
+                .forEach(bags::add);
+        return bags;
+    }
+}

@@ -1,0 +1,85 @@
+package org.rouse.shard.state;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.TxnId;
+import org.rouse.shard.proto.Dropped;
+import org.rouse.shard.proto.PendingPart;
+import org.rouse.shard.proto.Settled;
+import org.rouse.shard.proto.StateImage;
+
+/** The parts of the latest commits that ended without being applied: here, or wherever else a commit of this shard's went. */
+public final class UnappliedParts {
+    /** The kind of the alarm that a dropped part raises. */
+    public static final String ALARM = "dropped";
+
+    private static final int MOST_COMMITS = 20_000;
+
+    private final Map<TxnId, Settled> byTxn = new LinkedHashMap<>();
+
+    /** It names each device as the commit did. */
+    public Settled of(TxnId txn) {
+        return byTxn.getOrDefault(txn, Settled.getDefaultInstance());
+    }
+
+    /** The stages after the part wait until somebody has acknowledged its alarm. */
+    static void drop(ShardState state, Dropped dropped) {
+        String name = dropped.getDevice();
+        PendingPart part = state.device(name).pending.get(dropped.getNumber());
+        if (part != null) {
+            state.unapplied.dropped(part.getTxn(), part.getCommittedAs().isEmpty() ? name : part.getCommittedAs());
+            long alarm = state.alarms.raise(
+                    Alarm.newBuilder()
+                            .setKind(ALARM)
+                            .setSubject(name)
+                            .setText("its part of " + Protos.text(part.getTxn()) + " may never have been carried out: "
+                                    + dropped.getWhy() + ". Whatever stands after it goes on when this is acknowledged")
+                            .setSinceUs(dropped.getWallUs())
+                            .build(),
+                    state.factVersion);
+            state.staged.dropped(name, dropped.getNumber(), alarm);
+            DeviceFacts.settle(state, name, dropped.getNumber());
+        }
+    }
+
+    void dropped(TxnId txn, String device) {
+        note(Settled.newBuilder().setTxn(txn).addDropped(device).build());
+    }
+
+    void superseded(TxnId txn, String bag) {
+        note(Settled.newBuilder().setTxn(txn).addSuperseded(bag).build());
+    }
+
+    void note(Settled news) {
+        if (news.getDroppedCount() + news.getSupersededCount() == 0) {
+            return;
+        }
+        Settled known = of(news.getTxn());
+        byTxn.put(
+                news.getTxn(),
+                Settled.newBuilder()
+                        .setTxn(news.getTxn())
+                        .addAllDropped(union(known.getDroppedList(), news.getDroppedList()))
+                        .addAllSuperseded(union(known.getSupersededList(), news.getSupersededList()))
+                        .build());
+        if (byTxn.size() > MOST_COMMITS) {
+            byTxn.remove(byTxn.keySet().iterator().next());
+        }
+    }
+
+    void writeTo(StateImage.Builder image) {
+        image.addAllUnapplied(byTxn.values());
+    }
+
+    void readFrom(StateImage image) {
+        image.getUnappliedList().forEach(parts -> byTxn.put(parts.getTxn(), parts));
+    }
+
+    private static List<String> union(List<String> some, List<String> more) {
+        return Stream.concat(some.stream(), more.stream()).distinct().toList();
+    }
+}

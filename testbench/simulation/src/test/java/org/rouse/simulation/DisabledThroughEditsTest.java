@@ -1,0 +1,89 @@
+package org.rouse.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.Disable;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.tuples.Value;
+
+/** A rule stays disabled whatever an edit makes of its name and its home, or the edit is refused. */
+class DisabledThroughEditsTest {
+    private static final String LAB = "b1/a/co2,ppm,sensor,number,,400,\nb1/a/fan,speed,actuator,number,,0,\n";
+    private static final String RULES = """
+            bag b2/count holds (0)
+            rule purge for lab in */*; when; rd {lab}/co2 ("ppm", > 300); do; put {lab}/fan ("speed", 80); end
+            """;
+
+    private final EditedCampus site = new EditedCampus(LAB, RULES);
+
+    @Test
+    void aRuleThatGetsAnotherHomeStaysDisabledUntilItIsEnabled() {
+        disable("purge:b1/a", 3_600_000);
+        site.apply(LAB, RULES.replace("end", "get b2/count (?n); put b2/count (?n + 1); end"), Map.of());
+        site.sample("b1/a/co2", "ppm", Value.of(1500));
+        assertThat(site.tuples("b2/count")).containsExactly("(0)");
+        assertThat(site.alarms("b1", "disabled")).isEmpty();
+        assertThat(site.alarms("b2", "disabled")).hasSize(1);
+
+        disable("purge:b1/a", 0);
+        assertThat(site.tuples("b2/count")).containsExactly("(1)");
+        site.commit("put b1/a/fan (\"speed\", 0)");
+        site.apply(LAB, RULES, Map.of());
+        site.pass(5);
+        assertThat(site.tuples("b1/a/fan")).containsExactly("(\"speed\", 80)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b1/b", "b2/a"})
+    void theOrderFollowsAZoneToItsNewName(String zone) {
+        disable("purge:b1/a", 3_600_000);
+        site.commit("put b1/a/fan (\"speed\", 0)");
+        site.apply(LAB.replace("b1/a", zone), RULES, Map.of(zone + "/co2", "b1/a/co2", zone + "/fan", "b1/a/fan"));
+        site.pass(40);
+        assertThat(site.tuples(zone + "/fan")).containsExactly("(\"speed\", 0)");
+        assertThat(site.alarms(zone.substring(0, 2), "disabled"))
+                .extracting(Alarm::getSubject)
+                .containsExactly("purge:" + zone);
+
+        disable("purge:" + zone, 0);
+        assertThat(site.tuples(zone + "/fan")).containsExactly("(\"speed\", 80)");
+        assertThat(site.alarms("b1", "disabled")).isEmpty();
+    }
+
+    @Test
+    void aTemplatesOrderCoversItsFirstRuleInAnotherBuilding() {
+        disable("purge", 3_600_000);
+        site.apply(LAB + LAB.replace("b1", "b2"), RULES, Map.of());
+        assertThat(site.alarms("b2", "disabled")).extracting(Alarm::getSubject).containsExactly("purge:b2/a");
+
+        assertThatThrownBy(() -> site.apply(LAB + LAB.replace("b1", "b3"), RULES, Map.of()))
+                .hasMessageContaining("would run in the new building b3");
+    }
+
+    @Test
+    void aZoneThatMayHaveBeenRenamedWithoutItsIdsIsRefused() {
+        disable("purge:b1/a", 3_600_000);
+        assertThatThrownBy(() -> site.apply(LAB.replace("b1/a", "b1/b"), RULES, Map.of()))
+                .hasMessageContaining("which may be the same place");
+    }
+
+    private void disable(String rule, long forMs) {
+        for (String building : List.of("b1", "b2")) {
+            site.ask(
+                    building,
+                    ShardRequest.newBuilder()
+                            .setDisable(Disable.newBuilder()
+                                    .setRule(rule)
+                                    .setForMs(forMs)
+                                    .setBy("ann")));
+        }
+        site.pass(5);
+    }
+}

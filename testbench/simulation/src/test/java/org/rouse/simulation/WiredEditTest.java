@@ -1,0 +1,88 @@
+package org.rouse.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.rouse.hardware.MemoryFlash;
+import org.rouse.messages.proto.PartState;
+import org.rouse.messages.proto.Urgency;
+import org.rouse.modbus.EquipmentHost;
+import org.rouse.record.FaultLine.Target;
+import org.rouse.scenario.Fault.Action;
+import org.rouse.site.SiteFiles;
+
+/** Edits of a fan on Modbus that has yet to take a committed write. A damper on the radio is to open after it. */
+class WiredEditTest {
+    private final FakeDrive drive = new FakeDrive();
+    private final OperatedCampus site = new OperatedCampus(
+            files("b1/gw", 100), Instant.parse("2027-01-04T12:00:00Z"), Map.of(), id -> new MemoryFlash());
+
+    @BeforeEach
+    void commitWhatTheDriveRefuses() {
+        SplittableRandom random = new SplittableRandom(1);
+        site.campus.wire(
+                (gateway, loop) -> new EquipmentHost(gateway, loop, random.split(), drive.wiredTo(gateway, loop)));
+        site.campus.startCoordinators();
+        site.pass(3);
+        site.await(site.campus.apply(files("b1/gw", 100)));
+        site.campus.startGateways();
+        site.campus.fault(Target.DEVICE, "b1/fan", Action.KILL, true);
+        site.campus.powerDevicesOn();
+        site.pass(15);
+        drive.refusesWrites = true;
+        site.await(site.send(
+                "b1", "k", Urgency.NORMAL, "put b1/fan (\"speed\", 80); then; put b1/damper (\"position\", 100)"));
+        site.pass(5);
+    }
+
+    @Test
+    void aSnapshotIsAppliedOnlyOnceTheDriveHasTakenIt() {
+        site.await(site.campus.apply(files("b1/gw", 120)));
+        site.pass(30);
+        assertThat(site.lookUp("k").getParts(0).getState()).isEqualTo(PartState.State.OVERDUE);
+        assertThat(site.moves("b1/damper")).isEmpty();
+
+        drive.refusesWrites = false;
+        site.pass(30);
+        assertThat(drive.holding(1)).isEqualTo(80);
+        assertThat(site.lookUp("k").getParts(0).getState()).isEqualTo(PartState.State.APPLIED);
+        assertThat(site.moves("b1/damper")).hasSize(1);
+    }
+
+    @Test
+    void itGoesToAnotherGatewayOnlyOnceNoWriteIsOwed() {
+        assertThatThrownBy(() ->
+                        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), false)))
+                .hasMessageContaining("its present gateway could still write that after the move");
+
+        drive.refusesWrites = false;
+        site.pass(30);
+        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), false));
+    }
+
+    private static SiteFiles files(String gateway, int max) {
+        return SiteFiles.of(Map.of(
+                "gateways.csv",
+                "gateway\nb1/gw\nb1/gw-2\n",
+                "devices.csv",
+                """
+                device,gateway,wake_period_s,on_demand,modbus_host
+                b1/damper,b1/gw,5,yes,
+                b1/fan,%s,,,drive.example
+                """.formatted(gateway),
+                "points.csv",
+                """
+                device,point,role,type,max,initial,register
+                b1/damper,position,actuator,number,100,0,
+                b1/fan,speed,actuator,number,%d,0,holding 1
+                """.formatted(max),
+                "rules/a.rules",
+                "bag b1/notes\n"));
+    }
+}

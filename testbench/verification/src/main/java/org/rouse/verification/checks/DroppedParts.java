@@ -1,0 +1,36 @@
+package org.rouse.verification.checks;
+
+import org.rouse.record.RecordLine;
+import org.rouse.verification.history.CommittedPart;
+import org.rouse.verification.history.History;
+
+/** The parts that a shard gave up because their device had lost its memory. An alarm names each. */
+final class DroppedParts {
+    private static final String KIND = "dropped";
+
+    private final History history;
+    private final KnownAlarms alarms;
+
+    DroppedParts(History history) {
+        this.history = history;
+        alarms = new KnownAlarms(history);
+    }
+
+    /** It may have been carried out all the same, if only its acknowledgement was lost. */
+    boolean has(CommittedPart part) {
+        return part.lost()
+                || (part.device().restores().stream().anyMatch(restore -> restore.number() > part.number())
+                        && alarms.ofKind(KIND).keySet().stream()
+                                .anyMatch(alarm -> isAbout(part, alarm.subject(), alarm.text())));
+    }
+
+    boolean isAcknowledged(CommittedPart part) {
+        return history.record().extras(RecordLine.Acknowledged.class).stream()
+                .anyMatch(line -> line.kind().equals(KIND) && isAbout(part, line.subject(), line.text()));
+    }
+
+    private static boolean isAbout(CommittedPart part, String subject, String text) {
+        return subject.equals(part.device().name())
+                && text.contains(" " + part.commit().attempt().txn() + " ");
+    }
+}

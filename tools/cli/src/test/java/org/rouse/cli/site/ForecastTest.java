@@ -1,0 +1,69 @@
+package org.rouse.cli.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.rouse.coordinator.plans.SiteChangePreview;
+import org.rouse.site.Site;
+import org.rouse.site.SiteDifference;
+import org.rouse.site.SiteFiles;
+import org.rouse.site.SiteLoader;
+import org.rouse.tuples.Tuple;
+import org.rouse.tuples.Value;
+
+/** The air is stale in the lab h/a, and fresh in h/b. */
+class ForecastTest {
+    private static final Site BEFORE = labs("h/a", "h/b");
+
+    @Test
+    void aRenamedLabKeepsItsReadingsSoItsRuleFires() {
+        assertThat(firing(labs("h/c", "h/b"), List.of())).containsExactly("purge:h/c");
+    }
+
+    @Test
+    void anUnchangedRuleFiresIfItsNamePassesToADeviceThatMatches() {
+        assertThat(firing(labs("h/b", "h/a"), List.of())).containsExactly("purge:h/b");
+    }
+
+    @Test
+    void aRuleThatStaysDisabledDoesNotFire() {
+        assertThat(firing(labs("h/c", "h/b"), List.of("purge:h/a"))).isEmpty();
+        assertThat(firing(labs("h/c", "h/b"), List.of("purge"))).isEmpty();
+    }
+
+    private static List<String> firing(Site after, List<String> disabled) {
+        SiteChangePreview preview = new SiteChangePreview(BEFORE, after, List.of());
+        Forecast.Before before =
+                new Forecast.Before(BEFORE.rules(), preview.renames(), preview.disabledRules(Map.of("h", disabled)));
+        Map<String, List<Tuple>> bags = Map.of(
+                "h/a/co2", List.of(Tuple.point("ppm", Value.of(1500))),
+                "h/b/co2", List.of(Tuple.point("ppm", Value.of(500))));
+        return Forecast.of(after, SiteDifference.of(BEFORE, after), before, bag -> bags.getOrDefault(bag, List.of()))
+                .rules()
+                .stream()
+                .filter(Forecast.Prospect::firesAtOnce)
+                .map(Forecast.Prospect::rule)
+                .toList();
+    }
+
+    private static Site labs(String first, String second) {
+        return SiteLoader.load(
+                SiteFiles.of(
+                        Map.of(
+                                "gateways.csv",
+                                "gateway\nh/gw\n",
+                                "devices.csv",
+                                """
+                device,gateway,wake_period_s,on_demand,hardware_id
+                %s/co2,h/gw,5,yes,f4ce360000000001
+                %s/co2,h/gw,5,yes,f4ce360000000002
+                """.formatted(first, second),
+                                "points.csv",
+                                "device,point,role,type\n%s/co2,ppm,sensor,number\n%s/co2,ppm,sensor,number\n"
+                                        .formatted(first, second),
+                                "rules/a.rules",
+                                "bag h/log\nrule purge for lab in h/*; when; rd {lab}/co2 (\"ppm\", > 1000); do; put h/log (1); end\n")));
+    }
+}
