@@ -9,3 +9,6 @@
 **Test.** `test_console_states`: `test_on_a_phone_a_tap_does_not_acknowledge_an_alarm_that_has_just_slid_under_it`.
 
 **Cost.** While alarms keep arriving, a press may have to be repeated.
+
+**What failed.** The first version trusted a redraw for a new search. On a loaded machine that redraw came between two clicks in `test_console`, and the second alarm was
+acknowledged. Every redraw is now watched. That test also clicked before its search had been drawn, and now waits for it.

@@ -157,7 +157,9 @@ class ConsoleTest(DemoCase):
         for text in ("pair one", "pair two"):
             self.rouse("txn", 'none b01/c01/lab-2/state ("x")', f'alarm "{text}"')
         self.visit("alarms")
-        self.browser.type("#search", "pair")
+        self.browser.type("#search", "no alarm has these words")
+        self.browser.await_text("#page", "Nothing fits this search")
+        self.browser.evaluate("location.hash = '#alarms?search=pair'")
         self.browser.await_text(".alarms tbody", r"(?s)^[^\n]*pair one[^\n]*\t1\t.*pair two")
         self.browser.mouse("[data-action=acknowledge]", clicks=3, pause_ms=700)
         self.browser.await_text(".acknowledged", "pair one")

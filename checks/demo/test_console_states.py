@@ -92,6 +92,17 @@ class ConsoleStatesTest(unittest.TestCase):
         self.browser.evaluate("document.querySelector('[data-building=b2]').click()")
         self.assertEqual(until("a post", lambda: self.server.posts), [{"building": "b2", "id": "2"}])
 
+    def test_a_press_does_not_acknowledge_an_alarm_that_a_search_has_just_put_in_its_place(self):
+        self.server.answers["status"] = status([alarm(1, "bed one")], [alarm(2, "bed two")])
+        self.show("alarms", "bed two")
+        self.stop_the_pages_clock()
+        self.browser.type("#search", "two")
+        until("the search", lambda: len(self.browser.texts(".alarms button")) == 1)
+
+        self.browser.evaluate("document.querySelector('[data-building=b2]').click()")
+        self.browser.await_text("#trouble", "nothing was done")
+        self.assertEqual(self.server.posts, [])
+
     def test_an_acknowledgement_that_has_no_answer_is_not_shown_as_done(self):
         self.show("alarms", "bed two")
         self.browser.click("[data-action=acknowledge]")

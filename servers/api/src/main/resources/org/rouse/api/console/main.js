@@ -22,8 +22,6 @@ let view;
 let timer;
 /** Runs from the first refresh that has had no answer, whatever is clicked meanwhile. */
 let lateTimer = null;
-/** The search that the page was last drawn for. A person who has changed it expects other rows. */
-let shownSearch = '';
 /** Counts the refreshes, so that a late answer cannot overwrite a newer one. */
 let turn = 0;
 let troubleStaysUntilMs = 0;
@@ -86,9 +84,7 @@ async function refresh() {
     }
     const nodes = await view.page.render({...view, status});
     if (own === turn) {
-      const draw = () => update(the('#page'), tag('div', {}, nodes));
-      view.search === shownSearch ? watchingButtons(draw) : draw();
-      shownSearch = view.search;
+      watchingButtons(() => update(the('#page'), tag('div', {}, nodes)));
       the('#page').classList.remove('old');
       say('');
     }
