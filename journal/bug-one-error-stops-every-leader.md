@@ -20,3 +20,5 @@ A 0.2.0 leader sets nothing aside. If the word to a home is lost, its transactio
 lasting leader. Errors on the log's own loop, such as in applying an entry or in reading the history, still halt the node.
 
 **Test.** `InternalErrorTest` plants an exception at each of these places in a cluster with real logs. Only `rouse coordinator` goes on after one; every other host rethrows it.
+On three real processes, a rule that had stopped two 0.2.0 nodes ran after the upgrade. An exception planted in another building's `Binder` then cost one
+error for a rule and one for a client's lines, stopped no node, and a mended site was applied.

@@ -17,6 +17,7 @@ import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Disable;
+import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ReadBag;
 import org.rouse.messages.proto.ShardReply;
@@ -79,6 +80,18 @@ class InternalErrorTest {
         IntStream.rangeClosed(1, 3).forEach(cluster::kill);
         IntStream.rangeClosed(1, 3).forEach(cluster::start);
         assertOneErrorOf("copy");
+        assertThat(ask(ShardRequest.newBuilder().setExplain("copy"))
+                        .getExplanation()
+                        .getFactsList())
+                .anyMatch(fact -> fact.contains("set aside"));
+        assertThat(ask(ShardRequest.newBuilder()
+                                .setInspect(Inspect.newBuilder()
+                                        .setView(Inspect.View.RULES)
+                                        .setLimit(1)))
+                        .getInspection()
+                        .getRules(0)
+                        .getState())
+                .isEqualTo("disabled");
 
         cluster.plantedError = null;
         assertCommits("k2", "put b1/notes (3)");

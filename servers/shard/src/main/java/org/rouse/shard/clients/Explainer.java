@@ -23,6 +23,7 @@ import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.home.Home;
+import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Participant;
 import org.rouse.shard.proto.Disabled;
@@ -119,6 +120,10 @@ public final class Explainer {
         if (disabled != null) {
             explanation.addFacts(disabled.getBy() + " has disabled it for another "
                     + seconds(disabled.getUntilSteadyUs() - tenure.steadyUs()) + ".");
+        }
+        if (tenure.quarantine().holds(Culprit.rule(rule.name(), id))) {
+            explanation.addFacts(
+                    "It has met an internal error, and is set aside until that alarm is acknowledged or its text is changed.");
         }
         if (tenure.halted() != null) {
             explanation.addFacts("No rule of " + tenure.building() + " fires: " + tenure.halted() + ".");

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.Explanation;
@@ -80,6 +81,14 @@ public final class Firings {
         tenure.plan().rules().keySet().stream()
                 .filter(id -> !rules.containsKey(id))
                 .forEach(this::forgetTimer);
+    }
+
+    /** The names of the rules that are in quarantine. */
+    public Set<String> setAside() {
+        return tenure.plan().rules().entrySet().stream()
+                .filter(rule -> isSetAside(rule.getKey(), rule.getValue()))
+                .map(rule -> rule.getValue().name())
+                .collect(Collectors.toSet());
     }
 
     private boolean isSetAside(long id, Rule rule) {

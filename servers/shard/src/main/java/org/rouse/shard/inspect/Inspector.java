@@ -201,7 +201,9 @@ public final class Inspector {
 
     private Stream<RuleRow> rules(Inspect request, WordFilter search) {
         Set<String> throttled = firings.throttled().keySet();
+        Set<String> setAside = firings.setAside();
         Function<Rule, String> state = rule -> tenure.state().notes().disabled(rule.name(), tenure.steadyUs()) != null
+                        || setAside.contains(rule.name())
                 ? "disabled"
                 : throttled.contains(rule.name()) ? "throttled" : "enabled";
         FirstRows<Rule> page = new FirstRows<>(Comparator.comparing(Rule::name), request.getLimit());
