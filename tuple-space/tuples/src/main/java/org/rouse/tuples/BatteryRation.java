@@ -15,8 +15,10 @@ public final class BatteryRation {
     public static final double SLOWED = 1.62;
     /** Here they are at their slowest. */
     public static final double SLOWEST = 1.8;
-    /** From here, only the first urgent attempt after a quiet minute is served. */
+    /** From here, only urgent attempts are served. */
     public static final double SPENT = 2.6;
+    /** From here, only those that come after a quiet minute, until they have committed. */
+    public static final double RESERVE_SPENT = 2.7;
     /** The device stops listening, in case its gateway goes on regardless. No shard takes it this far. */
     public static final double DEAF = 2.75;
     /** The device answers nothing but outcomes. */

@@ -1,5 +1,7 @@
 package org.rouse.shard.battery;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +14,7 @@ import org.rouse.tuples.BatteryRation;
  * What one device has spent, and on whom. Amounts are in days of its allowance, and times are on the steady clock.
  *
  * <p>The device reports its level. Waste is estimated here, since a device cannot tell a read that committed from one that
- * did not. Only a cause whose last few attempts all failed waits for the waste to drain, so work never pays for another's waste.
+ * did not. Only a cause that keeps failing waits, and only for its own waste or for its turn among others that still fail.
  */
 final class Ration {
     private static final double DAY_US = 86_400e6;
@@ -21,10 +23,15 @@ final class Ration {
     /** So much may be wasted at once, and as much again in each hour. */
     private static final double WASTE = 0.1;
 
+    private static final double US_TO_DRAIN_A_DAY = DAY_US / 24 / WASTE;
+
     /** The pause after a firing doubles with each such rise of the level, which so settles wherever parts cost more. */
     private static final double DOUBLES_EVERY = 0.02;
     /** At this level the pause is what usual parts can keep up for ever. */
     private static final double SUSTAINED = BatteryRation.SLOWEST - 4 * DOUBLES_EVERY;
+
+    /** A part over a poor path costs up to this many usual ones. */
+    private static final double DEAREST_PART = 4;
 
     /** What an attempt costs a device that is woken, locks, votes and is let go at once. */
     private static final double FAILED_PART_UC = 450;
@@ -38,21 +45,48 @@ final class Ration {
 
     private static final long FORGOTTEN_AFTER_US = 7_200_000_000L;
     private static final long NO_TURN = Long.MIN_VALUE;
+    private static final long LONG_AGO = Long.MIN_VALUE / 2;
     private static final int MOST_CAUSES = 4_096;
+    private static final int MOST_UNDER_WAY = 32;
 
     private static final class Cause {
-        /** The newest transaction that reached the device, and what its rounds have wasted unless it commits. */
-        @Nullable
-        TxnId txn;
+        final boolean urgent;
 
-        double wasted;
-        /** Since its last commit. Parts that fail together count once. */
+        /** Its newest transactions that have failed a round here, and what each has wasted unless it commits. */
+        final Map<TxnId, Double> underWay = new LinkedHashMap<>(2);
+
+        /** Since its last commit, and those of them that are held against it. Parts that fail together count once. */
         int failures;
 
-        long wantedUs;
+        int counted;
+
+        /** As of its last failure. */
+        double waste;
+
+        double lastWasted;
+        long failedUs = LONG_AGO;
+        long wantedUs = LONG_AGO;
+
+        /** Until then it is taken to be waiting for a try. */
+        long waitsUntilUs = LONG_AGO;
+
+        /** It is urgent, came after a quiet minute, and has yet to commit. */
+        boolean owed;
 
         /** The turn that it has been given while it is slowed. Later commits of others do not put that off. */
         long turnUs = NO_TURN;
+
+        Cause(boolean urgent) {
+            this.urgent = urgent;
+        }
+
+        double wasteAt(long nowUs) {
+            return Math.max(0, waste - (nowUs - failedUs) / US_TO_DRAIN_A_DAY);
+        }
+
+        boolean keepsFailing() {
+            return counted >= KEEPS_FAILING || (counted > 0 && failures >= KEEPS_FAILING && waste > WASTE);
+        }
     }
 
     /** The least recently wanted first. */
@@ -60,11 +94,17 @@ final class Ration {
 
     private double dayUc;
     private double level;
+
+    /** The most that urgent rules on readings can have added to the level since it reached that at which rules are slowed. */
+    private double urgentShare;
+
     private double waste;
     private long settledUs;
-    private long failedUs = Long.MIN_VALUE / 2;
-    /** When the firings of rules on readings so far will have been paid for. */
-    private long paidUpUs = Long.MIN_VALUE / 2;
+    private long failedUs = LONG_AGO;
+    /** When the firings of rules on readings so far will have been paid for, and when the urgent ones alone will. */
+    private long paidUpUs = LONG_AGO;
+
+    private long urgentPaidUpUs = LONG_AGO;
 
     /** Lets the level and the waste fall up to now. A plan that gives no allowance sets no limit. */
     Ration at(long nowUs, double allowanceUa) {
@@ -72,6 +112,7 @@ final class Ration {
         settledUs = nowUs;
         dayUc = allowanceUa > 0 ? allowanceUa * DAY_US / 1e6 : Double.POSITIVE_INFINITY;
         level = Math.max(0, level - BatteryRation.FALL * days);
+        urgentShare = Math.max(0, urgentShare - BatteryRation.FALL * days);
         waste = Math.max(0, waste - 24 * WASTE * days);
         return this;
     }
@@ -82,76 +123,122 @@ final class Ration {
 
     /** The device will not take another part. */
     void spent() {
-        level = Math.max(level, BatteryRation.SPENT + DOUBLES_EVERY / 4);
+        level = Math.max(level, BatteryRation.RESERVE_SPENT + DOUBLES_EVERY / 4);
     }
 
-    /** Parts that fail together have shared their listening. */
-    void failed(Spender spender, TxnId txn, long tookUs, Listening listening) {
+    /** Gives what it has booked. Parts that fail together have shared their listening. */
+    double failed(Spender spender, TxnId txn, long tookUs, Listening listening, boolean counts) {
         boolean together = settledUs - failedUs < TOGETHER_US;
         double tookMs = Math.min(tookUs, settledUs - failedUs) / 1000.0;
         failedUs = settledUs;
-        double costUc = (together ? 0 : FAILED_PART_UC) + AWAKE_UC_A_MS * listening.awakeMs(tookMs);
-        Cause cause = reached(spender, txn);
-        cause.failures += together && cause.failures > 0 ? 0 : 1;
-        cause.wasted += costUc / dayUc;
-        waste = Math.min(waste + costUc / dayUc, 1);
+        double cost = ((together ? 0 : FAILED_PART_UC) + AWAKE_UC_A_MS * listening.awakeMs(tookMs)) / dayUc;
+        Cause cause = reached(spender);
+        if (!together || cause.failures == 0) {
+            cause.failures++;
+            cause.counted += counts ? 1 : 0;
+        }
+        cause.waste = Math.min(cause.wasteAt(settledUs) + cost, 1);
+        cause.lastWasted = cause.underWay.merge(txn, cost, Double::sum);
+        cause.failedUs = settledUs;
+        cause.waitsUntilUs = settledUs + QUIET_US;
+        if (cause.underWay.size() > MOST_UNDER_WAY) {
+            cause.underWay.remove(cause.underWay.keySet().iterator().next());
+        }
+        waste = Math.min(waste + cost, 1);
+        return cost;
     }
 
     /** The earlier rounds of a transaction that commits were work, not waste. */
     void committed(Spender spender, TxnId txn, boolean paid) {
-        Cause cause = reached(spender, txn);
-        waste = Math.max(0, waste - cause.wasted);
-        cause.wasted = 0;
+        Cause cause = reached(spender);
+        double refund = requireNonNullElse(cause.underWay.remove(txn), 0.0);
+        waste = Math.max(0, waste - refund);
+        cause.waste = Math.max(0, cause.waste - refund);
         cause.failures = 0;
+        cause.counted = 0;
+        cause.owed = false;
         cause.turnUs = NO_TURN;
         if (paid && spender.onReadings()) {
-            paidUpUs = Math.max(paidUpUs, settledUs) + pauseUs();
+            paidUpUs = Math.max(paidUpUs, settledUs) + pauseUs(level);
+            if (spender.urgent() && level >= BatteryRation.SLOWED) {
+                urgentShare = Math.min(urgentShare + DEAREST_PART * Figures.PART_UC / dayUc, 1);
+                urgentPaidUpUs = Math.max(urgentPaidUpUs, settledUs)
+                        + pauseUs(Math.min(level, BatteryRation.SLOWED + urgentShare));
+            }
         }
     }
 
-    /** {@code txn} is null for an attempt that has yet to begin. */
+    /** {@code txn} is null for a rule's attempt that has yet to begin, and that will wait for as long as it is told. */
     Rations.Ruling rule(Spender spender, @Nullable TxnId txn) {
         Cause cause = causes.get(spender.cause());
-        boolean goesOn = cause != null && txn != null && txn.equals(cause.txn);
+        boolean goesOn = cause != null && txn != null && cause.underWay.containsKey(txn);
         if (goesOn || (spender.urgent() && (cause == null || settledUs - cause.wantedUs >= QUIET_US))) {
             return Rations.Ruling.GO;
         }
-        long turnUs = cause != null && cause.turnUs != NO_TURN ? cause.turnUs : paidUpUs;
-        long slowedUs = spender.onReadings() && level >= BatteryRation.SLOWED ? turnUs - settledUs : 0;
-        long pacedUs =
-                cause == null || cause.failures < KEEPS_FAILING ? 0 : (long) ((waste - WASTE) / (24 * WASTE) * DAY_US);
-        long spentUs = (long) ((level - BatteryRation.SPENT) / BatteryRation.FALL * DAY_US);
-        long waitUs = Math.max(spentUs, Math.max(slowedUs, pacedUs));
+        boolean owed = cause != null && cause.owed;
+        long turnUs =
+                cause != null && cause.turnUs != NO_TURN ? cause.turnUs : spender.urgent() ? urgentPaidUpUs : paidUpUs;
+        long slowedUs = spender.onReadings() && level >= BatteryRation.SLOWED && !owed ? turnUs - settledUs : 0;
+        double limit = spender.urgent() ? BatteryRation.RESERVE_SPENT : BatteryRation.SPENT;
+        long spentUs = owed ? 0 : (long) ((level - limit) / BatteryRation.FALL * DAY_US);
+        long waitUs = Math.max(spentUs, Math.max(slowedUs, cause == null ? 0 : pacedUs(cause)));
         if (waitUs <= 0) {
             return Rations.Ruling.GO;
         }
-        wanted(spender).turnUs = spender.onReadings() ? turnUs : NO_TURN;
+        Cause held = wanted(spender);
+        held.turnUs = spender.onReadings() ? turnUs : NO_TURN;
+        held.waitsUntilUs = settledUs + QUIET_US + (txn == null ? waitUs : 0);
         return new Rations.Ruling(waitUs, spentUs > 0 && !spender.onReadings());
+    }
+
+    boolean isWastedOn() {
+        return waste > WASTE;
     }
 
     boolean isIdle() {
         return level == 0 && waste == 0;
     }
 
-    private long pauseUs() {
-        if (level < BatteryRation.SLOWED) {
+    /** Those that still keep failing take turns, and leave what may be wasted to the urgent ones. */
+    private long pacedUs(Cause cause) {
+        if (!cause.keepsFailing() || !isWastedOn()) {
+            return 0;
+        }
+        double excess = waste - WASTE;
+        int turns = 1;
+        for (Cause other : causes.values()) {
+            if (other != cause && other.keepsFailing() && other.waitsUntilUs > settledUs) {
+                if (other.urgent && !cause.urgent) {
+                    return (long) (excess * US_TO_DRAIN_A_DAY);
+                }
+                turns += other.urgent == cause.urgent ? 1 : 0;
+            }
+        }
+        double untilItsTurn = turns * cause.lastWasted - (settledUs - cause.failedUs) / US_TO_DRAIN_A_DAY;
+        double own = Math.max(cause.wasteAt(settledUs) - WASTE, untilItsTurn);
+        return (long) (Math.min(excess, own) * US_TO_DRAIN_A_DAY);
+    }
+
+    private long pauseUs(double atLevel) {
+        if (atLevel < BatteryRation.SLOWED) {
             return 0;
         }
         double sustainedUs = Figures.PART_UC / dayUc / BatteryRation.FALL * DAY_US;
-        return (long)
-                (sustainedUs * StrictMath.pow(2, (Math.min(level, BatteryRation.SLOWEST) - SUSTAINED) / DOUBLES_EVERY));
+        return (long) (sustainedUs
+                * StrictMath.pow(2, (Math.min(atLevel, BatteryRation.SLOWEST) - SUSTAINED) / DOUBLES_EVERY));
     }
 
-    private Cause reached(Spender spender, TxnId txn) {
+    private Cause reached(Spender spender) {
+        Cause known = causes.get(spender.cause());
+        boolean wasQuiet = known == null || settledUs - known.wantedUs >= QUIET_US;
         Cause cause = wanted(spender);
-        cause.wasted = txn.equals(cause.txn) ? cause.wasted : 0;
-        cause.txn = txn;
+        cause.owed |= wasQuiet && spender.urgent();
         return cause;
     }
 
     private Cause wanted(Spender spender) {
         Cause known = causes.remove(spender.cause());
-        Cause cause = known != null ? known : new Cause();
+        Cause cause = known != null && known.urgent == spender.urgent() ? known : new Cause(spender.urgent());
         for (var oldest = causes.values().iterator(); oldest.hasNext(); oldest.remove()) {
             if (settledUs - oldest.next().wantedUs < FORGOTTEN_AFTER_US && causes.size() < MOST_CAUSES) {
                 break;

@@ -21,8 +21,8 @@ import org.rouse.messages.proto.TxnId;
  * events and commands       end with "budget", as it nears three
  * </pre>
  *
- * <p>An urgent attempt after a quiet minute always goes. Nothing here is logged: a new leader hears each level again within
- * a few parts.
+ * <p>An urgent attempt after a quiet minute always goes, and what others have spent does not stop its repeats. Nothing here is
+ * logged: a new leader hears each level again within a few parts.
  */
 public final class Rations {
     private static final long OVERSPENDS_FOR_US = 3_600_000_000L;
@@ -73,9 +73,20 @@ public final class Rations {
         overspending.remove(device.getName());
     }
 
-    /** A round that reached the device so long ago has let it go. */
-    public void failed(DeviceSpec device, Spender spender, TxnId txn, long tookUs, Listening listening) {
-        open(device).failed(spender, txn, tookUs, listening);
+    /**
+     * A round that reached the device so long ago has let it go. Gives what that has wasted, in days of its allowance.
+     *
+     * @param counts whether it is held against its cause, which it is not while something else bounds such failures
+     */
+    public double failed(
+            DeviceSpec device, Spender spender, TxnId txn, long tookUs, Listening listening, boolean counts) {
+        return open(device).failed(spender, txn, tookUs, listening, counts);
+    }
+
+    /** Whether all causes together have wasted as much on it as may be wasted at once. */
+    public boolean isWastedOn(DeviceSpec device) {
+        Ration ration = find(device);
+        return ration != null && ration.isWastedOn();
     }
 
     /** {@code paid} is false if it only used a vote that the device had given for another. */

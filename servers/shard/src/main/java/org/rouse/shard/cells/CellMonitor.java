@@ -14,6 +14,8 @@ final class CellMonitor {
     /** A gateway learns of a new building within two seconds, and must then find its leader. */
     private static final long FIRST_HEARD_WITHIN_US = 5_000_000;
 
+    private static final int CROWDED_PERCENT = 75;
+
     private final Tenure tenure;
     private final String cell;
     private final long missedAfterUs;
@@ -50,6 +52,10 @@ final class CellMonitor {
         if (isOut()) {
             record(0);
         }
+    }
+
+    boolean isCrowded() {
+        return channelPercent >= CROWDED_PERCENT;
     }
 
     CellRow.Builder row() {

@@ -182,6 +182,12 @@ public final class Cells {
         return cell != null && cell.isServed();
     }
 
+    /** Whether its channel has little room, or its gateway little time. */
+    public boolean isCrowded(String name) {
+        CellSession cell = cells.get(name);
+        return cell != null && cell.monitor.isCrowded();
+    }
+
     /** Each counts only this building's devices. */
     public List<CellRow> rows() {
         return cells.entrySet().stream()

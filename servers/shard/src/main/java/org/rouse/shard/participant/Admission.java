@@ -279,6 +279,7 @@ final class Admission {
                 if (leftUs > 0) {
                     againInUs = Math.min(againInUs, leftUs);
                 } else {
+                    other.gaveWayIn = other.firstBagAmong(branch.unboundBags());
                     onStopped.accept(
                             other, other.lost(other.working().getBag(), "it gave way to an older transaction"));
                 }

@@ -43,6 +43,9 @@ final class Ballots {
         void needsAnotherPart(BagClaim reader);
 
         void stop(Branch branch, Progress why);
+
+        /** Whether or not any claim waits for the device. */
+        void read(String device, Entry reading);
     }
 
     Ballots(Tenure tenure, BagClaims claims, DeviceOrders orders, Cells cells, SharedVotes sharing, Listener listener) {
@@ -101,6 +104,9 @@ final class Ballots {
 
     /** A sample has been logged. {@code reading} is its tuple, if it has one. */
     void sampled(DeviceSpec device, @Nullable Entry reading) {
+        if (reading != null) {
+            listener.read(device.getName(), reading);
+        }
         if (claims.allOn(device.getName()).isEmpty()
                 && claims.parts(device.getName()).isEmpty()) {
             return;
@@ -249,6 +255,7 @@ final class Ballots {
                 .orElse(0);
         for (BagClaim claim : List.copyOf(claims.allOn(device))) {
             if (claim.part != null && claim.part.drifted && DeviceLines.level(claim.branch.urgency) < wanted) {
+                claim.branch.gaveWayIn = device;
                 listener.stop(
                         claim.branch, claim.branch.lost(device, "a more urgent transaction needs the newer reading"));
             }
@@ -330,7 +337,7 @@ final class Ballots {
                 .toList();
     }
 
-    private static boolean isBrokenBy(List<Effect> effects, Entry reading, boolean replaces) {
+    static boolean isBrokenBy(List<Effect> effects, Entry reading, boolean replaces) {
         for (Effect effect : effects) {
             if (effect instanceof Effect.Absent absent
                     ? absent.pattern().fits(reading.tuple())

@@ -39,6 +39,7 @@ final class Binder {
     private final Searches searches;
     private final OwedRoom owedRoom;
     private final PassedTuples passedTuples;
+    private final Troubles troubles;
 
     /** What came of trying to bind. */
     sealed interface Result {}
@@ -48,7 +49,15 @@ final class Binder {
 
     record Stopped(Progress progress) implements Result {}
 
-    Binder(Tenure tenure, BagClaims claims, Reach reach, Backlogs backlogs, Promises promises, Searches searches) {
+    Binder(
+            Tenure tenure,
+            BagClaims claims,
+            Reach reach,
+            Backlogs backlogs,
+            Promises promises,
+            Searches searches,
+            Troubles troubles) {
+        this.troubles = troubles;
         this.searches = searches;
         this.tenure = tenure;
         this.claims = claims;
@@ -198,6 +207,10 @@ final class Binder {
         if (behind != null) {
             return branch.stop(
                     Progress.Status.UNREADY, Reason.DEADLINE, behind, "the device is still reporting older readings");
+        }
+        Progress trouble = devices.isEmpty() ? null : troubles.objection(branch);
+        if (trouble != null) {
+            return trouble;
         }
         Progress absence = devices.isEmpty() ? null : reach.seek(branch, List.copyOf(devices.values()));
         if (absence != null && absence.getPatienceMs() > 0) {

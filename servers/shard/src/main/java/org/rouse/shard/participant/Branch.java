@@ -89,6 +89,10 @@ final class Branch {
     @Nullable
     SpreadCommit spread;
 
+    /** The bag in which it had to make way for another, or fell with one. */
+    @Nullable
+    String gaveWayIn;
+
     WideRounds.@Nullable Doubt doubt;
 
     long heardUs;
@@ -267,6 +271,11 @@ final class Branch {
                 .findFirst()
                 .orElse("");
         return stop(Progress.Status.WORKING, Reason.DEADLINE, bag, "it was waiting for other transactions");
+    }
+
+    @Nullable
+    String firstBagAmong(Set<String> bags) {
+        return claims.keySet().stream().filter(bags::contains).findFirst().orElse(null);
     }
 
     Set<String> unboundBags() {

@@ -84,6 +84,7 @@ final class BranchEndings {
                     tenure.agenda().soon(() -> listener.mayGoOn(successor));
                 } else if (successor.end == null) {
                     successor.end = successor.lost(successor.working().getBag(), "a transaction before it let go");
+                    successor.gaveWayIn = successor.firstBagAmong(branch.claims.keySet());
                     listener.lost(successor.end);
                     doomed.add(successor);
                 }
@@ -103,6 +104,7 @@ final class BranchEndings {
             }
             tenure.log().record(Fact.newBuilder().setResolved(resolved));
         }
+        parts.charge(branch, commit);
         for (BagClaim claim : branch.claims.values()) {
             claims.remove(claim);
             searches.resolved(claim, commit);

@@ -13,8 +13,11 @@ final class PartEndings {
     private final DeviceOrders orders;
     private final Reach reach;
     private final SharedVotes sharing;
+    private final Troubles troubles;
 
-    PartEndings(Tenure tenure, BagClaims claims, DeviceOrders orders, Reach reach, SharedVotes sharing) {
+    PartEndings(
+            Tenure tenure, BagClaims claims, DeviceOrders orders, Reach reach, SharedVotes sharing, Troubles troubles) {
+        this.troubles = troubles;
         this.tenure = tenure;
         this.claims = claims;
         this.orders = orders;
@@ -22,13 +25,24 @@ final class PartEndings {
         this.sharing = sharing;
     }
 
+    /** Comes before the branch's parts {@link #end}. */
+    void charge(Branch branch, boolean commit) {
+        troubles.ending(branch, commit, counts -> {
+            double most = 0;
+            for (BagClaim claim : branch.claims.values()) {
+                NumberedPart part = claim.part;
+                if (part != null && part.wasAsked()) {
+                    most = Math.max(most, charge(claim, part, commit, counts));
+                }
+            }
+            return most;
+        });
+    }
+
     void end(BagClaim claim, boolean commit) {
         NumberedPart part = claim.part;
         if (part == null) {
             return;
-        }
-        if (part.wasAsked()) {
-            charge(claim, part, commit);
         }
         if (commit && claim.writes) {
             claims.remove(part);
@@ -43,7 +57,7 @@ final class PartEndings {
     }
 
     /** A reader that has joined another's vote has cost the sensor nothing, and an outage is not the rule's waste. */
-    private void charge(BagClaim claim, NumberedPart part, boolean commit) {
+    private double charge(BagClaim claim, NumberedPart part, boolean commit, boolean counts) {
         if (!part.hasAnswered()) {
             reach.unanswered(part);
         }
@@ -52,7 +66,9 @@ final class PartEndings {
             tenure.rations().committed(part.device, spender, claim.branch.txn, claim.paid);
         } else if (claim.paid && (part.hasAnswered() || tenure.steadyUs() - part.firstAskedUs < UNANSWERED_US)) {
             long tookUs = tenure.steadyUs() - part.firstAskedUs;
-            tenure.rations().failed(part.device, spender, claim.branch.txn, tookUs, part.listening(claim.branch));
+            return tenure.rations()
+                    .failed(part.device, spender, claim.branch.txn, tookUs, part.listening(claim.branch), counts);
         }
+        return 0;
     }
 }

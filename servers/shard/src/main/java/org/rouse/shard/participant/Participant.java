@@ -29,6 +29,7 @@ import org.rouse.shard.proto.Settled;
 import org.rouse.shard.proto.SpreadCommit;
 import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.SpreadCommits;
+import org.rouse.tuples.Entry;
 
 /**
  * This shard's branches of transactions, its own and other shards' alike.
@@ -55,6 +56,7 @@ public final class Participant {
     private final Admission admission;
     private final Canvasser canvasser;
     private final WideRounds wideRounds;
+    private final Troubles troubles;
     private final Ballots ballots;
     private final Devices devices;
     private final Sweeps sweeps;
@@ -71,12 +73,13 @@ public final class Participant {
         Backlogs backlogs = new Backlogs(tenure);
         searches = new Searches(tenure, claims);
         wideRounds = new WideRounds(tenure, cells);
+        troubles = new Troubles(tenure, cells);
         ChainLimits chains = new ChainLimits();
         admission = new Admission(
                 tenure,
                 claims,
                 chains,
-                new Binder(tenure, claims, reach, backlogs, promises, searches),
+                new Binder(tenure, claims, reach, backlogs, promises, searches, troubles),
                 this::pursueGoal,
                 this::stop);
         SharedVotes sharing = new SharedVotes(tenure, claims, orders);
@@ -95,7 +98,7 @@ public final class Participant {
                 new Nameplates(tenure, cells),
                 this::reportSettled);
         sweeps = new Sweeps(tenure, peers, cells, claims, sharing, branches.values(), this::stop);
-        PartEndings parts = new PartEndings(tenure, claims, orders, reach, sharing);
+        PartEndings parts = new PartEndings(tenure, claims, orders, reach, sharing, troubles);
         endings = new BranchEndings(tenure, claims, admission, chains, promises, searches, wideRounds, parts, news);
     }
 
@@ -415,6 +418,11 @@ public final class Participant {
         @Override
         public void stop(Branch branch, Progress why) {
             Participant.this.stop(branch, why);
+        }
+
+        @Override
+        public void read(String device, Entry reading) {
+            troubles.read(device, reading);
         }
 
         @Override

@@ -106,13 +106,11 @@ final class Recovery {
         return device != null && device.allowanceUa() < 1;
     }
 
-    /** A device that is deaf to wake calls looks unreachable. On a tiny allowance, a few failed probes are paced for hours. */
+    /** A device that is deaf to wake calls looks unreachable. */
     private static boolean isSpent(ClientAnswer answer, SiteDevice device, RunRecord record) {
         boolean spent =
                 record.energy().stream().anyMatch(energy -> energy.device().equals(device.name()) && isSpent(energy));
-        return "budget".equals(answer.reason())
-                ? spent || device.allowanceUa() < 1
-                : "unreachable".equals(answer.reason()) && spent;
+        return spent && ("budget".equals(answer.reason()) || "unreachable".equals(answer.reason()));
     }
 
     /** Only transactions can use up a ration. Boots and outages are no excuse. */

@@ -183,6 +183,61 @@ class BatteryRationTest {
         assertThat(spentDays(played, "a/heat")).isLessThan(0.25);
     }
 
+    @Test
+    void aRuleThatHasGivenWayForMinutesIsBackWithinTenSecondsOfItsRivalsEnd() {
+        stage.device("a/smoke", "sensor", "0")
+                .actuators("a/fan")
+                .path(6, 0.2)
+                .actuators("a/far-1", "a/far-2", "a/far-3");
+        stage.rules(
+                "rule airing\nwhen\n rd a/smoke (\"v\", 1)\ndo\n put a/fan (\"v\", 1)\n put a/far-* (\"v\", 1)\nend");
+        stage.sample(2_500, "a/smoke", 1, "");
+        for (long atMs = 2_000; atMs < 120_000; atMs += 80) {
+            stage.request(atMs, "k" + atMs, Priority.SAFETY, "put a/fan (\"v\", 0)");
+        }
+        Played played = stage.play(135);
+
+        assertThat(played.commits("airing"))
+                .as("it commits once the rival has stopped")
+                .hasSize(1);
+        assertThat(spentDays(played, "a/far-1")).isLessThan(0.1);
+    }
+
+    @Test
+    void aRuleWhoseReadingOutranItForMinutesIsBackWithinTenSecondsOfItsSettling() {
+        String[] blinds =
+                IntStream.range(0, 60).mapToObj(index -> "a/blind-" + index).toArray(String[]::new);
+        stage.path(3, 0.2).device("a/temp", "sensor", "0").actuators(blinds).device("a/valve", "slot", "");
+        stage.rules(FOLLOW.replace("\nend", "\n put a/blind-* (\"v\", 1)\nend"));
+        LongStream.rangeClosed(1, 600).forEach(step -> stage.sample(step * 300, "a/temp", step, ""));
+        Played played = stage.play(200);
+
+        assertThat(played.commits("follow"))
+                .as("it commits once the reading has settled")
+                .anyMatch(commit -> commit.decidedUs() > 180_000_000 && commit.decidedUs() < 195_000_000);
+        assertThat(spentDays(played, "a/blind-0")).isLessThan(0.25);
+    }
+
+    @Test
+    void comfortCommandsCannotUseUpWhatASafetyRuleNeeds() {
+        stage.device("a/smoke", "sensor", "0").actuators("a/fan").allowanceUa(1).actuators("a/damper");
+        stage.rules("rule purge\npriority safety\nwhen\n rd a/smoke (\"v\", ?x > 0)\ndo\n put a/damper (\"v\", ?x)\n"
+                + " put a/fan (\"v\", 1)\nend");
+        for (long atMs = 1_000; atMs < 560_000; atMs += 250) {
+            stage.request(atMs, "k" + atMs, Priority.COMFORT, "put a/damper (\"v\", 0)");
+        }
+        stage.fault("at: 499s, do: jam, target: device a/fan, for: 15s");
+        stage.sample(500_000, "a/smoke", 1, "")
+                .sample(530_000, "a/smoke", 2, "")
+                .sample(540_000, "a/smoke", 3, "");
+        Played played = stage.play(560);
+
+        assertThat(played.result("k498000").reason()).isEqualTo("budget");
+        assertThat(played.commits("purge").stream().map(commit -> commit.decidedUs() / 10_000_000))
+                .as("the tens of seconds in which it commits")
+                .containsExactly(51L, 53L, 54L);
+    }
+
     private static double spentDays(Played played, String device) {
         Energy energy = played.totalEnergy(device);
         return (energy.extraUc() - energy.unavoidableUc()) / energy.allowanceUcADay();

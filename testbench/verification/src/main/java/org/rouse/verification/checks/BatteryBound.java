@@ -1,16 +1,12 @@
 package org.rouse.verification.checks;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.rouse.record.Attempt;
 import org.rouse.record.Energy;
 import org.rouse.record.RecordedOp;
 import org.rouse.site.Point;
@@ -19,7 +15,6 @@ import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
-import org.rouse.verification.history.LockSpan;
 import org.rouse.verification.history.Times;
 
 /**
@@ -88,50 +83,6 @@ final class BatteryBound {
             }
         }
         return strained;
-    }
-
-    /**
-     * For each device on which failed attempts have wasted about a tenth of a day, how long the table may pace a rule that has
-     * failed there: until a tenth of a day in each hour has paid for the rest. Commits and their rounds count for nothing.
-     */
-    static Map<String, Long> longestPacingUs(History history) {
-        Map<String, Double> wastedUc = new HashMap<>();
-        Map<String, Double> ifAwakeUc = new HashMap<>();
-        for (DeviceHistory device : history.devices()) {
-            for (LockSpan lock : device.locks()) {
-                Attempt attempt = history.attempt(lock.taken().txn());
-                if (attempt != null && !attempt.committed()) {
-                    long lockedUs = lock.endUs(history.endUs()) - lock.taken().atUs();
-                    wastedUc.merge(device.name(), failedPartUc(lockedUs), Double::sum);
-                    ifAwakeUc.merge(device.name(), 6 * lockedUs / 1000.0, Double::sum);
-                }
-            }
-        }
-        for (Energy meter : history.record().energy()) {
-            DeviceHistory device = history.device(meter.device());
-            if (device != null && device.parts().isEmpty()) {
-                // Nothing of its ever committed, so its meter shows the waste, up to being awake through those locks.
-                double meteredUc =
-                        Math.min(meter.extraUc() - meter.unavoidableUc(), ifAwakeUc.getOrDefault(device.name(), 0.0));
-                wastedUc.computeIfPresent(device.name(), (name, uc) -> Math.max(uc, meteredUc));
-            }
-        }
-        Map<String, Long> pacingUs = new HashMap<>();
-        wastedUc.forEach((name, uc) -> {
-            double days = uc / (requireNonNull(history.device(name)).spec().allowanceUa() * 86_400);
-            // The shard also counts the parts that it asked for and that the device never heard.
-            double overDays = Math.min(2 * days, 1) - 0.1;
-            if (overDays > 0) {
-                pacingUs.put(name, (long) (overDays / 0.1 * HOUR_US));
-            }
-        });
-        return pacingUs;
-    }
-
-    /** Waking and voting, half a second of listening, and then asking now and then. */
-    private static double failedPartUc(long lockedUs) {
-        double ms = lockedUs / 1000.0;
-        return 450 + 6 * (Math.min(ms, 500) + 0.06 * Math.max(0, ms - 500));
     }
 
     private static boolean isOnReadings(History history, Commit commit) {

@@ -49,7 +49,6 @@ final class NoMatchForgotten {
         this.findings = findings;
         this.world = new World(history);
         Set<String> unpredictable = BatteryBound.strained(history);
-        Map<String, Long> longestPacingUs = BatteryBound.longestPacingUs(history);
         history.devices().stream()
                 .filter(NoMatchForgotten::mayKeepAgelessEvents)
                 .forEach(device -> unpredictable.add(device.name()));
@@ -59,7 +58,7 @@ final class NoMatchForgotten {
         }
         for (Rule rule : history.scenario().site().rules()) {
             if (rule.lines().stream().noneMatch(line -> unpredictable.contains(line.bag()))) {
-                watch(new RuleWatch(history, rule, world, longestPacingUs));
+                watch(new RuleWatch(history, rule, world));
             }
         }
     }

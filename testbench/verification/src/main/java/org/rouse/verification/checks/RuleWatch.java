@@ -57,21 +57,19 @@ final class RuleWatch {
     private final List<Need> needs = new ArrayList<>();
     private final Set<String> signature;
     private final long patienceUs;
-    private final long pacedUs;
     /** Whether commits write what it watches. */
     private final boolean mayLoop;
 
     private @Nullable Commit lastFiring;
     private int firings;
     private long loopingUs;
-    private boolean hasWasted;
     private boolean fired;
     private boolean unsure;
     private long unmetSinceUs = Spans.FOREVER_US;
     private long clearSinceUs;
     private long lastFailureUs = -Spans.FOREVER_US;
 
-    RuleWatch(History history, Rule rule, World world, Map<String, Long> longestPacingUs) {
+    RuleWatch(History history, Rule rule, World world) {
         this.rule = rule.runnable();
         this.world = world;
         this.groups = Alternatives.groups(rule.when());
@@ -89,10 +87,6 @@ final class RuleWatch {
         long sleepUs = devices.stream()
                 .filter(device -> !device.spec().onDemand())
                 .mapToLong(device -> Times.micros(device.spec().wakePeriod()))
-                .max()
-                .orElse(0);
-        this.pacedUs = devices.stream()
-                .mapToLong(device -> longestPacingUs.getOrDefault(device.name(), 0L))
                 .max()
                 .orElse(0);
         this.mayLoop = rule.when().stream()
@@ -131,7 +125,6 @@ final class RuleWatch {
                 : 0;
         lastFiring = commit;
         unmetSinceUs = Spans.FOREVER_US;
-        hasWasted = false;
         fired = !Binding.consumes(rule);
         unsure = false;
         restart(commit.decidedUs());
@@ -141,7 +134,6 @@ final class RuleWatch {
         restart(attempt.decidedUs());
         if (!"failover".equals(attempt.reason())) {
             lastFailureUs = attempt.decidedUs();
-            hasWasted |= !"missed".equals(attempt.reason());
         }
     }
 
@@ -224,7 +216,7 @@ final class RuleWatch {
         long troubleUs = clearSinceUs - BACKOFF_US;
         boolean backedOff = lastFailureUs >= troubleUs || obstacles.touches(troubleUs, nowUs);
 
-        return nowUs - clearSinceUs > patienceUs + (backedOff ? BACKOFF_US : 0) + (hasWasted ? pacedUs : 0) + loopingUs;
+        return nowUs - clearSinceUs > patienceUs + (backedOff ? BACKOFF_US : 0) + loopingUs;
     }
 
     boolean couldHaveCommittedSince(long sinceUs) {

@@ -1,0 +1,86 @@
+package org.rouse.shard.battery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.rouse.messages.proto.Spending;
+import org.rouse.messages.proto.TxnId;
+
+class RationTest {
+    private static final long SECOND_US = 1_000_000;
+    private static final Spender RULE = new Spender(-1, true, false);
+    private static final Spender SAFETY = new Spender(-2, true, true);
+
+    private final Ration ration = new Ration();
+    private long nowUs;
+    private long transactions;
+
+    @Test
+    void aRuleWaitsOnlyForItsOwnWasteOnceTheOthersHaveStopped() {
+        for (int client = 0; client < 50; client++) {
+            fail(new Spender(client, false, false), 1_000);
+        }
+        for (int attempt = 0; attempt < 4; attempt++) {
+            fail(RULE, 50);
+        }
+        assertThat(ration.rule(RULE, null).waitUs()).isBetween(SECOND_US, 60 * SECOND_US);
+    }
+
+    @Test
+    void rulesThatKeepFailingShareWhatMayBeWastedInAnHour() {
+        double wasted = 0;
+        while (nowUs < 3_600 * SECOND_US) {
+            for (int cause = 0; cause < 3; cause++) {
+                Spender spender = new Spender(cause, false, cause == 0);
+                pass(1_000);
+                wasted += ration.rule(spender, next()).waitUs() == 0 ? fail(spender, 1_000) : 0;
+            }
+        }
+        assertThat(wasted).isBetween(0.15, 0.25);
+    }
+
+    @Test
+    void theRoundsOfFiringsThatOverlapAreWorkOnceTheyCommit() {
+        for (int pair = 0; pair < 20; pair++) {
+            TxnId first = next();
+            TxnId second = next();
+            pass(2_000);
+            ration.failed(RULE, first, SECOND_US, Listening.USUAL, true);
+            pass(2_000);
+            ration.failed(RULE, second, SECOND_US, Listening.USUAL, true);
+            ration.committed(RULE, first, true);
+            ration.committed(RULE, second, true);
+        }
+        assertThat(ration.isWastedOn()).isFalse();
+    }
+
+    @Test
+    void aSafetyRuleIsSlowedOnlyByItsOwnFirings() {
+        pass(1_000);
+        ration.heard(Spending.newBuilder().setLevel(2_650).build());
+        ration.committed(RULE, next(), true);
+        for (int firing = 0; firing < 5; firing++) {
+            assertThat(ration.rule(SAFETY, null).waitUs()).isZero();
+            ration.committed(SAFETY, next(), true);
+            pass(2_000);
+        }
+        for (int firing = 0; firing < 50; firing++) {
+            ration.committed(SAFETY, next(), true);
+        }
+        assertThat(ration.rule(SAFETY, null).waitUs()).isGreaterThan(60 * SECOND_US);
+    }
+
+    private double fail(Spender spender, long tookMs) {
+        pass(tookMs + 200);
+        return ration.failed(spender, next(), tookMs * 1_000, Listening.USUAL, true);
+    }
+
+    private void pass(long ms) {
+        nowUs += ms * 1_000;
+        ration.at(nowUs, 6);
+    }
+
+    private TxnId next() {
+        return TxnId.newBuilder().setCounter(++transactions).build();
+    }
+}
