@@ -14,6 +14,9 @@ import org.rouse.messages.proto.TimelineRow;
 public final class Figures {
     /** About what one part costs its device at peak: see docs/benchmarks.md. */
     public static final double PART_UC = 450;
+
+    /** The highest level of strain that a gateway reports. */
+    public static final int MOST_STRAIN = 9;
     /** About what one report costs: see journal/console.md. */
     public static final double SAMPLE_UC = 150;
 

@@ -30,6 +30,8 @@ final class ShardFront {
     /** For each batch, how far behind the leader's clock its echo was on arrival. */
     final List<Long> echoLagsUs = new ArrayList<>();
 
+    int strain;
+
     private final Loop loop;
     private final Wires wires;
     private final ToyShard shard;
@@ -107,6 +109,7 @@ final class ShardFront {
         } else if (!from.equals(serving)) {
             reply(member, from, ToGateway.newBuilder().setStandby(true));
         } else if (session != 0 && message.getSession() == session) {
+            strain = message.getStrain();
             echoLagsUs.add(leaderUs() - message.getLeaderUs());
             message.getItemsList().forEach(shard::receive);
             if (message.getItemsCount() == 0 || loop.nowUs() - openedUs > 200_000) {

@@ -57,6 +57,20 @@ class CrowdedCellTest {
     }
 
     @Test
+    void aGatewayThatIsShortOfTimeIsGivenFewRoundsButEverySafetyOneAndThenAllTheRest() {
+        gateway.strain = 9;
+        campus.pass(300);
+        List<List<ShardReply>> replies = burst(Urgency.NORMAL);
+        submit("put a/fan (\"v\", 1)", Urgency.SAFETY, 5_000);
+        campus.pass(1_500);
+        assertThat(prepared()).contains("a/fan").hasSizeBetween(2, 4);
+
+        gateway.strain = 0;
+        campus.pass(2_000);
+        assertThat(replies).allMatch(reply -> decision(reply).getOutcome() == COMMITTED);
+    }
+
+    @Test
     void safetyDoesNotWaitAndComfortWaitsLongest() {
         List<List<ShardReply>> comfort = burst(Urgency.COMFORT);
         List<ShardReply> normal = submit("put a/lamp (\"v\", 1)", Urgency.NORMAL, 5_000);

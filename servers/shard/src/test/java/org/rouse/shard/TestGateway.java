@@ -51,6 +51,7 @@ final class TestGateway {
     long delayMs;
 
     int newestVersion = Release.NEWEST_VERSION;
+    int strain;
     int rosters;
     int rostersToLose;
 
@@ -167,6 +168,7 @@ final class TestGateway {
                 .setBoot(boot)
                 .setRelease("a test")
                 .setNewestVersion(newestVersion)
+                .setStrain(strain)
                 .setSession(session)
                 .setUnknownSession(unknownSession)
                 .setBatch(++batch)

@@ -24,6 +24,7 @@ public final class Air {
     private final RadioTiming timing = new RadioTiming();
     private final Tickets frames = new Tickets();
     private final Tickets calls = new Tickets();
+    private final Strain strain;
     private int epoch;
     private long tickets;
 
@@ -45,7 +46,12 @@ public final class Air {
         this.loop = loop;
         this.radio = radio;
         this.link = link;
+        strain = new Strain(loop);
         agedUs = loop.nowUs();
+    }
+
+    public Strain strain() {
+        return strain;
     }
 
     public RadioTiming timing() {

@@ -119,6 +119,16 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     }
 
     @Override
+    public int strain() {
+        return air.strain().level();
+    }
+
+    @Override
+    public void tick() {
+        air.strain().measure();
+    }
+
+    @Override
     public void hears(Session session, boolean heard) {
         if (heard) {
             unheard.remove(session.building());

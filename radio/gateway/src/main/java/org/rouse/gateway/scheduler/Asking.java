@@ -333,7 +333,7 @@ final class Asking {
             promptedUs = atUs;
         }
         long aloneUs = speaksUs + contact.hops() * channel.timing().hopUs(2);
-        long dueUs = Math.max(channel.clearUs(), aloneUs) + marginUs();
+        long dueUs = Math.max(channel.clearUs(), aloneUs) + marginUs() + channel.lagUs();
         double worse = peer.path().worstDelivery() / contact.delivery();
         boolean counts = fair && !channel.isCongested(atUs);
         chase.answers(comes, dueUs, counts ? comes * worse * worse * worse : 0);

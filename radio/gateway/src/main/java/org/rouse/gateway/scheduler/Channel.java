@@ -111,8 +111,14 @@ final class Channel {
                 + (long) (knobs.of(Knob.SPARE_YIELD_SHARE) * Math.min(votesAwaitedUs, MOST_AWAITED_US));
     }
 
+    /** Whether a missing answer says nothing of its device: the channel is full, or the gateway itself is behind. */
     boolean isCongested(long nowUs) {
-        return nowUs < congestedUntilUs;
+        return nowUs < congestedUntilUs || lagUs() > 0;
+    }
+
+    /** How long an answer that has come may wait to be read. */
+    long lagUs() {
+        return air.strain().lagUs();
     }
 
     /** A frame's first hop is over. Whatever it waited for has about as long again to go. */

@@ -37,6 +37,13 @@ public final class Session {
 
         int channelPercent();
 
+        /** How short of processor time the gateway is. */
+        default int strain() {
+            return 0;
+        }
+
+        default void tick() {}
+
         /** Whether this session's shard has been heard lately, even if only to say that another gateway serves. */
         void hears(Session session, boolean heard);
 
@@ -250,6 +257,7 @@ public final class Session {
         }
         loop.after(TICK_US, this::tick);
         long nowUs = loop.nowUs();
+        cell.tick();
         cell.hears(this, nowUs - heardUs < GIVE_UP_AFTER_US);
         if (nowUs - heardUs >= GIVE_UP_AFTER_US) {
             fallSilent();
@@ -282,6 +290,7 @@ public final class Session {
                 .setEpoch(cell.epoch())
                 .setUnknownSession(unknownId)
                 .setShardsUnheard(cell.shardsUnheard())
+                .setStrain(cell.strain())
                 .setChannelPercent(cell.channelPercent());
         if (id == 0 || batchesSent == 0) {
             message.setRelease(Release.CURRENT.name()).setNewestVersion(Release.NEWEST_VERSION);

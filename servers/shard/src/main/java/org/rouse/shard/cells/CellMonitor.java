@@ -1,5 +1,6 @@
 package org.rouse.shard.cells;
 
+import org.rouse.messages.Figures;
 import org.rouse.messages.proto.CellRow;
 import org.rouse.messages.proto.FromGateway;
 import org.rouse.shard.leading.Tenure;
@@ -25,6 +26,7 @@ final class CellMonitor {
     private long heardUs;
 
     private int channelPercent;
+    private int strain;
 
     CellMonitor(Tenure tenure, String cell, long missedAfterUs) {
         this.tenure = tenure;
@@ -37,6 +39,7 @@ final class CellMonitor {
         heardUs = tenure.steadyUs();
         gateway = server;
         channelPercent = Math.min(100, message.getChannelPercent());
+        strain = Math.max(0, Math.min(Figures.MOST_STRAIN, message.getStrain()));
         end();
     }
 
@@ -55,7 +58,11 @@ final class CellMonitor {
     }
 
     boolean isCrowded() {
-        return channelPercent >= CROWDED_PERCENT;
+        return channelPercent >= CROWDED_PERCENT || strain > 0;
+    }
+
+    int strain() {
+        return strain;
     }
 
     CellRow.Builder row() {

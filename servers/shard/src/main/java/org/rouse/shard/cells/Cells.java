@@ -182,6 +182,12 @@ public final class Cells {
         return cell != null && cell.isServed();
     }
 
+    /** How short of processor time its gateway says that it is. */
+    public int strain(String name) {
+        CellSession cell = cells.get(name);
+        return cell == null ? 0 : cell.monitor.strain();
+    }
+
     /** Whether its channel has little room, or its gateway little time. */
     public boolean isCrowded(String name) {
         CellSession cell = cells.get(name);

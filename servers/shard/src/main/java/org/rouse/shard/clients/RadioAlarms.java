@@ -73,7 +73,8 @@ final class RadioAlarms {
                 (any, before) -> cell.getChannelUse() < CROWDED_USE ? null : requireNonNullElse(before, nowUs));
         String cure = "; give some of its devices another gateway";
         if (turns.shedUs(cell.getName()) > nowUs - SHEDDING_REMEMBERED_US) {
-            return "transactions have run out of time while they waited for this cell's radio" + cure;
+            return "transactions have run out of time while they waited for this cell's radio or gateway" + cure
+                    + ", or the gateway more processor time";
         }
         return sinceUs != null && nowUs - sinceUs >= CROWDED_AFTER_US
                 ? "this cell's radio has been full for over a minute" + cure

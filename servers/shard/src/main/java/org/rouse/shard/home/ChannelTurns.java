@@ -28,6 +28,9 @@ import org.rouse.shard.proto.Progress;
  * <p>A transaction takes its turn in the cell of its last device in this building. A device that is being asked
  * already does not count, since one frame or one vote then serves both. {@code safety} transactions and follow-ups never
  * wait, but their rounds count.
+ *
+ * <p>Each level of a gateway's strain halves the room in its cell, and past one round at a time it doubles a gap between them.
+ * Every device then counts, since each part costs the gateway time.
  */
 public final class ChannelTurns {
     /** The channel time that the votes of the rounds under way may need. One round counts for half of it at most. */
@@ -38,6 +41,11 @@ public final class ChannelTurns {
 
     /** What a round in a full cell needs. */
     private static final long LEAST_LEFT_US = 1_000_000;
+
+    /** At this strain there is room for about one round. */
+    private static final int STRAIN_OF_ONE_ROUND = 4;
+
+    private static final long HALF_THE_FIRST_GAP_US = 25_000;
 
     private static final List<Urgency> SERVED_FIRST = List.of(Urgency.MANUAL, Urgency.NORMAL, Urgency.COMFORT);
 
@@ -54,6 +62,7 @@ public final class ChannelTurns {
                 Comparator.comparingInt((Turn turn) -> SERVED_FIRST.indexOf(turn.transaction.work.urgency()))
                         .thenComparingLong(turn -> turn.transaction.id.getCounter()));
         long loadUs;
+        long begunUs = Long.MIN_VALUE / 2;
         long shedUs = Long.MIN_VALUE;
 
         Channel(String cell) {
@@ -135,6 +144,9 @@ public final class ChannelTurns {
                 turn.transaction.abort(crowded(turn));
             }
         }
+        if (!turns.isEmpty()) {
+            channels.values().forEach(this::callNext);
+        }
     }
 
     private List<Turn> inOrder() {
@@ -153,7 +165,7 @@ public final class ChannelTurns {
             DeviceSpec device = tenure.plan().devices().get(script.homeBags().get(index));
             if (device != null
                     && (last == null || last.getCell().equals(device.getCell()))
-                    && !isBeingAsked.test(device.getName())) {
+                    && (!isBeingAsked.test(device.getName()) || cells.strain(device.getCell()) > 0)) {
                 last = last == null ? device : last;
                 costUs += VotingTime.likelyUs(cells.path(device));
             }
@@ -177,12 +189,15 @@ public final class ChannelTurns {
 
     private void begin(Turn turn) {
         turn.sinceUs = tenure.steadyUs();
+        turn.channel.begunUs = turn.sinceUs;
         turn.channel.underWay.add(turn);
         turn.channel.loadUs += turn.costUs;
     }
 
-    private static boolean hasRoom(Channel channel) {
-        return channel.loadUs < MOST_UNDER_WAY_US;
+    private boolean hasRoom(Channel channel) {
+        int strain = cells.strain(channel.cell);
+        long gapUs = strain > STRAIN_OF_ONE_ROUND ? HALF_THE_FIRST_GAP_US << (strain - STRAIN_OF_ONE_ROUND) : 0;
+        return channel.loadUs < MOST_UNDER_WAY_US >> strain && tenure.steadyUs() - channel.begunUs >= gapUs;
     }
 
     private static boolean neverWaits(Work work) {
@@ -194,13 +209,14 @@ public final class ChannelTurns {
                 < Math.min(LEAST_LEFT_US, transaction.work.deadline().toNanos() / 1000 / 2);
     }
 
-    private static Progress crowded(Turn turn) {
+    private Progress crowded(Turn turn) {
+        String why = cells.strain(turn.channel.cell) > 0
+                ? "its gateway has processor time for; if that lasts, give the gateway more"
+                : "its radio can carry; if that lasts, give some of its devices another gateway";
         return Progress.newBuilder()
                 .setReason(Reason.OVERLOAD)
                 .setBag(turn.device)
-                .setDetail(
-                        "the cell " + turn.channel.cell
-                                + " has more work than its radio can carry; if that lasts, give some of its devices another gateway")
+                .setDetail("the cell " + turn.channel.cell + " has more work than " + why)
                 .build();
     }
 }

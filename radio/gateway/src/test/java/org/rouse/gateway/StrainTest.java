@@ -1,0 +1,74 @@
+package org.rouse.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.gateway.TestCell.SECOND;
+
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.rouse.platform.Loop;
+import org.rouse.scenario.Fault;
+import org.rouse.scenario.Link;
+
+/** The cell is served by a gateway whose timers run late. */
+class StrainTest {
+    private final TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 1, new Link(1, 0));
+
+    /** When a timer runs, given when it is due. */
+    private LongUnaryOperator runsUs = dueUs -> dueUs;
+
+    StrainTest() {
+        cell.startGateway("backup", new LateLoop());
+        cell.shard.front.passCellTo("backup");
+        cell.clock.advance(2 * SECOND);
+    }
+
+    @Test
+    void aGatewayThatIsBehindSaysSoUntilItHasCaughtUp() {
+        runsUs = dueUs -> dueUs + 40_000;
+        cell.clock.advance(3 * SECOND);
+        assertThat(cell.shard.front.strain).isGreaterThan(4);
+
+        runsUs = dueUs -> dueUs;
+        cell.clock.advance(6 * SECOND);
+        assertThat(cell.shard.front.strain).isZero();
+    }
+
+    @Test
+    void oneThatIsOnlyFrozenForMostOfEachPeriodIsNotBehind() {
+        runsUs = dueUs -> dueUs % 100_000 < 10_000 ? dueUs : dueUs - dueUs % 100_000 + 100_000;
+        cell.clock.advance(5 * SECOND);
+        assertThat(cell.shard.front.strain).isZero();
+    }
+
+    @Test
+    void itCallsNoDeviceSilentWhileItIsBehind() {
+        runsUs = dueUs -> dueUs + 40_000;
+        cell.clock.advance(SECOND);
+        cell.fault("a0", Fault.Action.JAM, true);
+        cell.command(0, 1, 1);
+        cell.clock.advance(4 * SECOND);
+        assertThat(cell.shard.devices.values()).allMatch(device -> device.silentAtUs.isEmpty());
+    }
+
+    private final class LateLoop implements Loop {
+        @Override
+        public long nowUs() {
+            return cell.clock.nowUs();
+        }
+
+        @Override
+        public long wallUs() {
+            return cell.clock.wallUs();
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            cell.clock.execute(task);
+        }
+
+        @Override
+        public Timer after(long delayUs, Runnable task) {
+            return cell.clock.after(runsUs.applyAsLong(nowUs() + delayUs) - nowUs(), task);
+        }
+    }
+}
