@@ -52,6 +52,30 @@ class LateMessagesTest {
     }
 
     @Test
+    void aSensorThatAPreparedBranchOnlyReadIsLetGoOnceItsVoteIsTooOldThoughItsHomeStaysAway() {
+        TestGateway gateway = campus.gateway("a");
+        gateway.sample("a/co2", 5);
+        campus.pass(20);
+        String lines = "rd a/co2 (\"v\", < 10); put a/fan (\"v\", 1)";
+        say(request(1, 1, Advance.Goal.BIND).setLines(lines).setLeftUs(5_000_000));
+        say(request(1, 2, Advance.Goal.PREPARE)
+                .setToken(heard.get(0).getToken())
+                .setOldestVoteUs(2_000_000));
+        campus.pass(2_500);
+        assertThat(gateway.told).contains("prepare a/co2").doesNotContain("release a/co2");
+
+        campus.pass(7_500);
+        assertThat(gateway.told).contains("release a/co2").doesNotContain("release a/fan");
+
+        send(PeerMessage.newBuilder()
+                .setConclusion(Conclusion.newBuilder()
+                        .setTxn(id(1))
+                        .setToken(heard.get(0).getToken())
+                        .setCommit(true)));
+        assertThat(gateway.told).contains("commit a/fan");
+    }
+
+    @Test
     void aBranchThatARepeatMadeAgainIsNotPreparedInPlaceOfTheFirst() {
         say(request(1, 1, Advance.Goal.BIND).setLines(PUT));
         long token = heard.get(0).getToken();

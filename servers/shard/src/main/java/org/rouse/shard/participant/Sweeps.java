@@ -23,6 +23,9 @@ public final class Sweeps {
     private static final long CROWDED_OUT_AFTER_US = 800_000;
     private static final long ABANDON_AFTER_US = 1_500_000;
 
+    /** Half as long again as a sensor's vote counts, for clocks that run at different rates. */
+    private static final long VOTES_SERVE_US = 3_000_000;
+
     private final Tenure tenure;
     private final ShardSender peers;
     private final Cells cells;
@@ -63,6 +66,12 @@ public final class Sweeps {
                         && nowUs - CROWDED_OUT_AFTER_US >= Math.max(claim.part.askedUs, claim.madeRoomUs)) {
                     claim.madeRoomUs = nowUs;
                     makeRoomFor(claim);
+                }
+            }
+            if (branch.prepared && branch.end != null) {
+                branch.inDoubtSinceUs = Math.min(branch.inDoubtSinceUs, nowUs);
+                if (nowUs - branch.inDoubtSinceUs >= VOTES_SERVE_US) {
+                    releaseSensors(branch);
                 }
             }
             if (!branch.txn.getHome().equals(tenure.building()) && nowUs - branch.heardUs >= INQUIRE_AFTER_US) {
@@ -127,6 +136,21 @@ public final class Sweeps {
                         : DeviceLines.entry(effect).tuple().get(0).equals(tuple.get(0))) {
                     stop.accept(claim.branch, claim.branch.lost(bag, "what it shows has changed"));
                 }
+            }
+        }
+    }
+
+    /**
+     * A stopped branch renews no vote, so by now its home has either proposed the commit or never will. A sensor that was only
+     * read is told the same in both cases, and while it is locked it holds back the readings that other rules need.
+     */
+    private void releaseSensors(Branch branch) {
+        for (BagClaim claim : List.copyOf(branch.claims.values())) {
+            if (claim.reader && claim.part != null) {
+                branch.claims.remove(claim.bag);
+                claims.remove(claim);
+                sharing.leave(claim, false);
+                tenure.wakeups().signal(claim.bag);
             }
         }
     }
