@@ -24,6 +24,7 @@ public final class Home {
     final NameResolver meanings;
     final Deliveries deliveries;
     final ChannelTurns turns;
+    final Meetings meetings = new Meetings();
     private final Map<TxnId, HomeTransaction> undecided = new LinkedHashMap<>();
     private long counter;
 

@@ -206,6 +206,7 @@ public final class HomeTransaction {
     /** Every early line is bound, and the devices are about to be asked. */
     void voting(boolean hasDevices) {
         worthRecording = true;
+        home.meetings.used(work);
         if (wasMeeting && !met && work.isRule()) {
             met = true;
             setDeadline(work.deadline().toNanos() / 1000);
@@ -355,6 +356,9 @@ public final class HomeTransaction {
                 nextCourse = course;
                 return;
             }
+            if (script.bagsOutOfOrder().stream().anyMatch(home.participant::isCrossed)) {
+                script = script.inOrderOfNames();
+            }
             Round started = new Round(home, this, bindsAllEarly || course.trial ? script.allEarly() : script, ++rounds);
             round = started;
             started.proceed();
@@ -377,6 +381,9 @@ public final class HomeTransaction {
         // One that only waits its turn keeps them at hand too, or the turn would pass while it met them again.
         if (why.getPatienceMs() > 0 || why.getReason() == Reason.DEADLINE) {
             home.participant.summon(script.homeBags(), work.urgency());
+        }
+        if (why.getPatienceMs() > 0) {
+            home.meetings.sought(work);
         }
         if (why.getPatienceMs() > 0 && work.isRule() && !wasMeeting && !reachedDevices) {
             wasMeeting = true;

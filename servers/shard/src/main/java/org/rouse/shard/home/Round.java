@@ -48,6 +48,8 @@ final class Round {
     private final List<Integer> stepsDone = new ArrayList<>();
     private final Runnable resume;
     private final int rehearsalsEnd;
+    private final int scoutedEnd;
+    private int nextScouted;
     private int nextStep;
     private int nextRehearsal;
     private @Nullable List<Effect> takes;
@@ -65,6 +67,7 @@ final class Round {
         shares = new Shares(home, transaction.id, number);
         values = new RoundValues(transaction.bindingsFor(script));
         requests = new RoundRequests(transaction, script, number, values, this::asksLast, this::oldestVoteUs);
+        scoutedEnd = home.meetings.wasInVain(transaction.work) ? script.scoutable() : 0;
         int steps = script.steps().size();
         if (transaction.rehearsesAll()) {
             nextRehearsal = script.early();
@@ -99,7 +102,9 @@ final class Round {
             return;
         }
         int steps = script.steps().size();
-        if (sensesFirst()) {
+        if (nextScouted < scoutedEnd) {
+            requests.scout(shares.open(script.steps().get(nextScouted).building()), nextScouted++);
+        } else if (sensesFirst()) {
             return;
         } else if (nextStep < script.early()) {
             bindEarly();

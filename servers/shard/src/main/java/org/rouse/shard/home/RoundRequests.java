@@ -38,6 +38,13 @@ final class RoundRequests {
         sendIfItMay(share, step);
     }
 
+    /** Rehearses a step without meeting any device for it, or pinning any reading. */
+    void scout(Share share, int step) {
+        Advance.Builder request = advance(share, step, Advance.Goal.REHEARSE);
+        share.ask(request.clearSent().setMeetsNobody(true).build(), step, lines(step));
+        sendIfItMay(share, step);
+    }
+
     void askTwo(Share share, int firstStep, Advance.Goal firstGoal, int step, Advance.Goal goal) {
         Advance first = advance(share, firstStep, firstGoal).build();
         share.firstStep = firstStep;

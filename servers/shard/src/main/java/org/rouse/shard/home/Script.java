@@ -190,6 +190,48 @@ record Script(
         return steps.size();
     }
 
+    /** How many early steps can be rehearsed before any is bound: up to the first that must see what an earlier one did. */
+    int scoutable() {
+        Set<String> changed = new HashSet<>();
+        for (int index = 0; index < early; index++) {
+            List<Line> own = steps.get(index).lines;
+            if (own.stream().anyMatch(line -> line instanceof Line.Seek && changed.contains(line.bag()))) {
+                return index;
+            }
+            own.stream()
+                    .filter(line -> !(line instanceof Line.Seek seek) || seek.verb() == Line.Verb.GET)
+                    .forEach(line -> changed.add(line.bag()));
+        }
+        return early;
+    }
+
+    /** The bags of its last step, if that stands alone and follows a late step in a building whose name comes later. */
+    List<String> bagsOutOfOrder() {
+        return placeByName() == steps.size() - 1
+                ? List.of()
+                : steps.get(steps.size() - 1).lines.stream()
+                        .map(Line::bag)
+                        .filter(Objects::nonNull)
+                        .toList();
+    }
+
+    /** With the home's own late step in its place among the others, in an order that all homes share. */
+    Script inOrderOfNames() {
+        List<Step> ordered = new ArrayList<>(steps);
+        ordered.add(placeByName(), ordered.remove(steps.size() - 1));
+        return new Script(lines, ordered, early, false, exact, sent, width, staged, homeBags, otherBuildings);
+    }
+
+    private int placeByName() {
+        int last = steps.size() - 1;
+        for (int index = early; standsAlone && index < last; index++) {
+            if (steps.get(index).building.compareTo(steps.get(last).building) > 0) {
+                return index;
+            }
+        }
+        return last;
+    }
+
     /** Puts ops, which come grouped by bag, into the order of the lines. */
     List<Op> inLineOrder(List<Op> ops) {
         Map<String, ArrayDeque<Op>> byBag = new HashMap<>();

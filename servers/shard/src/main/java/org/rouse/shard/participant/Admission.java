@@ -37,6 +37,7 @@ final class Admission {
 
     private static final long MOST_PATIENCE_FOR_THE_LOG_US = 1_500_000;
 
+    final Crossings crossings;
     private final Tenure tenure;
     private final BagClaims claims;
     private final ChainLimits chains;
@@ -58,6 +59,7 @@ final class Admission {
         this.chains = chains;
         this.binder = binder;
         convoys = new Convoys(tenure, claims);
+        crossings = new Crossings(tenure);
         this.onBound = onBound;
         this.onStopped = onStopped;
     }
@@ -180,6 +182,7 @@ final class Admission {
             queues.computeIfAbsent(bag, any -> new TreeSet<>(Comparator.comparing((Branch queued) -> queued.rank)))
                     .add(branch);
         }
+        crossings.queued(branch, obstacles);
         displaceYounger(branch, obstacles);
     }
 

@@ -223,6 +223,11 @@ public final class Participant {
         return claims.allOn(bag).stream().map(claim -> claim.branch.txn).toList();
     }
 
+    /** Whether this shard's own transactions have lately queued for the bag behind another shard's. */
+    public boolean isCrossed(String bag) {
+        return admission.crossings.isCrossed(bag);
+    }
+
     public boolean isBeingAsked(String device) {
         return !claims.parts(device).isEmpty();
     }

@@ -49,8 +49,8 @@ final class Reach {
                 wait = wait != null ? wait : unready(branch, device, absence);
             }
         }
-        if (wait != null) {
-            return wait.build();
+        if (wait != null || branch.request.getMeetsNobody()) {
+            return wait == null ? null : wait.build();
         }
         for (DeviceSpec device : devices) {
             if (summon(device, branch.urgency)) {

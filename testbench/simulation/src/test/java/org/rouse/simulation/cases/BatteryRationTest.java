@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.record.Energy;
 import org.rouse.rules.Priority;
 
@@ -236,6 +239,50 @@ class BatteryRationTest {
         assertThat(played.commits("purge").stream().map(commit -> commit.decidedUs() / 10_000_000))
                 .as("the tens of seconds in which it commits")
                 .containsExactly(51L, 53L, 54L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a/fan", "b/fan"})
+    void aDeadFanDoesNotKeepASensorWithoutAReceiverAwake(String fan) {
+        Played played = stage.actuators(fan)
+                .withoutWakeReceiver()
+                .device("a/co2", "sensor", "0")
+                .rules("rule purge\nwhen\n rd a/co2 (\"v\", ?x > 1000)\ndo\n put " + fan + " (\"v\", ?x)\nend")
+                .fault("at: 5s, do: kill, target: device " + fan + ", for: 595s")
+                .sample(10_000, "a/co2", 1_500, "")
+                .play(620);
+
+        assertThat(spentDays(played, "a/co2")).isLessThan(0.1);
+        assertThat(played.moves(fan)).containsExactly(1_500L);
+    }
+
+    @Test
+    void doorsInTwoBuildingsThatCountInBothDoNotWakeTheirDevicesOverAndOver() {
+        stage.path(1, 0.1).rules("bag a/tally holds (0)\nbag b/audit holds (0)");
+        Random random = new Random(1);
+        for (int index = 0; index < 12; index++) {
+            String door = (index % 2 == 0 ? "a" : "b") + "/door-" + index;
+            stage.device(door + "/reader", "event", "").actuators(door + "/sign");
+            stage.rules("""
+                rule enter:%1$s
+                when
+                  get %1$s/reader ("v", ?who)
+                do
+                  get a/tally (?a); put a/tally (?a + 1)
+                  get b/audit (?b); put b/audit (?b + 1)
+                  put %1$s/sign ("v", ?who)
+                end""".formatted(door));
+            for (long atMs = 2_000; (atMs += 100 + random.nextInt(800)) < 20_000; ) {
+                stage.sample(atMs, door + "/reader", atMs, "enter:" + door);
+            }
+        }
+        Played played = stage.play(25);
+
+        assertThat(played.record().transactions())
+                .as("once the first circle is broken, each firing commits within a second")
+                .filteredOn(attempt -> attempt.begunUs() > 5_000_000)
+                .isNotEmpty()
+                .allMatch(attempt -> attempt.committed() && attempt.decidedUs() - attempt.begunUs() < 1_000_000);
     }
 
     private static double spentDays(Played played, String device) {
