@@ -6,14 +6,23 @@ import static org.rouse.verification.Story.tuple;
 import static org.rouse.verification.checks.Check.NO_SILENT_MISS;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.rouse.record.FaultLine;
 import org.rouse.record.RecordLine;
+import org.rouse.site.SiteFiles;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
 class SilentMissTest {
     private static final String CALL = "rule call; when; get a/door/reader (\"badge\", > 0); do; alarm \"call\"; end";
+    private static final String HOOD = "a/lab/hood";
+    private static final Map<String, String> HOODED = Map.of(
+            SiteFiles.DEVICES,
+            "device,gateway,wake_period_s,on_demand\na/lab/co2,a/gw,10,yes\na/lab/hood,a/gw,10,yes\na/lab/fan,a/gw,10,yes\na/lab/damper,a/gw,10,yes\n",
+            SiteFiles.POINTS,
+            "device,point,role,type\na/lab/co2,ppm,sensor,number\na/lab/hood,on,sensor,number\na/lab/fan,speed,actuator,number\na/lab/damper,position,actuator,number\n");
     private static final Tuple TOKEN = Tuple.of(Value.of("token"));
 
     @Test
@@ -130,5 +139,38 @@ class SilentMissTest {
 
     private static void logged(Story story, double ms, String device, Entry sample) {
         story.line(new RecordLine.ShownSample(Story.us(ms), device, sample.id()));
+    }
+
+    @Test
+    void aMatchOfTwoSensorsNeedsAnAttemptInWhicheverOrderTheyWereLogged() {
+        Story story = new Story(Story.PURGE.replace("do", "rd a/lab/hood (\"on\", 1)\ndo"), HOODED);
+        logged(story, 1_100, CO2, story.ppm(1_000, 600));
+        logged(story, 1_100, HOOD, story.publish(1_000, HOOD, tuple("on", 0)));
+        logged(story, 85_000, CO2, story.ppm(20_000, 1500));
+        logged(story, 86_000, HOOD, story.publish(21_000, HOOD, tuple("on", 1)));
+        logged(story, 85_000, CO2, story.ppm(50_000, 600));
+        logged(story, 86_000, HOOD, story.publish(60_000, HOOD, tuple("on", 0)));
+        story.breaks(NO_SILENT_MISS, "no attempt").txn(86_000).rule("purge").abort("missed");
+        story.passes(NO_SILENT_MISS);
+    }
+
+    @Test
+    void aTimedMatchNeedsAnAttemptThoughACoordinatorFailed() {
+        Story story = new Story(Story.PURGE.replace("when", "when for 30s"));
+        story.fault(10_000, 12_000, "kill", FaultLine.Target.COORDINATOR, "coordinator-1");
+        readings(story, 2_000, 600);
+        logged(story, 150_000, CO2, story.ppm(60_000, 1500));
+        logged(story, 150_000, CO2, story.ppm(120_000, 600));
+        story.breaks(NO_SILENT_MISS, "no attempt");
+    }
+
+    @Test
+    void aTimedMatchOnAStoreBagNeedsAnAttempt() {
+        Story story =
+                new Story(Story.PURGE.replace("when", "when for 30s").replace("do", "rd a/tokens (\"token\")\ndo"));
+        logged(story, 1_100, CO2, story.ppm(1_000, 600));
+        logged(story, 5_100, CO2, story.ppm(5_000, 1500));
+        story.txn(90_000).key("first").get(Story.TOKENS, story.fresh(TOKEN)).commit();
+        story.breaks(NO_SILENT_MISS, "no attempt");
     }
 }

@@ -20,6 +20,7 @@ import org.rouse.record.RecordedOp;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
+import org.rouse.rules.matching.Alternatives;
 import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.site.Point;
@@ -32,7 +33,7 @@ import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
 
 /**
- * Finds, from what devices published and commits changed, the matches of a rule that surely reached its shard and ended
+ * Finds, from the readings that were logged and what commits changed, the matches of a rule that surely reached its shard and ended
  * there. It knows a {@code when} made of sensors, store bags and at most one event.
  */
 final class EndedMatches {
@@ -42,6 +43,12 @@ final class EndedMatches {
 
     /** In one building, the time in which a rule surely hears of what is logged. */
     private static final long SAME_LOG_US = Times.SECOND_US;
+
+    /** Samples are dated well enough to show a state that lasted so long. */
+    private static final long PLAIN_US = 3 * Times.SECOND_US;
+
+    private static final long LOOKS_BACK_WITHIN_US = 30 * Times.SECOND_US;
+    private static final int MOST_LOOKED_BACK = 64;
 
     /**
      * @param begin the line that began it
@@ -112,7 +119,7 @@ final class EndedMatches {
             return ofReadings(rule, sources, lagUs);
         }
         WhenTimeline timeline = timeline(sources, storeBags, lagUs + SAME_LOG_US);
-        if (timeline == null || !rule.dwell().isZero()) {
+        if (timeline == null || (!rule.dwell().isZero() && !events.isEmpty())) {
             return List.of();
         }
         if (events.isEmpty()) {
@@ -150,7 +157,11 @@ final class EndedMatches {
                 met = met == null && step.atUs() >= 0 ? step : met;
                 continue;
             }
-            if (unmet != null && met != null && step.atUs() + lagUs <= history.endUs()) {
+            if (unmet != null
+                    && met != null
+                    && step.atUs() + lagUs <= history.endUs()
+                    && !timeline.cameLate(step)
+                    && wasTimed(rule, timeline, met, step, lagUs)) {
                 long beginUs = timeline.within(unmet.atUs() + 1, met.atUs()).stream()
                         .mapToLong(WhenTimeline.Step::earliestUs)
                         .min()
@@ -161,6 +172,15 @@ final class EndedMatches {
             met = null;
         }
         return matches;
+    }
+
+    /** Whether the rule has no timer, or surely saw its lines hold for that long between these steps. */
+    private boolean wasTimed(
+            Rule rule, WhenTimeline timeline, WhenTimeline.Step met, WhenTimeline.Step end, long lagUs) {
+        return rule.dwell().isZero()
+                || (!Alternatives.occurIn(rule.when())
+                        && lasted(rule, met.atUs() + lagUs, end.atUs(), true)
+                        && timeline.settledSteps().containsAll(timeline.within(met.atUs(), end.atUs())));
     }
 
     private List<Match> ofEvents(Rule rule, Source source, WhenTimeline others) {
@@ -186,51 +206,83 @@ final class EndedMatches {
         return matches;
     }
 
+    /** It goes by when the readings were taken. The shard has to work that out too, if they reach it in another order. */
     private List<Match> ofReadings(Rule rule, Set<Source> sources, long lagUs) {
         List<Match> matches = new ArrayList<>();
         List<DeviceHistory> devices =
                 sources.stream().map(Source::device).distinct().toList();
         boolean timed = !rule.dwell().isZero();
         if (devices.size() > MOST_DEVICES
-                || (timed && leadersFailed)
-                || ((timed || sources.size() > 1) && devices.stream().anyMatch(this::isInDoubt))) {
+                || ((timed || devices.size() > 1) && devices.stream().anyMatch(this::isInDoubt))
+                || (sources.size() > 1 && devices.stream().anyMatch(EndedMatches::wasBroken))) {
             return matches;
         }
         List<DeviceLine> lines = devices.stream()
-                .flatMap(device -> device.lines().stream()
-                        .filter(line -> line.event() == DeviceLine.Event.PUBLISH)
-                        .filter(line -> sources.stream()
-                                .anyMatch(source -> source.device.equals(device)
-                                        && source.point.name().equals(DeviceHistory.point(line.tuple())))))
+                .flatMap(device -> LoggedReadings.of(
+                        device,
+                        sources.stream()
+                                .filter(source -> source.device.equals(device))
+                                .map(source -> source.point.name())
+                                .toList())
+                        .stream())
                 .sorted(comparingLong(line -> devices.size() > 1 ? history.takenUs(line) : 0))
                 .toList();
         Map<List<String>, DeviceLine> readings = new LinkedHashMap<>();
-        long leastUs = timed ? Times.micros(rule.dwell()) + RuleWatch.HEARD_WITHIN_US : Long.MIN_VALUE;
         boolean wasUnmet = false;
+        boolean wasShown = false;
+        long overUs = Long.MIN_VALUE;
         DeviceLine begin = null;
         for (int index = 0; index < lines.size(); index++) {
             DeviceLine line = lines.get(index);
             readings.put(List.of(line.device(), DeviceHistory.point(line.tuple())), line);
             List<DeviceLine> state = List.copyOf(readings.values());
             long knownUs = state.stream().mapToLong(this::loggedUs).max().orElseThrow();
-            if (knownUs == Spans.FOREVER_US || (devices.size() > 1 && mayBeOvertaken(state, lines, index))) {
+            boolean overtaken = devices.size() > 1 && mayBeOvertaken(state, lines, index);
+            if (knownUs == Spans.FOREVER_US || (overtaken && !canLookBack(rule, lines, index, knownUs))) {
                 // The shard may never have seen this state, which may have broken a timer.
                 begin = timed ? null : begin;
                 wasUnmet &= !timed;
-            } else if (isMet(rule, holding(state))) {
+                continue;
+            }
+            overUs = Math.max(overUs, knownUs + lagUs + (overtaken ? LOOKS_BACK_WITHIN_US : 0));
+            if (isMet(rule, holding(state))) {
+                wasShown = !overtaken || (wasShown && !wasUnmet);
                 begin = wasUnmet && line.atUs() >= 0 ? line : begin;
                 wasUnmet = false;
             } else {
                 if (begin != null
-                        && history.takenUs(line) - history.takenUs(begin) >= leastUs
-                        && knownUs + lagUs <= history.endUs()) {
-                    matches.add(new Match(begin, history.takenUs(begin), knownUs + lagUs, false));
+                        && lasted(rule, history.takenUs(begin), history.takenUs(line), wasShown)
+                        && overUs <= history.endUs()) {
+                    matches.add(new Match(begin, history.takenUs(begin), overUs, false));
                 }
                 begin = null;
                 wasUnmet = true;
             }
         }
         return matches;
+    }
+
+    /** A timer stands still while the shard is away. */
+    private boolean lasted(Rule rule, long fromUs, long untilUs, boolean wasShown) {
+        if (rule.dwell().isZero()) {
+            return wasShown || untilUs - fromUs >= PLAIN_US;
+        }
+        return history.outages().ofShards().longestGapUs(fromUs, untilUs)
+                >= Times.micros(rule.dwell()) + RuleWatch.HEARD_WITHIN_US;
+    }
+
+    /** Whether the shard must work out a state that its bags may never have shown: it lasted, and one leader heard all of it. */
+    private boolean canLookBack(Rule rule, List<DeviceLine> lines, int index, long knownUs) {
+        long takenUs = history.takenUs(lines.get(index));
+        long lastedUs = (index + 1 < lines.size() ? history.takenUs(lines.get(index + 1)) : history.endUs()) - takenUs;
+        return !Alternatives.occurIn(rule.when())
+                && lastedUs >= PLAIN_US + Math.max(0, knownUs - takenUs) / 25
+                && lines.size() <= MOST_LOOKED_BACK
+                && !leadersFailed;
+    }
+
+    private static boolean wasBroken(DeviceHistory device) {
+        return device.broken().touches(0, Spans.FOREVER_US);
     }
 
     /** Whether a later sample of one device can have been logged before one of these of another. */

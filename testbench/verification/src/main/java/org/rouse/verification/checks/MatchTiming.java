@@ -13,6 +13,7 @@ import org.rouse.rules.matching.Alternatives;
 import org.rouse.site.Point;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Pattern;
+import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.CommittedPart;
@@ -88,12 +89,13 @@ final class MatchTiming {
         List<List<Line>> groups = Alternatives.groups(rule.when());
         for (int index = 0; index < groups.size(); index++) {
             RecordedOp op = binding.ops().get(index);
-            // Alternatives can take turns to keep a match going.
-            if (op != null
-                    && op.verb() != RecordedOp.Verb.NONE
-                    && groups.get(index).size() == 1
-                    && groups.get(index).get(0) instanceof Line.Seek line) {
-                observed(history, rule, commit, op, latestStartUs, findings);
+            List<Line> group = groups.get(index);
+            if (op != null && group.size() > 1) {
+                carried(history, rule, commit, group, latestStartUs, findings);
+            } else if (op != null && op.verb() == RecordedOp.Verb.NONE && group.get(0) instanceof Line.Seek none) {
+                observed(history, rule, commit, op, senses(history, none), latestStartUs, findings);
+            } else if (op != null && group.get(0) instanceof Line.Seek line) {
+                observed(history, rule, commit, op, senses(history, line), latestStartUs, findings);
                 DeviceLine start = startOfFit(history, op, line);
                 if (start != null && history.takenUs(start) > latestStartUs) {
                     String lasted = Times.text(commit.decidedUs() - history.takenUs(start));
@@ -104,14 +106,50 @@ final class MatchTiming {
         }
     }
 
+    /** Alternatives can take turns to keep a match going, but one of them must have fitted when its time began. */
+    private static void carried(
+            History history, Rule rule, Commit commit, List<Line> group, long latestStartUs, Findings findings) {
+        for (Line line : group) {
+            DeviceHistory device = history.device(line.bag());
+            if (device == null
+                    || device.interrupted()
+                    || !(line instanceof Line.Seek seek)
+                    || !(seek.fields().get(0).condition().only() instanceof Value.Text point)
+                    || device.role(Tuple.of(point)) != Point.Role.SENSOR) {
+                return;
+            }
+            Pattern pattern = Binding.pattern(seek, Map.of());
+            if (device.publishes(point.text()).stream()
+                    .anyMatch(reading -> history.takenUs(reading) <= latestStartUs
+                            && pattern.fits(requireNonNull(reading.tuple())))) {
+                return;
+            }
+        }
+        findings.add(rule.name() + " fired when none of its alternatives had fitted for long enough", commit.attempt());
+    }
+
+    /** Whether the line names a sensor or an event. */
+    private static boolean senses(History history, Line.Seek line) {
+        DeviceHistory device = history.device(line.bag());
+        Value point = line.fields().get(0).condition().only();
+        return device != null && point != null && device.senses(Tuple.of(point));
+    }
+
     /** Time in which a sensor had no power does not count, unless the match had fired before and only its values are new. */
     private static void observed(
-            History history, Rule rule, Commit commit, RecordedOp op, long latestStartUs, Findings findings) {
+            History history,
+            Rule rule,
+            Commit commit,
+            RecordedOp op,
+            boolean senses,
+            long latestStartUs,
+            Findings findings) {
         DeviceHistory device = history.device(op.bag());
         if (device == null
                 || !device.interrupted()
-                || !device.senses(op.tuple())
-                || !Binding.signature(rule).isEmpty()) {
+                || !(senses || device.senses(op.tuple()))
+                || (!Binding.signature(rule).isEmpty()
+                        && !history.firings(rule).get(0).equals(commit))) {
             return;
         }
         CommittedPart part = history.part(commit.attempt().txn(), device.name());

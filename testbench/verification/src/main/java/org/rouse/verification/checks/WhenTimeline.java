@@ -19,6 +19,7 @@ import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Life;
 import org.rouse.verification.history.Spans;
+import org.rouse.verification.history.Times;
 
 /**
  * The readings and store bags that one rule's {@code when} names, in the order in which they were logged. The changes of
@@ -88,6 +89,16 @@ final class WhenTimeline {
         return steps.stream()
                 .filter(step -> step.atUs >= fromUs && step.atUs <= untilUs)
                 .toList();
+    }
+
+    /** Whether the step is a sample from before another bag's change that the shard had already. It may end a match that never was. */
+    boolean cameLate(Step step) {
+        return step.line instanceof DeviceLine
+                && steps.stream()
+                        .anyMatch(other -> other.atUs <= step.atUs + marginUs
+                                && !other.bag.equals(step.bag)
+                                && (other.line instanceof DeviceLine ? other.earliestUs : other.atUs)
+                                        > step.earliestUs + Times.SECOND_US / 2);
     }
 
     boolean isSteady(long fromUs, long untilUs) {
