@@ -72,8 +72,8 @@ final class DeadRules {
                             : "; a range may wrap, as in (\"month\", in 11..3), and weekdays run from 1 to 7");
         }
         Duration longest = windows.longest(new Demands(inventory).add(rule.when()));
-        return rule.dwell().compareTo(longest) > 0
-                ? "its time on the clock lasts " + Durations.print(longest) + ", which is less than its when for"
+        return rule.dwell().compareTo(longest) >= 0
+                ? "its time on the clock lasts " + Durations.print(longest) + ", which leaves none after its when for"
                 : null;
     }
 
@@ -81,7 +81,7 @@ final class DeadRules {
         for (Line.Seek line : Seeks.wanted(rule.when())) {
             Demand demand = demands.of(line);
             Duration expiry = demand == null ? null : demand.point().expiry();
-            if (expiry != null && line.is(Line.Verb.GET) && rule.dwell().compareTo(expiry) > 0) {
+            if (expiry != null && line.is(Line.Verb.GET) && rule.dwell().compareTo(expiry) >= 0) {
                 return "the event " + demand + " expires after " + Durations.print(expiry)
                         + ", before its when for is over";
             }

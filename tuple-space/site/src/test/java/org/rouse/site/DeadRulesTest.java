@@ -23,6 +23,7 @@ class DeadRulesTest {
     when;rd clock ("monthday", 1301);or clock ("month", 13)     | never shows
     when;rd clock ("date", "2027-12-25");rd clock ("weekday", 1)| never shows
     when for 2h;rd clock ("hour", 6)                            | lasts 1h
+    when for 1m;rd clock ("minute", 30)                         | lasts 1m
     when for 3d;rd clock ("weekday", in 6..7)                   | lasts 2d
     """)
     void aTimeThatNeverComesIsAMistakeAndInAStoredSiteAWarning(String when, String cause) {
