@@ -171,6 +171,21 @@ class SamplesTest {
     }
 
     @Test
+    void theNewsOfAnEventThatFoundTheBacklogFullOutlivesAPowerCut() {
+        for (int ppm = 1; ppm < 300; ppm++) {
+            rig.sense(PPM, 1000 + 100 * (ppm % 2));
+        }
+        rig.sense(BADGE, 1_000_000);
+        rig.board.runMs(1_000);
+        rig.board.cutPower();
+        for (int round = 0; round < 20; round++) {
+            rig.board.runMs(20);
+            rig.logAll();
+        }
+        assertThat(rig.all(Sample.class)).extracting(Sample::kind).contains(Sample.Kind.OVERFLOW);
+    }
+
+    @Test
     void unloggedSamplesOutliveAPowerCutAndSayHowFarApartTheyWere() {
         rig.sense(BADGE, 8);
         rig.board.runMs(680);

@@ -55,8 +55,15 @@ public final class Backlog {
         heartbeat = newest();
     }
 
+    /** The last few bytes are kept for the news that an event found no room. */
     public boolean hasRoomFor(@Nullable Value value) {
-        return bytes + bytesFor(value) <= Room.BACKLOG_BYTES;
+        return bytes + bytesFor(value) + OVERHEAD_BYTES <= Room.BACKLOG_BYTES;
+    }
+
+    /** Whether an overflow can be told now, and the newest sample does not tell of one already. */
+    public boolean takesAnOverflow() {
+        return bytes + OVERHEAD_BYTES <= Room.BACKLOG_BYTES
+                && (samples.isEmpty() || samples.getLast().kind() != Uplink.Sample.Kind.OVERFLOW);
     }
 
     public void add(Change.Sampled sample) {

@@ -238,6 +238,15 @@ public final class Sampler {
         if (owesBoot
                 || !fits(event, tuples, Room.POOL_FOR_EVENTS_BYTES)
                 || !number(Kind.READING, point, event, atUptimeUs)) {
+            lose(point, atUptimeUs);
+        }
+    }
+
+    /** Flash has the news at once, so that a power cut cannot take it. */
+    private void lose(int point, long atUptimeUs) {
+        if (memory.backlog().takesAnOverflow()) {
+            changes.write(new Change.Sampled(Kind.OVERFLOW, point, null, clockAtBootMs + atUptimeUs / MS));
+        } else {
             owedOverflows.add(point);
         }
     }
