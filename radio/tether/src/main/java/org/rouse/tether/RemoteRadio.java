@@ -16,10 +16,14 @@ public final class RemoteRadio implements GatewayRadio {
      */
     private static final long LONGEST_WAIT_US = 1_000_000;
 
+    /** Three seconds' worth. They are counted, and not timed, so that a pause of the gateway is not held against the radio. */
+    private static final int MOST_UNANSWERED = 6;
+
     private final Loop loop;
     private final CellLink link;
     private @Nullable Listener listener;
     private boolean driverDatesFrames;
+    private int unanswered;
     private int payloadLimitBytes = Frame.LEAST_PAYLOAD_LIMIT_BYTES;
 
     public RemoteRadio(Loop loop, String cell, String gateway, DatagramSink hub) {
@@ -33,6 +37,11 @@ public final class RemoteRadio implements GatewayRadio {
         return payloadLimitBytes;
     }
 
+    @Override
+    public boolean isPresent() {
+        return unanswered <= MOST_UNANSWERED;
+    }
+
     /** The first call attaches it to the cell. */
     @Override
     public void listen(Listener newListener) {
@@ -44,6 +53,7 @@ public final class RemoteRadio implements GatewayRadio {
 
     /** A driver that dates no frames knows only the plain greeting. */
     private void greet() {
+        unanswered += isPresent() ? 1 : 0;
         if (!driverDatesFrames) {
             link.send(new Datagram.Attach(Datagram.UNDATED));
         }
@@ -84,6 +94,7 @@ public final class RemoteRadio implements GatewayRadio {
         } else {
             return false;
         }
+        unanswered = 0;
         return true;
     }
 }

@@ -10,6 +10,11 @@ public interface GatewayRadio {
     /** The most that a frame's payload may hold. */
     int payloadLimitBytes();
 
+    /** False while it is known to be gone, such as a radio behind a socket that has stopped answering. */
+    default boolean isPresent() {
+        return true;
+    }
+
     /** In place of any earlier listener. */
     void listen(Listener listener);
 

@@ -5,8 +5,12 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.FromGateway;
+import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Mend;
+import org.rouse.messages.proto.Sample;
+import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.TxnId;
@@ -118,7 +122,7 @@ final class ShardLeader {
         warrants = new Warrants(tenure, host);
         submissions = new Submissions(tenure, home, warrants, ledger::keys);
         pages = new StorePages(tenure, peers, submissions::answers);
-        mender = new Mender(tenure, cells, healthBag, participant::hasForeignBranches, pages);
+        mender = new Mender(tenure, cells, healthBag, participant::hasForeignBranches, pages, this::heardInPause);
         release = host.release();
         changeover = new Changeover(tenure, release, participant, this::followPlan);
         handovers = new Handovers(tenure, peers, cells);
@@ -284,6 +288,16 @@ final class ShardLeader {
             case FEED -> feeds.feed(building, message.getFeed(), message.getSetOffList());
             case HANDOVER -> handovers.heard(building, message.getHandover());
             case KIND_NOT_SET -> {}
+        }
+    }
+
+    /** The resumption will wipe the sample anyway. A device that had to keep it would soon have no room to tell of later ones. */
+    private void heardInPause(DeviceSpec device, GatewayItem item) {
+        Sample sample = participant.devices().inPlan(device, item.getSample());
+        long heardUpTo = firings.heardInPause(device, item.getIncarnation(), sample);
+        if (item.getIncarnation() == tenure.state().device(device.getName()).incarnation()) {
+            tenure.log()
+                    .afterCommit(() -> cells.send(device, ShardItem.newBuilder().setLogged(heardUpTo)));
         }
     }
 

@@ -25,4 +25,20 @@ class FeedGapTest {
         campus.pass(3_000);
         assertThat(campus.outcomes("r")).containsExactly(COMMITTED);
     }
+
+    @Test
+    void aNewFollowerIsNotShownMatchesFromBeforeItsTime() {
+        String rule =
+                "rule %1$s; priority safety; when; rd %1$s/count (\"n\", 0); rd b/co2 (\"v\", > 10); do; put %1$s/store (1); end";
+        TestCampus campus = new TestCampus(rule.formatted("c"));
+        for (long level : new long[] {11, 0, 11, 0}) {
+            campus.gateway("b").sample("b/co2", level);
+            campus.pass(1_000);
+        }
+        campus.install(rule.formatted("c"), rule.formatted("a"));
+        campus.pass(2_000);
+
+        assertThat(campus.outcomes("a")).isEmpty();
+        assertThat(campus.alarms("a")).isEmpty();
+    }
 }

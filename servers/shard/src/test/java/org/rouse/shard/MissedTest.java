@@ -19,6 +19,7 @@ import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.ValueData;
 import org.rouse.tuples.Value;
 
@@ -67,6 +68,25 @@ class MissedTest {
         campus.pass(2_000);
 
         assertThat(reasons(campus)).containsExactly(NOK, MISSED);
+    }
+
+    @Test
+    void anEventThatExpiresWhileAnotherTransactionHoldsItIsMissedThoughTheRuleHasGoneOnToTheNext() {
+        TestCampus campus = new TestCampus(CALL.replace("put a/store (?id)", "put a/lamp (\"v\", ?id)"));
+        disable(campus);
+        campus.gateway("a").mute.addAll(List.of("a/reader", "a/fan", "a/lamp"));
+        campus.gateway("a").send("a/reader", sample(1, 1, 58_000), sample(2, 2, 0));
+        campus.pass(100);
+        campus.submit("other", "get a/reader (\"v\", 1); put a/fan (\"v\", 1)", Urgency.SAFETY);
+        campus.pass(100);
+        campus.ask(
+                "a",
+                ShardRequest.newBuilder()
+                        .setDisable(Disable.newBuilder().setRule("r").setBy("ann")));
+        campus.pass(2_500);
+
+        assertThat(reasons(campus)).contains(MISSED);
+        assertThat(campus.alarms("a")).contains("missed r");
     }
 
     @Test

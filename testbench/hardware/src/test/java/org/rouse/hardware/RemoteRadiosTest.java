@@ -64,6 +64,22 @@ class RemoteRadiosTest {
     }
 
     @Test
+    void aRadioThatStopsAnsweringIsGoneUntilItAnswersAgain() {
+        List<byte[]> greetings = new ArrayList<>();
+        RemoteRadio unanswered = new RemoteRadio(rig.clock, "gw", "gw", greetings::add);
+        unanswered.listen(new Ear(rig.clock));
+        rig.clock.advance(2 * SECOND_US);
+        assertThat(unanswered.isPresent()).isTrue();
+        rig.clock.advance(2 * SECOND_US);
+        assertThat(unanswered.isPresent()).isFalse();
+        assertThat(radio.isPresent()).isTrue();
+
+        hub.receive(greetings.get(greetings.size() - 1), unanswered::receive);
+        rig.clock.advance(100_000);
+        assertThat(unanswered.isPresent()).isTrue();
+    }
+
+    @Test
     void aFrameThatWaitedOutAGatewaysPauseIsDroppedAndLaterOnesAreNot() {
         rig.probe(0).onCall = board -> board.send(frame(1));
         radio.wake(1, List.of(WakeAddress.CELL));

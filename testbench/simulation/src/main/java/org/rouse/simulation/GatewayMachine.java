@@ -1,8 +1,11 @@
 package org.rouse.simulation;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.rouse.gateway.Gateway;
 import org.rouse.hardware.SimulatedCell;
@@ -24,6 +27,8 @@ final class GatewayMachine extends SimulatedNode {
     private final BiFunction<Loop, Transport, Gateway> program;
     private final List<SimulatedCell.Port> ports = new ArrayList<>();
 
+    private final Set<String> deadRadios = new HashSet<>();
+
     GatewayMachine(
             String name,
             VirtualClock clock,
@@ -43,9 +48,21 @@ final class GatewayMachine extends SimulatedNode {
         for (SimulatedCell cell : cells) {
             SimulatedCell.Port port = cell.attach();
             ports.add(port);
-            gateway.attach(cell.name(), new Radio(port, process), secrets.apply(cell.name()));
+            gateway.attach(
+                    cell.name(),
+                    new Radio(port, process, () -> !deadRadios.contains(cell.name())),
+                    secrets.apply(cell.name()));
         }
         gateway.start();
+    }
+
+    /** A dead radio neither sends, hears nor reports. */
+    void setRadioDead(String cell, boolean dead) {
+        if (dead) {
+            deadRadios.add(cell);
+        } else {
+            deadRadios.remove(cell);
+        }
     }
 
     @Override
@@ -54,7 +71,7 @@ final class GatewayMachine extends SimulatedNode {
         ports.clear();
     }
 
-    private record Radio(GatewayRadio port, SimulatedProcess process) implements GatewayRadio {
+    private record Radio(GatewayRadio port, SimulatedProcess process, BooleanSupplier works) implements GatewayRadio {
         @Override
         public int payloadLimitBytes() {
             return port.payloadLimitBytes();
@@ -65,7 +82,9 @@ final class GatewayMachine extends SimulatedNode {
             port.listen(new Listener() {
                 @Override
                 public void received(Frame frame, int hops) {
-                    process.after(RADIO_ROUND_TRIP_US, () -> listener.received(frame, hops));
+                    if (works.getAsBoolean()) {
+                        process.after(RADIO_ROUND_TRIP_US, () -> listener.received(frame, hops));
+                    }
                 }
 
                 @Override
@@ -82,12 +101,16 @@ final class GatewayMachine extends SimulatedNode {
 
         @Override
         public void send(long ticket, Frame frame, List<Long> hardwareIds) {
-            port.send(ticket, frame, hardwareIds);
+            if (works.getAsBoolean()) {
+                port.send(ticket, frame, hardwareIds);
+            }
         }
 
         @Override
         public void wake(long ticket, List<WakeAddress> addresses) {
-            port.wake(ticket, addresses);
+            if (works.getAsBoolean()) {
+                port.wake(ticket, addresses);
+            }
         }
     }
 }

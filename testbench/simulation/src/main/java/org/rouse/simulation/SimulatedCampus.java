@@ -247,6 +247,12 @@ public final class SimulatedCampus implements Cluster {
                 .reinstall(DeviceSetup.of(device, scenario.link(device.name()), secret(device.cell())));
     }
 
+    /** The gateway lives on, with or without its radio for that cell. The record shows it as a jam. */
+    public void setRadioDead(String gateway, String cell, boolean dead) {
+        note(FaultLine.Target.GATEWAY, cell, "jam", dead);
+        named(gateways, gateway).setRadioDead(cell, dead);
+    }
+
     public void jumpWallClock(String coordinator, long byUs) {
         named(coordinators, coordinator).process().jumpWallClock(byUs);
     }

@@ -25,6 +25,8 @@ public final class Air {
     private final Tickets frames = new Tickets();
     private final Tickets calls = new Tickets();
     private final Strain strain;
+    private final Transmitter ofFrames;
+    private final Transmitter ofCalls;
     private int epoch;
     private long tickets;
 
@@ -46,12 +48,19 @@ public final class Air {
         this.loop = loop;
         this.radio = radio;
         this.link = link;
+        ofFrames = new Transmitter(loop);
+        ofCalls = new Transmitter(loop);
         strain = new Strain(loop);
         agedUs = loop.nowUs();
     }
 
     public Strain strain() {
         return strain;
+    }
+
+    /** Whether the radio is gone, or has stopped sending. Its devices are then not to blame for their silence. */
+    boolean isLost() {
+        return !radio.isPresent() || ofFrames.isDead() || ofCalls.isDead();
     }
 
     public RadioTiming timing() {
@@ -85,6 +94,9 @@ public final class Air {
             if (left && alone) {
                 timing.frameTook(radioUs, frame.payloadBytes());
             }
+            if (!left) {
+                ofFrames.failed(() -> hand(frame, hardwareIds, hops, 1, any -> {}));
+            }
             if (!left && tries > 1 && tookUs < GAVE_UP_EARLY_US) {
                 hand(frame, hardwareIds, hops, tries - 1, sent);
             } else {
@@ -99,6 +111,9 @@ public final class Air {
         long ticket = calls.await((left, radioUs) -> {
             if (left && alone) {
                 timing.callTook(radioUs);
+            }
+            if (!left) {
+                ofCalls.failed(() -> wake(addresses, any -> {}));
             }
             sent.sent(left);
         });
@@ -115,10 +130,17 @@ public final class Air {
     }
 
     void frameSent(long ticket, boolean left, long tookUs) {
+        // Also if the report is late, which may be the gateway's own fault.
+        if (left) {
+            ofFrames.left();
+        }
         frames.report(ticket, left, tookUs);
     }
 
     void callSent(long ticket, boolean left, long tookUs) {
+        if (left) {
+            ofCalls.left();
+        }
         calls.report(ticket, left, tookUs);
     }
 

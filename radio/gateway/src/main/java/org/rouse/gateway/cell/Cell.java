@@ -129,6 +129,11 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     }
 
     @Override
+    public boolean hasLostRadio() {
+        return !byAddress.isEmpty() && air.isLost();
+    }
+
+    @Override
     public void hears(Session session, boolean heard) {
         if (heard) {
             unheard.remove(session.building());

@@ -44,6 +44,11 @@ public final class Session {
 
         default void tick() {}
 
+        /** Whether it has devices on the radio, and cannot use that. */
+        default boolean hasLostRadio() {
+            return false;
+        }
+
         /** Whether this session's shard has been heard lately, even if only to say that another gateway serves. */
         void hears(Session session, boolean heard);
 
@@ -291,6 +296,7 @@ public final class Session {
                 .setUnknownSession(unknownId)
                 .setShardsUnheard(cell.shardsUnheard())
                 .setStrain(cell.strain())
+                .setRadioLost(cell.hasLostRadio())
                 .setChannelPercent(cell.channelPercent());
         if (id == 0 || batchesSent == 0) {
             message.setRelease(Release.CURRENT.name()).setNewestVersion(Release.NEWEST_VERSION);

@@ -52,6 +52,7 @@ final class CellSession {
     private @Nullable Session sending;
 
     private long heardUs;
+    private boolean radioLost;
 
     private static final class Session {
         final long id;
@@ -130,6 +131,10 @@ final class CellSession {
         return session != null && tenure.lateness().readUpToUs() - heardUs < UNSERVED_AFTER_US;
     }
 
+    boolean hasLostRadio() {
+        return radioLost;
+    }
+
     void tick() {
         monitor.tick();
         if (serving.missesHolder(spec)) {
@@ -161,6 +166,7 @@ final class CellSession {
         }
         monitor.heard(gateway, message);
         heardUs = tenure.steadyUs();
+        radioLost = message.getRadioLost();
         Transit transit = transit(message);
         Session current = session;
         if (current == null || !continues(current, gateway, message)) {

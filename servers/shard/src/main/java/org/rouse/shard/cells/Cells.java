@@ -194,6 +194,22 @@ public final class Cells {
         return cell != null && cell.monitor.isCrowded();
     }
 
+    /** Whether it is served, and by a gateway that has its radio. */
+    public boolean isOnAir(String name) {
+        return isServed(name) && !hasLostRadio(name);
+    }
+
+    /** By the word of the gateway that serves the cell. */
+    public boolean hasLostRadio(String name) {
+        CellSession cell = cells.get(name);
+        return cell != null && cell.hasLostRadio();
+    }
+
+    /** Whether some gateway can talk to the device. */
+    public boolean reaches(DeviceSpec device) {
+        return device.hasModbus() ? isServed(device.getCell()) : isOnAir(device.getCell());
+    }
+
     /** Each counts only this building's devices. */
     public List<CellRow> rows() {
         return cells.entrySet().stream()

@@ -44,10 +44,10 @@ final class Serving {
     private long standbyHeardUs;
     private long standbySinceUs = NEVER;
 
-    /** Since when the standby has reached more of the cell's shards, as when a partition cuts off only some. */
+    /** Since when the standby has been better off: it alone has a radio, or a partition cuts it off from fewer of the cell's shards. */
     private long betterSinceUs = NEVER;
 
-    private int holderUnheard;
+    private long holderHandicap;
     private int highestEpoch;
     private long highestHeardUs;
     /** A connection that closed before this leader heard its gateway may be old news. */
@@ -73,7 +73,7 @@ final class Serving {
                 served != null && served.getGateway().equals(cell.getBackup()) ? cell.getBackup() : cell.getGateway();
         if (!gateway.equals(holder)) {
             if (!standbyAloneAnswers(holder)
-                    && !standbyTakesOver(gateway.equals(cell.getGateway()), message.getShardsUnheard())) {
+                    && !standbyTakesOver(gateway.equals(cell.getGateway()), handicap(message))) {
                 return false;
             }
             standbySinceUs = NEVER;
@@ -84,7 +84,7 @@ final class Serving {
         calling = false;
         standbyAnsweredUs = NEVER;
         aloneSinceUs = NEVER;
-        holderUnheard = message.getShardsUnheard();
+        holderHandicap = handicap(message);
         int leastEpoch = tenure.state().epoch().number();
         if (served == null
                 || !served.getGateway().equals(gateway)
@@ -135,6 +135,11 @@ final class Serving {
         return true;
     }
 
+    /** To lose the radio is worse than to lose any number of shards. */
+    private static long handicap(FromGateway message) {
+        return (message.getRadioLost() ? 1L << Integer.SIZE : 0) + message.getShardsUnheard();
+    }
+
     private boolean keeps(CellSpec cell) {
         return cell.getKeeper().equals(tenure.building());
     }
@@ -147,16 +152,16 @@ final class Serving {
         return transport.isGone(holder) || tenure.steadyUs() - standbyAnsweredUs >= ANSWER_WITHIN_US;
     }
 
-    private boolean standbyTakesOver(boolean isPrimary, int shardsUnheard) {
+    private boolean standbyTakesOver(boolean isPrimary, long handicap) {
         long nowUs = tenure.steadyUs();
         aloneSinceUs = Math.min(aloneSinceUs, nowUs);
         if (standbySinceUs == NEVER || nowUs - standbyHeardUs > ALONE_US) {
             standbySinceUs = nowUs;
         }
         standbyHeardUs = nowUs;
-        betterSinceUs = shardsUnheard < holderUnheard ? Math.min(betterSinceUs, nowUs) : NEVER;
+        betterSinceUs = handicap < holderHandicap ? Math.min(betterSinceUs, nowUs) : NEVER;
         return nowUs - Math.max(aloneSinceUs, createdUs + SETTLING_US) >= ALONE_US
                 || nowUs - BETTER_FOR_US >= betterSinceUs
-                || (isPrimary && shardsUnheard <= holderUnheard && nowUs - standbySinceUs >= RETURN_AFTER_US);
+                || (isPrimary && handicap <= holderHandicap && nowUs - standbySinceUs >= RETURN_AFTER_US);
     }
 }

@@ -19,7 +19,7 @@ import org.rouse.shard.cells.Cells;
 import org.rouse.shard.home.ChannelTurns;
 import org.rouse.shard.leading.Tenure;
 
-/** The alarms that say beforehand what the radio will not manage: a {@code safety} rule's deadline, or a cell's work. */
+/** The alarms that say beforehand what the radio will not manage: a {@code safety} rule's deadline, or a cell's work. And that it is dead. */
 final class RadioAlarms {
     private static final double CROWDED_USE = 0.85;
     private static final long CROWDED_AFTER_US = 60_000_000;
@@ -48,6 +48,13 @@ final class RadioAlarms {
             lookedUs = tenure.steadyUs();
             Map<String, Alarm> standing = new LinkedHashMap<>();
             for (CellRow cell : cells.rows()) {
+                note(
+                        standing,
+                        "radio",
+                        cell.getName(),
+                        cells.hasLostRadio(cell.getName())
+                                ? "its gateway's radio is gone or sends nothing, so no device on it can be reached"
+                                : null);
                 note(standing, "crowded", cell.getName(), whyCrowded(cell));
             }
             for (SafetyRule rule : tenure.plan().source().getSafetyRulesList()) {

@@ -33,13 +33,15 @@ final class Choice {
     private final Tenure tenure;
     private final Rule rule;
     private final Supplier<Bags> bags;
+    private final Predicate<String> isTooYoung;
     private final Set<String> optional = new HashSet<>();
     private final Set<String> failed = new HashSet<>();
     private List<Line> when;
     private Program program;
 
-    Choice(Tenure tenure, Rule rule, Supplier<Bags> bags) {
+    Choice(Tenure tenure, Rule rule, Supplier<Bags> bags, Predicate<String> isTooYoung) {
         this.bags = bags;
+        this.isTooYoung = isTooYoung;
         this.tenure = tenure;
         this.rule = rule;
         when = rule.when();
@@ -115,10 +117,10 @@ final class Choice {
     }
 
     private boolean isShunned(@Nullable String bag) {
-        return bag != null && (failed.contains(bag) || isUnfit(bag));
+        return bag != null && (failed.contains(bag) || isUnfit(bag) || isTooYoung.test(bag));
     }
 
-    private boolean isUnfit(String bag) {
+    boolean isUnfit(String bag) {
         Fitness fitness = optional.contains(bag) ? HealthFacts.shown(tenure.state(), bag) : null;
         return fitness != null && fitness != Fitness.OK && fitness != Fitness.LOW_BATTERY;
     }

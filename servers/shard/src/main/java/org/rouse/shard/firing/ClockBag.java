@@ -3,7 +3,6 @@ package org.rouse.shard.firing;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.ArrayList;
@@ -51,12 +50,6 @@ public final class ClockBag {
         this.tenure = tenure;
         this.participant = participant;
         this.firings = firings;
-    }
-
-    /** The minute that the bag shows, counted from 1970 in local time; or zero. */
-    static long shownMinute(ShardState state) {
-        LocalDateTime shown = ClockFace.read(tuples(state));
-        return shown == null ? 0 : shown.toEpochSecond(ZoneOffset.UTC) / 60;
     }
 
     public void followPlan() {

@@ -111,21 +111,23 @@ public final class Feeds {
                 firings.lostTrackOf(building);
             }
             if (skips || (feed.getCursor() == cursor && lacksABag(building))) {
-                record(feed.toBuilder().setBuilding(building));
+                record(feed.toBuilder().setBuilding(building).clearSentSteadyUs(), 0);
             }
         } else if (feed.getAfter() <= cursor && feed.getShownCount() > 0) {
             if (!Collections.disjoint(
                     feed.getShownList(), tenure.state().spread().awaitedFrom(building))) {
-                record(Feed.newBuilder().setBuilding(building).setCursor(cursor).addAllShown(feed.getShownList()));
+                record(Feed.newBuilder().setBuilding(building).setCursor(cursor).addAllShown(feed.getShownList()), 0);
             }
         } else if (feed.getAfter() <= cursor) {
             Map<Long, Feed.Builder> facts = new TreeMap<>();
             for (BagChange change : feed.getChangesList()) {
                 if (change.getCursor() > cursor) {
-                    facts.computeIfAbsent(change.getCursor(), at -> Feed.newBuilder()
-                                    .setBuilding(building)
-                                    .setCursor(at))
-                            .addChanges(loggable(change));
+                    Feed.Builder fact = facts.computeIfAbsent(
+                            change.getCursor(),
+                            at -> Feed.newBuilder().setBuilding(building).setCursor(at));
+                    if (!beginsInThePast(change)) {
+                        fact.addChanges(loggable(change));
+                    }
                 }
             }
             for (Feed.Builder fact : facts.values()) {
@@ -135,7 +137,7 @@ public final class Feeds {
                         firings.setOff(setOff.getBag(), setOff.getPut(), setOff.getCascade());
                     }
                 }
-                record(fact);
+                record(fact, feed.getSentSteadyUs());
             }
         }
     }
@@ -145,6 +147,13 @@ public final class Feeds {
         return change.hasSpread() && tenure.clusterVersion() < 3
                 ? change.toBuilder().clearSpread().build()
                 : change;
+    }
+
+    /** A copy that began where an earlier site's followers did would show its rules matches from before their time. */
+    private boolean beginsInThePast(BagChange change) {
+        return change.getWhole()
+                && tenure.state().shelves().bag(change.getBag()) == null
+                && change.getSiteVersion() < tenure.plan().source().getVersion();
     }
 
     private void push() {
@@ -165,12 +174,22 @@ public final class Feeds {
         followers.put(follower, feed.getCursor());
         tenure.log()
                 .afterCommit(() -> peers.send(
-                        follower, PeerMessage.newBuilder().setFeed(feed).addAllSetOff(setOffs)));
+                        follower,
+                        PeerMessage.newBuilder()
+                                .setFeed(feed.setSentSteadyUs(tenure.steadyUs()))
+                                .addAllSetOff(setOffs)));
     }
 
-    private void record(Feed.Builder feed) {
+    private void record(Feed.Builder feed, long sentUs) {
+        for (BagChange.Builder change : feed.getChangesBuilderList()) {
+            if (change.getTakenSteadyUs() != 0 && sentUs != 0) {
+                firings.takenAbroadUs = tenure.steadyUs() - Math.max(0, sentUs - change.getTakenSteadyUs());
+            }
+            change.clearTakenSteadyUs().clearSiteVersion();
+        }
         tenure.log().record(Fact.newBuilder().setFollowed(feed));
         tenure.agenda().matchNow();
+        firings.takenAbroadUs = null;
         tenure.wakeups().signal(feed.getBuilding());
     }
 

@@ -11,10 +11,13 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.Explanation;
 import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Verb;
@@ -43,6 +46,7 @@ public final class Firings {
     final Home home;
     final RandomGenerator random;
     final FailureLog failures;
+    final UnloggedBags unlogged;
     private final Map<Long, Trigger> triggers = new LinkedHashMap<>();
     private final BagMap<List<Trigger>> watching = new BagMap<>();
     private final Set<Trigger> toReview = new LinkedHashSet<>();
@@ -52,12 +56,24 @@ public final class Firings {
     private final Set<SetOff> untold = new LinkedHashSet<>();
     private final Set<RuleHours> schedules = new LinkedHashSet<>();
     private long clockTurnedUs;
+    /** While the rules follow another building's sample: when that was taken, on this shard's steady clock. */
+    @Nullable
+    Long takenAbroadUs;
 
     public Firings(Tenure tenure, Home home, RandomGenerator random) {
         this.tenure = tenure;
         this.home = home;
         this.random = random;
         failures = new FailureLog(tenure, home);
+        unlogged = new UnloggedBags(tenure, bag -> {
+            bagChanged(bag);
+            tenure.agenda().matchNow();
+        });
+    }
+
+    /** A paused shard logs no sample, but its rules must not miss one in silence. Gives the number up to which all have been seen. */
+    public long heardInPause(DeviceSpec device, int incarnation, Sample sample) {
+        return unlogged.heard(device, incarnation, sample);
     }
 
     /** A rule whose text is unchanged keeps its match, its timer and its firings. One that is in quarantine is not run at all. */
@@ -122,6 +138,7 @@ public final class Firings {
         for (Trigger trigger : watching.getOrDefault(bag, List.of())) {
             trigger.changed = bag;
             trigger.changes++;
+            trigger.clockTurned |= bag.equals(Names.CLOCK);
             review(trigger);
         }
     }

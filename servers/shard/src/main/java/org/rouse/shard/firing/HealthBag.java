@@ -30,7 +30,7 @@ import org.rouse.tuples.Tuple;
  *
  * <pre>
  * nothing yet --heard--> what the device says of itself --no heartbeat, or no answer--> silent --heard--> as it says
- * any but silent --its cell has no gateway, or has only just got one and the heartbeat is overdue--> unreachable
+ * any but silent --its cell has no gateway or radio, or has only just got one and the heartbeat is overdue--> unreachable
  * </pre>
  *
  * <p>Quiet counts from the newest logged sample, so no run of elections keeps a dead device healthy. A device is blamed
@@ -52,12 +52,13 @@ public final class HealthBag implements Cells.Listener {
     private final Devices devices;
     private final Heartbeats heartbeats;
     private final Map<String, Service> services = new HashMap<>();
+    private final Map<String, Service> radios = new HashMap<>();
     private final Set<DeviceSpec> news = Collections.newSetFromMap(new IdentityHashMap<>());
 
     private long sweptUs;
     private Iterator<DeviceSpec> unswept = Collections.emptyIterator();
 
-    /** Whether a cell has a gateway, and since when this leader has seen it so. */
+    /** Whether a cell has a gateway, or one with a radio, and since when this leader has seen it so. */
     private record Service(boolean served, long sinceUs) {}
 
     public HealthBag(Tenure tenure, Cells cells, Participant participant) {
@@ -103,16 +104,20 @@ public final class HealthBag implements Cells.Listener {
         heartbeats.tick();
         boolean due = tenure.steadyUs() - sweptUs >= SWEEP_EVERY_US;
         for (CellSpec cell : tenure.plan().source().getCellsList()) {
-            boolean served = cells.isServed(cell.getGateway());
-            Service before = services.get(cell.getGateway());
-            if (before == null || before.served != served) {
-                services.put(cell.getGateway(), new Service(served, tenure.steadyUs()));
-            }
+            note(services, cell.getGateway(), cells.isServed(cell.getGateway()));
+            note(radios, cell.getGateway(), cells.isOnAir(cell.getGateway()));
         }
         if (due && !unswept.hasNext()) {
             beginSweep();
         }
         sweepSome();
+    }
+
+    private void note(Map<String, Service> known, String cell, boolean served) {
+        Service before = known.get(cell);
+        if (before == null || before.served != served) {
+            known.put(cell, new Service(served, tenure.steadyUs()));
+        }
     }
 
     /** Most items are votes and acknowledgements, which say of a healthy device only that it still is. */
@@ -156,7 +161,8 @@ public final class HealthBag implements Cells.Listener {
         if (!state.fits()) {
             return Fitness.MISMATCH;
         }
-        Service service = services.getOrDefault(device.getCell(), new Service(false, nowUs));
+        Service service =
+                (device.hasModbus() ? services : radios).getOrDefault(device.getCell(), new Service(false, nowUs));
         long heardUs = state.heardUs();
         if (devices.silentSince().containsKey(device.getName())
                 || heartbeats.isOverdue(device)

@@ -3,12 +3,17 @@ package org.rouse.shard.firing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Effort;
 import org.rouse.messages.proto.ShardItem;
+import org.rouse.rules.Fitness;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Quiet;
 import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.HealthFacts;
 
 /**
  * Asks after the devices whose loss has to be noticed soon.
@@ -19,6 +24,7 @@ import org.rouse.shard.state.DeviceState;
  * </pre>
  *
  * The shard asks, and the device keeps no timer, so a new rule is covered at once and an outage costs a device nothing.
+ * The log keeps roughly when each was last heard, so a new leader goes on counting.
  */
 final class Heartbeats {
     private static final long LOOK_EVERY_US = 500_000;
@@ -30,7 +36,16 @@ final class Heartbeats {
     /** A wake call costs a device far more than a few tries in its windows. */
     private static final int FREE_WINDOWS = 3;
 
+    /** Those that are due when a leader or gateway begins are asked within this time, and not all at once. */
+    private static final long FIRST_ASKED_WITHIN_US = 3_000_000;
+    /** How long one leader seeks a device before it blames it, whatever those before it did. */
+    private static final long OWN_SEARCH_US = 15_000_000;
+    /** A device that is so much overdue and not yet silent has had nobody to ask after it. */
+    private static final long UNWATCHED_US = 30_000_000;
+
     private static final class Watch {
+        long begunUs;
+        long notBeforeUs;
         /** Quiet counts from here at the earliest. */
         long fromUs;
 
@@ -53,7 +68,7 @@ final class Heartbeats {
         watched = tenure.plan().devices().values().stream()
                 .filter(device -> device.getHeartbeatMs() > 0 && !device.getOutOfService())
                 .toList();
-        watches.clear();
+        watches.keySet().retainAll(watched.stream().map(DeviceSpec::getName).collect(Collectors.toSet()));
     }
 
     void tick() {
@@ -68,34 +83,60 @@ final class Heartbeats {
         Watch watch = watches.get(device.getName());
         return watch != null
                 && !device.getOnDemand()
-                && quietUs(device, watch)
-                        > (device.getHeartbeatMs() + (long) WINDOWS * device.getWakePeriodMs()) * 1000 + ASK_AGAIN_US;
+                && quietUs(device, watch) > device.getHeartbeatMs() * 1000L + searchUs(device)
+                && tenure.steadyUs() - watch.begunUs > Math.min(searchUs(device), OWN_SEARCH_US);
+    }
+
+    private static long searchUs(DeviceSpec device) {
+        return 1000L * WINDOWS * device.getWakePeriodMs() + ASK_AGAIN_US;
     }
 
     private void look(DeviceSpec device) {
-        if (!cells.isServed(device.getCell())
-                || tenure.state().device(device.getName()).incarnation() == 0) {
+        if (!cells.reaches(device) || tenure.state().device(device.getName()).incarnation() == 0) {
             watches.remove(device.getName());
             return;
         }
         long heartbeatUs = device.getHeartbeatMs() * 1000L;
         long leadUs = Math.min(heartbeatUs / 2, FREE_WINDOWS * 1000L * device.getWakePeriodMs() + LOOK_EVERY_US);
-        Watch watch = watches.computeIfAbsent(device.getName(), name -> {
-            // A new leader or gateway has heard nobody yet, and must not ask a whole cell at once.
-            Watch spread = new Watch();
-            spread.fromUs =
-                    lookedUs - Math.floorMod((name.hashCode() * 0x9e3779b97f4a7c15L) >> 16, heartbeatUs - leadUs);
-            return spread;
-        });
+        Watch watch = watches.computeIfAbsent(device.getName(), name -> begin(device, heartbeatUs - leadUs));
         long quietUs = quietUs(device, watch);
+        keep(device, tenure.steadyUs() - quietUs);
         boolean inEarnest = quietUs >= heartbeatUs;
         if (quietUs >= heartbeatUs - leadUs
+                && lookedUs >= watch.notBeforeUs
                 && (lookedUs - watch.askedUs >= ASK_AGAIN_US || (inEarnest && !watch.inEarnest))) {
             watch.askedUs = lookedUs;
             watch.inEarnest = inEarnest;
             // Being sought in earnest keeps a device without a receiver awake, and finds it no sooner.
             Effort.Builder probe = Effort.newBuilder().setWidth(1).setRoutine(!inEarnest || !device.getOnDemand());
             cells.send(device, ShardItem.newBuilder().setProbe(probe));
+        }
+    }
+
+    /** If nobody could hear the device for a while, its count begins afresh, at a point that spreads a cell's questions out. */
+    private Watch begin(DeviceSpec device, long unaskedUs) {
+        long hash = (device.getName().hashCode() * 0x9e3779b97f4a7c15L) >> 16;
+        long loggedUs = tenure.state().device(device.getName()).quietSinceUs();
+        boolean goesOn = loggedUs != 0
+                && lookedUs - loggedUs < device.getHeartbeatMs() * 1000L + searchUs(device) + UNWATCHED_US
+                && HealthFacts.shown(tenure.state(), device.getName()) != Fitness.UNREACHABLE;
+        Watch watch = new Watch();
+        watch.begunUs = lookedUs;
+        watch.fromUs = goesOn ? loggedUs : lookedUs - Math.floorMod(hash, unaskedUs);
+        watch.notBeforeUs = lookedUs + (goesOn ? Math.floorMod(hash, FIRST_ASKED_WITHIN_US) : 0);
+        return watch;
+    }
+
+    /** The log may lag by a quarter of a heartbeat, which only makes the next leader ask sooner. */
+    private void keep(DeviceSpec device, long sinceUs) {
+        long loggedUs = tenure.state().device(device.getName()).quietSinceUs();
+        if (tenure.clusterVersion() >= 3
+                && (loggedUs == 0 || sinceUs - loggedUs > device.getHeartbeatMs() * 1000L / 4)) {
+            tenure.log()
+                    .recordLazily(Fact.newBuilder()
+                            .setQuiet(Quiet.newBuilder()
+                                    .setDevice(device.getName())
+                                    .setSinceSteadyUs(sinceUs)));
         }
     }
 

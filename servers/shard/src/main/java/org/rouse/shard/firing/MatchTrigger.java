@@ -16,14 +16,13 @@ import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.TupleData;
 import org.rouse.platform.Loop;
 import org.rouse.rules.Line;
-import org.rouse.rules.Names;
+import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Mark;
-import org.rouse.shard.proto.Moment;
 import org.rouse.shard.proto.Rest;
 import org.rouse.shard.state.ShardState;
 import org.rouse.tuples.Tuple;
@@ -41,8 +40,7 @@ import org.rouse.tuples.Value;
  * a new leader neither fires a match again nor takes a new match for an old one.
  */
 final class MatchTrigger extends Trigger {
-    /** Summer time, or a correction, sets the clocks back by less than this. */
-    private static final int LONGEST_REPEAT_MINUTES = 180;
+    private static final int RESTARTS_FOR_AN_ALARM = 3;
 
     private final List<String> used;
     private Map<String, Value> pinned = Map.of();
@@ -51,11 +49,10 @@ final class MatchTrigger extends Trigger {
     private Loop.@Nullable Timer dwell;
     private boolean dating;
     private boolean served;
-    private int gaps;
+    private int restarts;
 
     MatchTrigger(Firings firings, long id, Rule rule) {
         super(firings, id, rule);
-        gaps = gaps();
         Set<String> inActions = new HashSet<>();
         rule.courses().forEach(course -> course.forEach(line -> inActions.addAll(line.variables())));
         used = rule.when().stream()
@@ -78,6 +75,13 @@ final class MatchTrigger extends Trigger {
         served |= mark != null && mark.getFired();
         if (solution == null) {
             endMatch(mark);
+            if (!clockTurned) {
+                repeats.followOtherLines();
+            }
+            return;
+        }
+        boolean begins = mark == null && owed == null;
+        if (begins && repeats.holdsBack(solution, clockTurned)) {
             return;
         }
         Map<String, Value> match = solution.bindings();
@@ -97,7 +101,7 @@ final class MatchTrigger extends Trigger {
         if (hasFired) {
             return;
         }
-        if (mark == null && owed == null && isRepeatedMoment()) {
+        if (begins && clockTurned && repeats.goesOnAsFired(solution, !used.isEmpty())) {
             mark(matching(tenure.steadyUs()).setFired(true).setSignature(signature));
             return;
         }
@@ -110,23 +114,29 @@ final class MatchTrigger extends Trigger {
         }
     }
 
-    /** A match that has yet to last its time begins afresh when one of its devices has been without power. */
+    /** A match that has yet to fire counts only the time for which it has been observed. */
     private void forgetUnobservedTime() {
-        int before = gaps;
-        gaps = gaps();
         Mark mark = tenure.state().mark(id);
-        if (gaps != before && mark != null && !mark.getFired() && !served) {
-            cancel("one of its devices has been without power, so its time begins again");
-            mark(matching(tenure.steadyUs()).setBeganSteadyUs(tenure.steadyUs()));
+        long fromUs = observation.follow(mark, choice::isUnfit);
+        if (mark == null || mark.getFired() || served || fromUs <= mark.getSinceSteadyUs()) {
+            return;
+        }
+        boolean isStillDue = tenure.steadyUs() - fromUs >= dwellUs();
+        if (!isStillDue) {
+            cancel("one of its devices has not been observing, so its time begins again");
+        }
+        mark(matching(fromUs).setBeganSteadyUs(fromUs));
+        if (!isStillDue) {
             sinceWallUs = null;
             lapse();
+            if (++restarts == RESTARTS_FOR_AN_ALARM && rule.priority() == Priority.SAFETY) {
+                firings.failures.alarm(
+                        "blocked",
+                        rule,
+                        "this safety rule matches, but its timer keeps starting again, as " + changed
+                                + " does not go on observing");
+            }
         }
-    }
-
-    private int gaps() {
-        return dwellUs() == 0
-                ? 0
-                : watched.stream().mapToInt(tenure.state().shelves()::gaps).sum();
     }
 
     private void endMatch(@Nullable Mark mark) {
@@ -140,6 +150,7 @@ final class MatchTrigger extends Trigger {
         }
         lapse();
         served = false;
+        restarts = 0;
         // Until the copy shows a commit, it lacks what that put too, which may be the next match.
         if (gone.isEmpty()) {
             pace.matchEnded();
@@ -150,13 +161,6 @@ final class MatchTrigger extends Trigger {
     private boolean lastedItsTime(Mark mark) {
         long beganUs = mark.getBeganSteadyUs() != 0 ? mark.getBeganSteadyUs() : mark.getSinceSteadyUs();
         return dwellUs() > 0 && firings.happenedUs(changed) - beganUs >= dwellUs();
-    }
-
-    /** Whether the clock has been set back, and has now come again to a moment of the day that has had its firing. */
-    private boolean isRepeatedMoment() {
-        Moment last = changed.equals(Names.CLOCK) ? tenure.state().lastMoment(id) : null;
-        long repeatedMinutes = last == null ? -1 : last.getMinute() - ClockBag.shownMinute(tenure.state());
-        return repeatedMinutes >= 0 && repeatedMinutes < LONGEST_REPEAT_MINUTES;
     }
 
     /** Waits out {@code when for} and {@code at most every} first. */
@@ -182,9 +186,6 @@ final class MatchTrigger extends Trigger {
             Mark.Builder fired =
                     matching.setMatching(taken.isEmpty()).setFired(true).setSignature(signature);
             Decided.Builder cause = Decided.newBuilder().setMark(fired);
-            if (taken.isEmpty() && schedule.isDaily()) {
-                cause.setMoment(Moment.newBuilder().setRule(id).setMinute(ClockBag.shownMinute(tenure.state())));
-            }
             firing = fire(pinned, since, rule.rest().isZero() ? cause : cause.setRests(id), null);
         }
     }

@@ -86,7 +86,8 @@ final class OwedFiring {
         }
     }
 
-    void committed() {
+    /** The match has committed, or has turned out to be none. */
+    void forget() {
         stopWatching();
     }
 

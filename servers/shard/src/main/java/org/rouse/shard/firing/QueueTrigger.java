@@ -24,6 +24,9 @@ final class QueueTrigger extends Trigger {
     /** When the match at the head of the queue first fired, if it is being tried again. */
     private @Nullable Long retriedSinceWallUs;
 
+    /** The events of the match at the head of the queue, while another transaction holds them and this rule has gone on to later ones. */
+    private List<Effect.Take> passedOver = List.of();
+
     private boolean cancelling;
     private int changesSeen;
 
@@ -33,6 +36,7 @@ final class QueueTrigger extends Trigger {
 
     @Override
     void follow() {
+        accountForPassedOver();
         List<Effect> takes = new ArrayList<>(gone);
         int bound = 0;
         for (; bound < underWay.size(); bound++) {
@@ -43,6 +47,9 @@ final class QueueTrigger extends Trigger {
             takes.addAll(own);
         }
         Matcher.Solution next = match(takes);
+        if (next != null && owed == null && underWay.isEmpty() && repeats.holdsBack(next, clockTurned)) {
+            return;
+        }
         // Its round would only bind again, and so pass for the next match's if that came quickly.
         if (hasNewChanges() && next == null && bound > 0 && match(gone) == null) {
             bound = 0;
@@ -66,6 +73,21 @@ final class QueueTrigger extends Trigger {
         }
     }
 
+    /** If the other transaction has taken them, they have been served. */
+    private void accountForPassedOver() {
+        for (Effect.Take event : passedOver) {
+            if (tenure.plan().devices().containsKey(event.bag())
+                    && tenure.state().device(event.bag()).lastExpired()
+                            == event.entry().id()) {
+                OwedFiring lost = new OwedFiring(tenure, firings.failures, rule);
+                lost.isFor(passedOver);
+                lost.lapse(event.bag(), "another transaction held its event, which expired", false);
+                break;
+            }
+        }
+        passedOver = List.of();
+    }
+
     private boolean hasNewChanges() {
         boolean any = changes != changesSeen;
         changesSeen = changes;
@@ -77,6 +99,11 @@ final class QueueTrigger extends Trigger {
         List<Effect> bound = underWay.isEmpty() ? null : underWay.get(0).takes();
         if (bound != null && allShown(eventsIn(bound))) {
             owe(bound).tried();
+            Matcher.Solution oldest = eventsIn(bound).isEmpty() ? null : match(gone);
+            if (oldest != null) {
+                passedOver = eventsIn(oldest.effects());
+                passedOver.removeAll(eventsIn(bound));
+            }
             return;
         }
         Matcher.Solution head = bound == null ? known : match(gone);

@@ -13,23 +13,30 @@ import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
-/** The lines of a rule's {@code when} that read the clock. Rules that keep the same hours have equal schedules. */
-record RuleHours(List<Line.Seek> lines) {
+/** The lines of a rule's {@code when} that read the clock. A daily rule picks certain hours of the day. Rules that keep the same hours have equal schedules. */
+record RuleHours(List<Line.Seek> lines, boolean isDaily) {
     private static final Value HOUR = Value.of(ClockFace.HOUR);
 
     static RuleHours of(Rule rule) {
-        return new RuleHours(rule.when().stream()
+        List<Line.Seek> lines = rule.when().stream()
                 .filter(line -> Names.CLOCK.equals(line.bag()))
                 .map(Line.Seek.class::cast)
-                .toList());
+                .toList();
+        return new RuleHours(lines, lines.stream().anyMatch(line -> picksHours(line, rule)));
     }
 
-    /** Whether it picks certain hours of the day. */
-    boolean isDaily() {
-        return lines.stream()
-                .anyMatch(line -> line.fields().size() == 2
-                        && HOUR.equals(line.fields().get(0).condition().only())
-                        && !line.fields().get(1).condition().equals(Condition.ANY));
+    /** By a test of its own, or by a variable that another line gives or tests. */
+    private static boolean picksHours(Line.Seek line, Rule rule) {
+        if (line.fields().size() != 2
+                || !HOUR.equals(line.fields().get(0).condition().only())) {
+            return false;
+        }
+        Line.Field hour = line.fields().get(1);
+        return !hour.condition().equals(Condition.ANY)
+                || (hour.variable() != null
+                        && rule.when().stream()
+                                .anyMatch(other ->
+                                        !other.equals(line) && other.variables().contains(hour.variable())));
     }
 
     /**

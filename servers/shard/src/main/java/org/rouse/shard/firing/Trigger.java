@@ -55,8 +55,10 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     /** Those in which it needs a tuple to be absent. */
     final List<String> wantedEmpty;
 
+    final Observation observation;
     final Choice choice;
     final RuleHours schedule;
+    final Repeats repeats;
     /** What its commits have taken in another building, and the copy of that bag still shows. */
     final List<Effect.Take> gone = new ArrayList<>(0);
 
@@ -64,10 +66,14 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     String changed;
 
     int changes;
+    /** Whether the clock has turned since the last review. */
+    boolean clockTurned;
 
     @Nullable
     OwedFiring owed;
 
+    private final Hindsight hindsight;
+    private @Nullable PausedMatch paused;
     private final List<String> bags;
     private final Spender spender;
 
@@ -79,18 +85,21 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     private boolean retired;
 
     Trigger(Firings firings, long id, Rule rule) {
-        this.id = id;
         this.firings = firings;
+        this.id = id;
         this.tenure = firings.tenure;
         this.rule = rule;
         pace = new Pace(tenure, firings.random, rule.priority(), () -> firings.review(this));
-        choice = new Choice(tenure, rule, () -> view(List.of()));
+        observation = new Observation(tenure, rule);
+        choice = new Choice(tenure, rule, () -> view(List.of()), observation::isTooYoung);
         schedule = RuleHours.of(rule);
+        repeats = new Repeats(tenure, id, rule, schedule.isDaily());
         watched = rule.when().stream()
                 .map(Line::bag)
                 .filter(Objects::nonNull)
                 .distinct()
                 .toList();
+        hindsight = new Hindsight(tenure, firings.failures, rule, watched);
         taken = bagsOf(rule, Line.Verb.GET);
         wantedEmpty = bagsOf(rule, Line.Verb.NONE);
         noteGone(tenure.state().takenAbroad().by(rule.name()));
@@ -118,14 +127,26 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
 
     /** Brings the match up to date with the bags, and starts or cancels firings to suit. */
     final void review() {
-        if (!retired && !tenure.isPaused()) {
-            gone.removeIf(take -> !isShown(take));
-            follow();
+        if (retired) {
+            return;
         }
+        gone.removeIf(take -> !isShown(take));
+        if (tenure.isPaused()) {
+            paused = paused != null
+                    ? paused
+                    : new PausedMatch(this, tenure, tenure.state().mark(id));
+            paused.follow();
+            return;
+        }
+        hindsight.observe(firings.takenAbroadUs);
+        follow();
+        hindsight.conclude();
+        clockTurned = false;
     }
 
     final void retire(String why) {
         retired = true;
+        hindsight.stop();
         cancel(why);
         lapse(why);
     }
@@ -204,7 +225,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
 
     /** The bags with every commit whole, and without some tuples. */
     private Bags view(List<? extends Effect> takes) {
-        Shelves shelves = tenure.state().shelves();
+        Bags shelves = tenure.isPaused() ? firings.unlogged : tenure.state().shelves();
         List<Effect> effects = new ArrayList<>(tenure.state().spread().missingFrom(watched));
         effects.addAll(takes);
         return effects.isEmpty()
@@ -226,7 +247,10 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
 
     /** The match has ended. Its firing must have been cancelled by now. */
     final void lapse() {
-        if (owed != null) {
+        if (owed != null && hindsight.neverWas()) {
+            owed.forget();
+            owed = null;
+        } else if (owed != null) {
             lapse(allShown(owed.events()) ? "its match ended" : "its event expired or was taken");
         }
     }
@@ -258,6 +282,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
             owed.tried();
         }
         cause.setDecision(Decision.newBuilder().setRule(rule.name()));
+        repeats.stamp(cause);
         return firings.home.begin(
                 new Work(
                         choice.program(pinned),
@@ -273,7 +298,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     /** The foremost firing has ended so. */
     final void account(@Nullable Decision decision) {
         if (owed != null && decision != null && decision.getOutcome() == Outcome.COMMITTED) {
-            owed.committed();
+            owed.forget();
             owed = null;
         } else if (owed != null && decision != null) {
             owed.aborted(decision);
@@ -288,6 +313,9 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
             firings.committed(decision, pace.committed(transaction.reachedDevices()));
         } else if (decision != null) {
             choice.aborted(decision);
+            if (decision.getReason() == Reason.UNREACHABLE || decision.getReason() == Reason.DEADLINE) {
+                observation.failed(decision.getBag());
+            }
             pace.aborted(decision, transaction.reachedDevices());
         }
         firings.review(this);
@@ -329,7 +357,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         if (lapsed != null) {
             Disabled disabled = disabled();
             String cause = disabled == null ? why : disabled.getBy() + " had disabled it, and " + why;
-            lapsed.lapse(changed, cause, wasServed());
+            lapsed.lapse(changed, tenure.isPaused() ? "its building was paused, and " + why : cause, wasServed());
         }
     }
 

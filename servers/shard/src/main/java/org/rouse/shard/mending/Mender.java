@@ -2,6 +2,7 @@ package org.rouse.shard.mending;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ public final class Mender implements Cells.Listener {
     private final Cells cells;
     private final Cells.Listener serving;
     private final BooleanSupplier hasForeignBranches;
+    private final BiConsumer<DeviceSpec, GatewayItem> onUnlogged;
     private final @Nullable Pause pause;
     private final StorePages pages;
     private List<DeviceSpec> toJoin = new ArrayList<>();
@@ -48,7 +50,13 @@ public final class Mender implements Cells.Listener {
     private long soughtUs = Long.MIN_VALUE / 2;
 
     public Mender(
-            Tenure tenure, Cells cells, Cells.Listener serving, BooleanSupplier hasForeignBranches, StorePages pages) {
+            Tenure tenure,
+            Cells cells,
+            Cells.Listener serving,
+            BooleanSupplier hasForeignBranches,
+            StorePages pages,
+            BiConsumer<DeviceSpec, GatewayItem> onUnlogged) {
+        this.onUnlogged = onUnlogged;
         this.tenure = tenure;
         this.cells = cells;
         this.serving = serving;
@@ -138,6 +146,9 @@ public final class Mender implements Cells.Listener {
     @Override
     public void heard(DeviceSpec device, GatewayItem item) {
         if (pause != null) {
+            if (item.hasSample()) {
+                onUnlogged.accept(device, item);
+            }
             heardInPause(device, item);
             return;
         }

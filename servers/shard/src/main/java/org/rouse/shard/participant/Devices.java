@@ -177,6 +177,13 @@ public final class Devices implements Cells.Listener {
         }
     }
 
+    /** The sample as it would be logged. */
+    public Sample inPlan(DeviceSpec device, Sample heard) {
+        return Nameplates.inPlan(
+                tenure.state().device(device.getName()),
+                filter.sound(device.getName(), heard, tenure.clusterVersion()));
+    }
+
     /** Removes the events whose time is up. */
     public void tick() {
         long nowUs = tenure.steadyUs();

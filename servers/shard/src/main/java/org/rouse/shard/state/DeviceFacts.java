@@ -12,6 +12,7 @@ import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
+import org.rouse.shard.proto.Expired;
 import org.rouse.shard.proto.Fitting;
 import org.rouse.shard.proto.HoldDated;
 import org.rouse.shard.proto.Joined;
@@ -84,6 +85,7 @@ final class DeviceFacts {
         boolean lostCount =
                 device.outageUs > 0 && (sample.hasAfterPreviousMs() || sample.getKind() == Sample.Kind.BOOT);
         device.sampledUs = sampled.getTakenSteadyUs();
+        device.looselyDated = sample.hasAfterPreviousMs();
         if (state.factVersion < 3) {
             long unseenUs = lostCount ? device.outageUs : 0;
             device.expiries.replaceAll((id, atUs) -> atUs - unseenUs);
@@ -92,12 +94,15 @@ final class DeviceFacts {
         } else if (!sample.hasAfterPreviousMs() && (lostCount || device.expiries.isEmpty())) {
             device.outageUs = 0;
         }
+        if (state.factVersion >= 3 && !device.looselyDated) {
+            state.shelves.feed().dateFact(device.sampledUs);
+        }
         state.staged.sweep(sampled.getDevice());
         if (sample.getKind() == Sample.Kind.BOOT) {
             interruptHolds(state, sampled.getDevice());
         }
         if ((sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap()) && observes(state, sampled.getDevice())) {
-            state.shelves.noteGap(sampled.getDevice(), state.factVersion);
+            state.shelves.noteGap(sampled.getDevice(), Shelves.ALL_POINTS, state.factVersion);
         }
         switch (sample.getKind()) {
             case READING -> read(state, sampled.getDevice(), device, sample);
@@ -123,6 +128,9 @@ final class DeviceFacts {
                 Tuple.point(point.getName(), Protos.value(sample.getValue())));
         if (point.getRole() == PointSpec.Role.SENSOR) {
             state.shelves.replace(name, entry);
+            if (device.unreadable.contains(point.getName()) && state.factVersion >= 3) {
+                state.shelves.noteGap(name, point.getName(), state.factVersion);
+            }
             if (!device.unreadable.isEmpty()) {
                 device.unreadable = device.unreadable.stream()
                         .filter(other -> !other.equals(point.getName()))
@@ -141,6 +149,11 @@ final class DeviceFacts {
                 device.expiries.put(entry.id(), device.sampledUs + point.getExpiresMs() * 1000);
             }
         }
+    }
+
+    static void expire(ShardState state, Expired expired) {
+        state.device(expired.getDevice()).lastExpired = expired.getId();
+        state.take(expired.getDevice(), expired.getId());
     }
 
     private static void interruptHolds(ShardState state, String name) {

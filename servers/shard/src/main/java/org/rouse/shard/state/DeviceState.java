@@ -29,6 +29,7 @@ public final class DeviceState {
     long sampledUs;
     Sample.Kind condition = Sample.Kind.FIT;
     long diagnosedUs;
+    long quietSinceUs;
     long overflows;
     /** Above zero if the steady clock has missed some time that its events may not have been aged by. */
     long outageUs;
@@ -40,6 +41,10 @@ public final class DeviceState {
 
     boolean knowsShown;
     private long heardUs;
+    /** These two are for a leader's rules, which read them as it logs the fact. They are in no snapshot. */
+    boolean looselyDated;
+
+    long lastExpired;
 
     final TreeMap<Long, PendingPart> pending = new TreeMap<>();
     /** When each event that can expire does so, by its id. */
@@ -71,6 +76,7 @@ public final class DeviceState {
         sampledUs = other.sampledUs;
         condition = other.condition;
         diagnosedUs = other.diagnosedUs;
+        quietSinceUs = other.quietSinceUs;
         overflows = other.overflows;
         outageUs = other.outageUs;
         nextNumber = other.nextNumber;
@@ -94,6 +100,7 @@ public final class DeviceState {
         condition =
                 image.hasCondition() ? image.getCondition() : image.getUnfit() ? Sample.Kind.UNFIT : Sample.Kind.FIT;
         diagnosedUs = image.getDiagnosedSteadyUs();
+        quietSinceUs = image.getQuietSinceSteadyUs();
         overflows = image.getOverflows();
         outageUs = image.getOutageUs();
         nextNumber = image.getNextNumber();
@@ -119,6 +126,7 @@ public final class DeviceState {
                 .setSampledSteadyUs(sampledUs)
                 .setCondition(condition)
                 .setDiagnosedSteadyUs(diagnosedUs)
+                .setQuietSinceSteadyUs(quietSinceUs)
                 .setOverflows(overflows)
                 .setOutageUs(outageUs)
                 .setNextNumber(nextNumber)
@@ -191,6 +199,21 @@ public final class DeviceState {
     /** When its tuple in the bag {@code health} last changed, on the steady clock. */
     public long diagnosedUs() {
         return diagnosedUs;
+    }
+
+    /** The latest time from which the log lets its heartbeat count, or zero if no leader has watched it. */
+    public long quietSinceUs() {
+        return quietSinceUs == 0 ? 0 : Math.max(quietSinceUs, sampledUs);
+    }
+
+    /** Whether its newest sample is from before a power cut, and so may be younger than {@link #sampledUs} says. */
+    public boolean isLooselyDated() {
+        return looselyDated;
+    }
+
+    /** The id of the event that last expired. */
+    public long lastExpired() {
+        return lastExpired;
     }
 
     /** When the present leader last heard it, on the steady clock, or zero. It is not logged. */

@@ -18,6 +18,7 @@ public final class FeedLog {
     private final ArrayDeque<BagChange> changes = new ArrayDeque<>();
     private long cursor;
     private long keptBytes;
+    private long takenUs;
 
     public long cursor() {
         return cursor;
@@ -38,10 +39,16 @@ public final class FeedLog {
     }
 
     void add(String bag, BagChange.Builder change) {
-        keep(change.setCursor(cursor + 1).setBag(bag).build());
+        keep(change.setCursor(cursor + 1).setBag(bag).setTakenSteadyUs(takenUs).build());
+    }
+
+    /** The changes of this fact come of a sample that was taken then. */
+    void dateFact(long steadyUs) {
+        takenUs = steadyUs;
     }
 
     void endFact() {
+        takenUs = 0;
         if (changes.isEmpty() || changes.getLast().getCursor() <= cursor) {
             return;
         }

@@ -57,7 +57,7 @@ final class Installation {
         for (String bag : plan.exported()) {
             if (!old.exported().contains(bag)
                     || (followed.containsKey(bag) && !isSame(followed.get(bag), state.shelves.bag(bag)))) {
-                state.shelves.feedWhole(bag);
+                state.feedWhole(bag);
             }
         }
         state.staged.followPlan();

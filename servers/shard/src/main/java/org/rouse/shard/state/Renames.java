@@ -68,7 +68,7 @@ final class Renames {
         state.devices.putAll(devices);
         state.shelves.bags.putAll(bags);
         if (state.factVersion < 3) {
-            bags.keySet().stream().filter(old.exported()::contains).forEach(state.shelves::feedWhole);
+            bags.keySet().stream().filter(old.exported()::contains).forEach(state::feedWhole);
         }
         state.pending.values().forEach(waiting -> {
             List<String> names = waiting.stream()

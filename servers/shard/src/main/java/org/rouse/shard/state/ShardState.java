@@ -15,7 +15,6 @@ import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.EntryData;
 import org.rouse.messages.proto.TokenRoll;
 import org.rouse.messages.proto.TxnId;
-import org.rouse.rules.Names;
 import org.rouse.shard.proto.BagChange;
 import org.rouse.shard.proto.Begun;
 import org.rouse.shard.proto.Counters;
@@ -100,10 +99,12 @@ public final class ShardState {
             case FITTED -> Fittings.fit(this, fact.getFitted());
             case HOLD_DATED -> DeviceFacts.dateHold(this, fact.getHoldDated());
             case SAMPLED -> DeviceFacts.sample(this, fact.getSampled());
-            case EXPIRED ->
-                take(fact.getExpired().getDevice(), fact.getExpired().getId());
-            case TICKED ->
-                fact.getTicked().getTuplesList().forEach(tuple -> shelves.replace(Names.CLOCK, Protos.entry(tuple)));
+            case EXPIRED -> DeviceFacts.expire(this, fact.getExpired());
+            case TICKED -> Moments.tick(this, fact.getTicked());
+            case MOMENT -> Moments.note(this, fact.getMoment());
+            case QUIET ->
+                device(fact.getQuiet().getDevice()).quietSinceUs =
+                        fact.getQuiet().getSinceSteadyUs();
             case MARKED -> mark(fact.getMarked());
             case RESTED ->
                 rests.replace(fact.getRested().getRule(), fact.getRested().getSinceSteadyUs());
@@ -270,6 +271,10 @@ public final class ShardState {
         }
     }
 
+    void feedWhole(String bag) {
+        shelves.feedWhole(bag, factVersion >= 3 ? plan.source().getVersion() : 0);
+    }
+
     private void follow(Feed feed) {
         for (BagChange change : feed.getChangesList()) {
             if (change.hasSpread()) {
@@ -279,7 +284,7 @@ public final class ShardState {
                     shelves.reset(change.getBag());
                 }
                 if (change.getFollowsGap()) {
-                    shelves.noteGap(change.getBag(), factVersion);
+                    shelves.noteGap(change.getBag(), change.getGapPoint(), factVersion);
                 }
                 change.getRemovedList().forEach(id -> shelves.remove(change.getBag(), id));
                 for (EntryData entry : change.getAddedList()) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.rules.matching.Bags;
@@ -19,6 +20,8 @@ import org.rouse.tuples.Pattern;
 
 /** A shard's bags: its store bags, its mirrors of device bags and its copies of followed bags. */
 public final class Shelves implements Bags {
+    static final String ALL_POINTS = "";
+
     private static final long UNWEIGHED = -1;
 
     private static final int FEW_BAGS = 12;
@@ -29,7 +32,7 @@ public final class Shelves implements Bags {
     private long heapBytes = UNWEIGHED;
     Set<String> exported = Set.of();
     private Set<String> changed = new LinkedHashSet<>();
-    private final Map<String, Integer> gaps = new HashMap<>();
+    private final Map<String, Map<String, Integer>> gaps = new HashMap<>();
     /** Before version 3 a gap goes with the bag's next change. One of its own would move cursors that other shards have logged. */
     private final Set<String> untoldGaps = new HashSet<>();
 
@@ -48,9 +51,16 @@ public final class Shelves implements Bags {
         return search;
     }
 
-    /** How many times this copy of the state has seen the bag's device come back from a time in which it observed nothing. */
-    public int gaps(String bag) {
-        return gaps.getOrDefault(bag, 0);
+    /**
+     * How many times this copy of the state has seen the bag come back from a time in which nothing was observed: all of its
+     * device, or one of these points.
+     */
+    public int gaps(String bag, Predicate<String> points) {
+        int count = 0;
+        for (Map.Entry<String, Integer> gap : gaps.getOrDefault(bag, Map.of()).entrySet()) {
+            count += gap.getKey().equals(ALL_POINTS) || points.test(gap.getKey()) ? gap.getValue() : 0;
+        }
+        return count;
     }
 
     public boolean isIndexing() {
@@ -149,20 +159,20 @@ public final class Shelves implements Bags {
         add(name, entry);
     }
 
-    /** The bag's device has had no power for a while, so its room may have changed and changed back. */
-    void noteGap(String name, int factVersion) {
-        gaps.merge(name, 1, Integer::sum);
+    /** The point has not been observed for a while, so its room may have changed and changed back. */
+    void noteGap(String name, String point, int factVersion) {
+        gaps.computeIfAbsent(name, any -> new HashMap<>()).merge(point, 1, Integer::sum);
         changed.add(name);
         if (exported.contains(name) && factVersion >= 3) {
-            feed.add(name, BagChange.newBuilder().setFollowsGap(true));
+            feed.add(name, BagChange.newBuilder().setFollowsGap(true).setGapPoint(point));
         } else if (exported.contains(name)) {
             untoldGaps.add(name);
         }
     }
 
     /** The feed has none of this bag's latest changes, so it starts afresh there. It goes on unbroken for the others. */
-    void feedWhole(String name) {
-        feed.add(name, whole(name).setWhole(true));
+    void feedWhole(String name, long siteVersion) {
+        feed.add(name, whole(name).setWhole(true).setSiteVersion(siteVersion));
     }
 
     /** Something has changed about the bag that is none of its tuples. */

@@ -47,6 +47,7 @@ final class Stage {
     private int periodS = WAKE_PERIOD_MS / 1000;
     private int allowanceUa = 6;
     private String start = "";
+    private String backup = "";
 
     private record Row(long atMs, String text) {}
 
@@ -75,6 +76,11 @@ final class Stage {
     /** For the devices added from here on. */
     Stage wakePeriodS(int newPeriodS) {
         periodS = newPeriodS;
+        return this;
+    }
+
+    Stage withBackup(String gateway) {
+        backup = gateway;
         return this;
     }
 
@@ -196,7 +202,9 @@ final class Stage {
     private Scenario scenario(long durationS) {
         stimuli.sort(Comparator.comparingLong(Row::atMs));
         requests.sort(Comparator.comparingLong(Request::atUs));
-        write("site/gateways.csv", "gateway,backup\n" + CELL + ",\n");
+        write(
+                "site/gateways.csv",
+                "gateway,backup\n" + CELL + "," + backup + "\n" + (backup.isEmpty() ? "" : backup + ",\n"));
         write("site/devices.csv", devices);
         write("site/points.csv", points);
         write("site/rules/case.rules", rules);

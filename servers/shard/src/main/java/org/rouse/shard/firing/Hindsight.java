@@ -1,0 +1,271 @@
+package org.rouse.shard.firing;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.PointSpec;
+import org.rouse.platform.Loop;
+import org.rouse.rules.Line;
+import org.rouse.rules.Priority;
+import org.rouse.rules.Rule;
+import org.rouse.rules.matching.Bags;
+import org.rouse.rules.matching.Matcher;
+import org.rouse.shard.firing.LinePast.Step;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.tuples.Value;
+
+/**
+ * Judges a rule on several bags by when its readings were taken. After an outage each device's samples come in a bunch, so the
+ * shard's bags pass through states that the building never had, and leave out some that it did have.
+ *
+ * <p>It only sets the record of missed matches right, and starts no firing. In doubt a match counts.
+ */
+final class Hindsight {
+    /** Samples of two devices that are closer than this, and a fiftieth of their age, may have been taken in either order. */
+    private static final long BLUR_US = 1_000_000;
+    /** By then a device that has sent nothing new is taken to have stayed as it was. */
+    private static final long SETTLED_AFTER_US = 10_000_000;
+
+    private final Tenure tenure;
+    private final FailureLog failures;
+    private final Rule rule;
+    private final List<LinePast> lines = new ArrayList<>(0);
+    /** A time within each match that is on record although the shard's bags never showed it. */
+    private final NavigableSet<Long> recordedUs = new TreeSet<>();
+
+    private long turn;
+    private boolean isMet;
+    private long metSinceTurn;
+    /** The line whose new step came late in this turn. */
+    private @Nullable LinePast late;
+
+    private Loop.@Nullable Timer settling;
+
+    Hindsight(Tenure tenure, FailureLog failures, Rule rule, List<String> watched) {
+        this.tenure = tenure;
+        this.failures = failures;
+        this.rule = rule;
+        List<Line.Seek> seeks = rule.when().stream()
+                .filter(Line.Seek.class::isInstance)
+                .map(Line.Seek.class::cast)
+                .toList();
+        if (watched.size() > 1
+                && watched.stream()
+                        .anyMatch(bag -> tenure.plan().devices().containsKey(bag)
+                                || tenure.plan().imports(bag))
+                && seeks.stream().noneMatch(this::asksForAnEvent)) {
+            seeks.forEach(line -> lines.add(new LinePast(tenure, line)));
+            isMet = meets(lines.stream().map(LinePast::last).toList());
+        }
+    }
+
+    /** Before the trigger follows a change. */
+    void observe(@Nullable Long takenAbroadUs) {
+        turn++;
+        boolean changed = false;
+        for (LinePast line : lines) {
+            if (line.follow(turn, takenAbroadUs)) {
+                changed = true;
+                late = isLate(line) ? line : late;
+            }
+        }
+        if (changed) {
+            boolean wasMet = isMet;
+            isMet = meets(lines.stream().map(LinePast::last).toList());
+            metSinceTurn = isMet && !wasMet ? turn : metSinceTurn;
+            if (late != null && !wasMet) {
+                warnIfUnknown(late);
+            }
+        }
+    }
+
+    /** Whether the match that the bags have just stopped showing was made of readings that never stood together. */
+    boolean neverWas() {
+        LinePast ender = late;
+        if (ender == null || isMet || !lines.stream().allMatch(line -> line.last().isDated)) {
+            return false;
+        }
+        Step ended = ender.lastButOne();
+        long endUs = ender.last().atUs;
+        long fromUs = ended.atUs - blurUs(endUs);
+        NavigableSet<Long> times = times().subSet(fromUs, true, endUs + blurUs(endUs), true);
+        times.add(fromUs);
+        for (long atUs : times.descendingSet()) {
+            List<Step> steps = at(atUs, ender, ended);
+            if (steps == null) {
+                return false;
+            }
+            if (meets(steps) && !(wasShown(steps) && lastTurn(steps) <= metSinceTurn)) {
+                recordedUs.add(Math.max(ended.atUs, Math.min(atUs, endUs - 1)));
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** After the trigger has followed the change. */
+    void conclude() {
+        if (late != null || settling != null) {
+            recordUnshown(false);
+        }
+        late = null;
+        if (settling == null && !lines.isEmpty()) {
+            long keptUs = tenure.steadyUs();
+            for (LinePast line : lines) {
+                boolean mayEndLate = line.mayComeLate() && line.mayHold(line.last());
+                keptUs = Math.min(keptUs, mayEndLate ? line.last().atUs : line.knownUntilUs());
+            }
+            for (LinePast line : lines) {
+                line.forgetBefore(keptUs - 2 * blurUs(keptUs));
+            }
+            recordedUs.headSet(knownSinceUs()).clear();
+        }
+    }
+
+    void stop() {
+        if (settling != null) {
+            settling.cancel();
+            settling = null;
+        }
+    }
+
+    /** Records each match that has ended and that the bags never showed. */
+    private void recordUnshown(boolean isSettled) {
+        stop();
+        Long beganUs = null;
+        boolean shown = false;
+        boolean sure = false;
+        for (long atUs : times()) {
+            List<Step> steps = at(atUs, null, null);
+            if (steps != null && meets(steps)) {
+                shown = (beganUs != null && shown) || wasShown(steps);
+                sure = (beganUs != null && sure) || lines.stream().allMatch(line -> line.knownUntilUs() >= atUs);
+                beganUs = beganUs != null ? beganUs : atUs;
+                continue;
+            }
+            if (beganUs != null && steps != null && !shown && counts(beganUs, atUs)) {
+                if (sure || isSettled) {
+                    recordedUs.add(atUs - 1);
+                    String bag = lines.get(0).line.bag();
+                    new OwedFiring(tenure, failures, rule).lapse(bag, "its match ended", false);
+                } else if (settling == null) {
+                    settling = tenure.agenda().after(SETTLED_AFTER_US, () -> recordUnshown(true));
+                }
+            }
+            beganUs = null;
+        }
+    }
+
+    private boolean counts(long beganUs, long endUs) {
+        return endUs - beganUs >= Math.max(dwellUs(), BLUR_US)
+                && recordedUs.subSet(beganUs, endUs).isEmpty();
+    }
+
+    /** A new leader does not know what another device showed before its last change. */
+    private void warnIfUnknown(LinePast line) {
+        Step ended = line.lastButOne();
+        if (rule.priority() == Priority.SAFETY
+                && line.mayHold(ended)
+                && ended.turn > 0
+                && line.last().atUs - ended.atUs >= dwellUs()
+                && lines.stream()
+                        .anyMatch(other -> other.mayComeLate()
+                                && other.steps().get(0).turn < ended.turn
+                                && other.at(ended.atUs + blurUs(ended.atUs)) == null)) {
+            failures.alarm(
+                    "missed",
+                    rule,
+                    "this safety rule may have missed a match: readings of " + line.line.bag()
+                            + " came too late to tell");
+        }
+    }
+
+    private boolean isLate(LinePast line) {
+        long atUs = line.last().atUs;
+        for (LinePast other : lines) {
+            if (other.last().atUs > atUs + blurUs(atUs) && !other.line.bag().equals(line.line.bag())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private NavigableSet<Long> times() {
+        NavigableSet<Long> times = new TreeSet<>();
+        lines.forEach(line -> line.steps().forEach(step -> times.add(step.atUs)));
+        return times;
+    }
+
+    private long knownSinceUs() {
+        long sinceUs = Long.MIN_VALUE;
+        for (LinePast line : lines) {
+            sinceUs = Math.max(sinceUs, line.steps().get(0).atUs);
+        }
+        return sinceUs;
+    }
+
+    /** Each line's step at that time, except that one line may be given. Null if any is unknown. */
+    private @Nullable List<Step> at(long atUs, @Nullable LinePast given, @Nullable Step itsStep) {
+        List<Step> steps = new ArrayList<>(lines.size());
+        for (LinePast line : lines) {
+            Step step = line.equals(given) ? itsStep : line.at(atUs);
+            if (step == null || step.tuples == null) {
+                return null;
+            }
+            steps.add(step);
+        }
+        return steps;
+    }
+
+    private boolean meets(List<Step> steps) {
+        if (steps.stream().anyMatch(step -> step.tuples == null)) {
+            return false;
+        }
+        Bags then = (bag, pattern) -> IntStream.range(0, lines.size())
+                .filter(index -> lines.get(index).line.bag().equals(bag))
+                .boxed()
+                .flatMap(index -> requireNonNull(steps.get(index).tuples).stream())
+                .filter(entry -> pattern.fits(entry.tuple()))
+                .distinct()
+                .iterator();
+        return Matcher.solve(rule.when(), Map.of(), then) instanceof Matcher.Solution;
+    }
+
+    /** Whether the shard's bags held all of these at once. */
+    private static boolean wasShown(List<Step> steps) {
+        long lastTurn = lastTurn(steps);
+        return steps.stream().allMatch(step -> step.turn < lastTurn);
+    }
+
+    /** The turn in which the first of them gave way. */
+    private static long lastTurn(List<Step> steps) {
+        return steps.stream().mapToLong(step -> step.nextTurn).min().orElseThrow();
+    }
+
+    private long blurUs(long atUs) {
+        return BLUR_US + Math.max(0, tenure.steadyUs() - atUs) / 50;
+    }
+
+    private long dwellUs() {
+        return rule.dwell().toNanos() / 1000;
+    }
+
+    /** An event stays until it is taken or expires, so it is as good when it arrives. A tuple taken abroad may be one. */
+    private boolean asksForAnEvent(Line.Seek line) {
+        DeviceSpec device = tenure.plan().devices().get(line.bag());
+        if (line.is(Line.Verb.GET) && tenure.plan().imports(line.bag())) {
+            return true;
+        }
+        return device != null
+                && device.getPointsList().stream()
+                        .anyMatch(point -> point.getRole() == PointSpec.Role.EVENT
+                                && line.fields().get(0).condition().accepts(Value.of(point.getName())));
+    }
+}

@@ -1,0 +1,156 @@
+package org.rouse.shard.firing;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rouse.rules.Line;
+import org.rouse.rules.Names;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.Notes;
+import org.rouse.tuples.Entry;
+import org.rouse.tuples.Pattern;
+
+/** The tuples that have lately fitted one line of a rule, dated by when they came to and not by when the shard heard of it. */
+final class LinePast {
+    private static final int MOST_STEPS = 64;
+    private static final int MOST_TUPLES = 16;
+    private static final long EVER_US = Long.MIN_VALUE / 2;
+
+    final Line.Seek line;
+
+    private final Tenure tenure;
+    private final Pattern pattern;
+    private final boolean hasVariables;
+    private final List<Step> steps = new ArrayList<>(2);
+    private Notes.@Nullable Change lastChange;
+
+    /** It stood from {@code atUs}, and the shard had it from its turn until the next step's. */
+    static final class Step {
+        final long atUs;
+        final long turn;
+        /** Null if there were too many to keep. */
+        final @Nullable List<Entry> tuples;
+
+        /** False if its time is only a guess. */
+        final boolean isDated;
+
+        long nextTurn = Long.MAX_VALUE;
+
+        Step(long atUs, boolean isDated, long turn, @Nullable List<Entry> tuples) {
+            this.atUs = atUs;
+            this.isDated = isDated;
+            this.turn = turn;
+            this.tuples = tuples;
+        }
+    }
+
+    LinePast(Tenure tenure, Line.Seek line) {
+        this.tenure = tenure;
+        this.line = line;
+        pattern = new Pattern(line.fields().stream().map(Line.Field::condition).toList());
+        hasVariables = !line.variables().isEmpty();
+        lastChange = tenure.state().notes().lastChange(line.bag());
+        boolean isBuiltIn = line.bag().equals(Names.CLOCK)
+                || line.bag().equals(tenure.plan().health());
+        long sinceUs =
+                isBuiltIn || isAbroad() ? tenure.steadyUs() : lastChange == null ? EVER_US : lastChange.steadyUs();
+        steps.add(new Step(sinceUs, true, 0, fitting()));
+    }
+
+    /** Whether it has a new step. {@code takenAbroadUs} is the time of another building's sample that has just come. */
+    boolean follow(long turn, @Nullable Long takenAbroadUs) {
+        Notes.Change change = tenure.state().notes().lastChange(line.bag());
+        boolean isSample = change != null && change.txn() == null && !change.equals(lastChange);
+        long atUs = change != null && isSample ? change.steadyUs() : tenure.steadyUs();
+        DeviceState device = device();
+        boolean isDated = !isSample || device == null || !device.isLooselyDated();
+        if (isAbroad()) {
+            isDated = takenAbroadUs != null;
+            atUs = takenAbroadUs != null ? takenAbroadUs : atUs;
+        }
+        lastChange = change;
+        List<Entry> tuples = fitting();
+        Step last = last();
+        if (isAlike(tuples, last.tuples)) {
+            return false;
+        }
+        last.nextTurn = turn;
+        steps.add(new Step(Math.max(atUs, last.atUs), isDated, turn, tuples));
+        if (steps.size() > MOST_STEPS) {
+            steps.remove(0);
+        }
+        return true;
+    }
+
+    List<Step> steps() {
+        return steps;
+    }
+
+    Step last() {
+        return steps.get(steps.size() - 1);
+    }
+
+    Step lastButOne() {
+        return steps.get(steps.size() - 2);
+    }
+
+    /** Null if that is too long ago. */
+    @Nullable
+    Step at(long atUs) {
+        for (int index = steps.size() - 1; index >= 0; index--) {
+            if (steps.get(index).atUs <= atUs) {
+                return steps.get(index);
+            }
+        }
+        return null;
+    }
+
+    private @Nullable DeviceState device() {
+        return tenure.plan().devices().containsKey(line.bag()) ? tenure.state().device(line.bag()) : null;
+    }
+
+    /** No step can still come that is older than this. */
+    long knownUntilUs() {
+        DeviceState device = device();
+        return isAbroad() ? last().atUs : device == null ? Long.MAX_VALUE : device.sampledUs();
+    }
+
+    boolean mayComeLate() {
+        return isAbroad() || device() != null;
+    }
+
+    /** Whether the line, taken alone, may be met by this step. */
+    boolean mayHold(Step step) {
+        return step.tuples == null || step.tuples.isEmpty() == line.is(Line.Verb.NONE);
+    }
+
+    private boolean isAbroad() {
+        return !line.bag().equals(Names.CLOCK) && !tenure.plan().owns(line.bag());
+    }
+
+    void forgetBefore(long atUs) {
+        while (steps.size() > 1 && steps.get(1).atUs <= atUs) {
+            steps.remove(0);
+        }
+    }
+
+    private boolean isAlike(@Nullable List<Entry> one, @Nullable List<Entry> other) {
+        if (one == null || other == null) {
+            return one == null && other == null;
+        }
+        return hasVariables ? one.equals(other) : one.size() == other.size();
+    }
+
+    /** One tuple stands for all if the line asks nothing more of it. */
+    private @Nullable List<Entry> fitting() {
+        Iterator<Entry> found = tenure.state().shelves().find(line.bag(), pattern);
+        int most = hasVariables || line.is(Line.Verb.GET) ? MOST_TUPLES : 1;
+        List<Entry> tuples = new ArrayList<>(1);
+        while (tuples.size() < most && found.hasNext()) {
+            tuples.add(found.next());
+        }
+        return hasVariables && found.hasNext() ? null : tuples;
+    }
+}

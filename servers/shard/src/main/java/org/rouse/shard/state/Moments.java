@@ -1,0 +1,85 @@
+package org.rouse.shard.state;
+
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.Collections;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.rouse.messages.Protos;
+import org.rouse.rules.ClockFace;
+import org.rouse.rules.Line;
+import org.rouse.rules.Names;
+import org.rouse.rules.Rule;
+import org.rouse.shard.proto.Mark;
+import org.rouse.shard.proto.Moment;
+import org.rouse.shard.proto.Ticked;
+import org.rouse.tuples.Entry;
+
+/** Applies the facts about the clock, and about the moments of the day that have had their firings. */
+public final class Moments {
+    /** Summer time, or a correction, sets the clocks back by less than this. */
+    public static final int LONGEST_REPEAT_MINUTES = 180;
+
+    private Moments() {}
+
+    /** The minute that the bag {@code clock} shows, counted from 1970 in local time; or zero. */
+    public static long shownMinute(ShardState state) {
+        LocalDateTime shown = ClockFace.read(
+                state.shelves.entries(Names.CLOCK).stream().map(Entry::tuple).toList());
+        return shown == null ? 0 : shown.toEpochSecond(ZoneOffset.UTC) / 60;
+    }
+
+    /** A longer step back is another day for all rules alike, or one would fire again and the one that undoes it would not. */
+    static void tick(ShardState state, Ticked ticked) {
+        long before = shownMinute(state);
+        ticked.getTuplesList().forEach(tuple -> state.shelves.replace(Names.CLOCK, Protos.entry(tuple)));
+        if (state.factVersion < 3) {
+            return;
+        }
+        long now = shownMinute(state);
+        state.moments.replaceAll((rule, moment) -> {
+            Mark mark = state.mark(rule);
+            long minute = mark != null && mark.getFired() ? Math.max(before, moment.getMinute()) : moment.getMinute();
+            return moment.toBuilder()
+                    .setMinute(minute)
+                    .setHeldBack(moment.getHeldBack() && now <= minute)
+                    .build();
+        });
+        if (state.moments.values().stream().anyMatch(moment -> moment.getMinute() - now >= LONGEST_REPEAT_MINUTES)) {
+            state.moments.clear();
+        }
+    }
+
+    /** A rule that fires after a step back may undo what others did for later moments, so those have to come again. */
+    static void committed(ShardState state, Moment moment) {
+        if (state.factVersion >= 3) {
+            long now = shownMinute(state);
+            Set<String> moved = outputs(state, moment.getRule());
+            state.moments
+                    .values()
+                    .removeIf(other ->
+                            other.getMinute() > now && !Collections.disjoint(moved, outputs(state, other.getRule())));
+        }
+        state.moments.put(moment.getRule(), moment);
+    }
+
+    static void note(ShardState state, Moment moment) {
+        if (moment.getMinute() == 0) {
+            state.moments.remove(moment.getRule());
+        } else {
+            state.moments.put(moment.getRule(), moment);
+        }
+    }
+
+    private static Set<String> outputs(ShardState state, long id) {
+        Rule rule = state.plan.rules().get(id);
+        return rule == null
+                ? Set.of()
+                : rule.lines().stream()
+                        .filter(Line.Put.class::isInstance)
+                        .map(line -> ((Line.Put) line).bag())
+                        .filter(bag -> !bag.equals(Names.ALARMS)
+                                && !state.plan.stores().contains(bag))
+                        .collect(Collectors.toSet());
+    }
+}

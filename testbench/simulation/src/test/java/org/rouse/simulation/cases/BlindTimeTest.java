@@ -1,0 +1,76 @@
+package org.rouse.simulation.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A {@code when for} counts the time in which its lines were observed to hold, and no other. */
+class BlindTimeTest {
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "1"})
+    void aDetectorThatKeepsBootingDoesNotHideOneThatSeesSmoke(String itsReading) {
+        Stage stage = timed("30s", "rd any a/smoke-* (\"v\", 1)")
+                .device("a/smoke-1", "sensor", "0")
+                .device("a/smoke-2", "sensor", "0")
+                .sample(10_000, "a/smoke-1", 1, "")
+                .shows(11_000, "a/smoke-2", itsReading);
+        for (int second = 15; second < 100; second += 20) {
+            stage.fault("at: " + second + "s, do: kill, target: device a/smoke-2, for: 1s");
+        }
+
+        assertCommitsAt(stage.play(120), 40);
+    }
+
+    @Test
+    void aDeadAlternativeDoesNotCarryTheTimerAlone() {
+        Stage stage = timed("5m", "rd any a/room-* (\"v\", 1)")
+                .device("a/room-1", "sensor", "0")
+                .device("a/room-2", "sensor", "0")
+                .sample(10_000, "a/room-1", 1, "")
+                .fault("at: 20s, do: kill, target: device a/room-1")
+                .sample(300_000, "a/room-2", 1, "");
+
+        assertCommitsAt(stage.play(650), 600);
+    }
+
+    @Test
+    void aSensorWithoutAReadingDoesNotCountUnderNone() {
+        Stage stage = timed("1m", "none a/room (\"v\", 1)")
+                .device("a/room", "sensor", "1")
+                .sample(10_000, "a/room", 0, "")
+                .shows(20_000, "a/room", "NaN")
+                .sample(65_000, "a/room", 0, "");
+
+        assertCommitsAt(stage.play(150), 125);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a/reader", "b/reader"})
+    void aPowerCutOfAnEventsDeviceStartsItAgainInAnyBuilding(String reader) {
+        Stage stage = timed("1m", "rd a/room (\"v\", 1); none " + reader + " (\"v\", _)")
+                .device("a/room", "sensor", "0")
+                .device(reader, "event", "")
+                .sample(10_000, "a/room", 1, "")
+                .fault("at: 20s, do: kill, target: device " + reader + ", for: 30s");
+
+        assertCommitsAt(stage.play(150), 110);
+    }
+
+    private Stage timed(String dwell, String lines) {
+        return new Stage(folder)
+                .actuators("a/lamp")
+                .rules("rule r; when for %s; %s; do; put a/lamp (\"v\", 1); end".formatted(dwell, lines));
+    }
+
+    private static void assertCommitsAt(Played played, long second) {
+        assertThat(played.commits("r")).singleElement().satisfies(commit -> assertThat(commit.decidedUs())
+                .isBetween(second * 1_000_000, (second + 6) * 1_000_000));
+    }
+}

@@ -1,0 +1,107 @@
+package org.rouse.simulation.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.record.Attempt;
+
+/** A rule on several sensors whose readings reach the shard in another order than they were taken in. */
+class LateReadingsTest {
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @CsvSource({"a/hood, when", "b/hood, when", "a/hood, when for 30s", "a/hood, when; get a/token (1)"})
+    void aMatchThatCameAndWentInAnOutageIsMissedOnce(String hood, String when) {
+        Stage stage = smokeAnd(hood, when)
+                .fault("at: 10s, do: kill, target: gateway a/gw, for: 75s")
+                .sample(20_000, "a/smoke", 1, "")
+                .sample(21_000, hood, 1, "")
+                .sample(65_000, "a/smoke", 0, "")
+                .sample(66_000, hood, 0, "");
+
+        assertOutcome(stage, List.of("missed"), List.of("missed purge"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a/hood", "b/hood"})
+    void readingsThatNeverStoodTogetherAreNoMatch(String hood) {
+        Stage stage = smokeAnd(hood, "when")
+                .fault("at: 10s, do: jam, target: device a/smoke, for: 75s")
+                .sample(20_000, "a/smoke", 1, "")
+                .sample(30_000, "a/smoke", 0, "")
+                .sample(60_000, hood, 1, "");
+
+        assertOutcome(stage, List.of(), List.of());
+    }
+
+    @Test
+    void eachTimeThatTheyStoodTogetherIsAMatch() {
+        Stage stage = smokeAnd("a/hood", "when")
+                .fault("at: 10s, do: jam, target: device a/smoke, for: 75s")
+                .sample(20_000, "a/smoke", 1, "")
+                .sample(25_000, "a/hood", 1, "")
+                .sample(30_000, "a/hood", 0, "")
+                .sample(40_000, "a/hood", 1, "")
+                .sample(45_000, "a/hood", 0, "")
+                .sample(50_000, "a/smoke", 0, "")
+                .sample(70_000, "a/hood", 1, "");
+
+        assertOutcome(stage, List.of("missed", "missed"), List.of("missed purge"));
+    }
+
+    @Test
+    void aThirdSensorThatHasNothingNewIsTakenToHaveStayedAsItWas() {
+        Stage stage = smokeAnd("a/hood", "when; rd a/door (\"v\", 0)")
+                .device("a/door", "sensor", "0")
+                .fault("at: 10s, do: kill, target: gateway a/gw, for: 75s")
+                .sample(20_000, "a/smoke", 1, "")
+                .sample(21_000, "a/hood", 1, "")
+                .sample(65_000, "a/smoke", 0, "")
+                .sample(66_000, "a/hood", 0, "");
+
+        assertOutcome(stage, List.of("missed"), List.of("missed purge"));
+    }
+
+    @Test
+    void aNewLeaderThatCannotTellCallsAPerson() {
+        Stage stage = smokeAnd("a/hood", "when")
+                .fault("at: 10s, do: jam, target: device a/smoke, for: 75s")
+                .sample(20_000, "a/smoke", 1, "")
+                .sample(21_000, "a/hood", 1, "")
+                .sample(65_000, "a/smoke", 0, "")
+                .sample(68_000, "a/hood", 0, "")
+                .fault("at: 75s, do: kill, target: leader a, for: 5s");
+        CompletableFuture<List<String>> alarms = stage.alarmsAt(240_000);
+        stage.play(250);
+
+        assertThat(alarms.join()).containsExactly("missed purge");
+    }
+
+    private Stage smokeAnd(String hood, String when) {
+        return new Stage(folder)
+                .device("a/smoke", "sensor", "0")
+                .device(hood, "sensor", "0")
+                .actuators("a/fan")
+                .rules("bag a/token holds (1)")
+                .rules(
+                        "rule purge; priority safety; %s; rd a/smoke (\"v\", 1); rd %s (\"v\", 1); do; put a/fan (\"v\", 1); end"
+                                .formatted(when, hood));
+    }
+
+    private static void assertOutcome(Stage stage, List<String> reasons, List<String> alarms) {
+        CompletableFuture<List<String>> standing = stage.alarmsAt(240_000);
+
+        assertThat(stage.play(250).attempts("purge"))
+                .extracting(Attempt::reason)
+                .isEqualTo(reasons);
+        assertThat(standing.join()).isEqualTo(alarms);
+    }
+}
