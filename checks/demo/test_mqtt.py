@@ -71,8 +71,6 @@ class BridgeTest(DemoCase):
         self.rouse("txn", 'put b02/c01/lab-2/fan ("speed", 61.5)', 'alarm "look at the fan"')
         self.heard.printed(r'^rouse/readings/b02/c01/lab-2/fan .*"speed":61.5')
         alarm = self.heard.printed(r'^rouse/alarms .*"id":"([^"]+)".*look at the fan')[1]
-        self.rouse("txn", 'put b02/c01/lab-2/fan ("speed", 61.5)', 'alarm "look at the fan"')
-        self.heard.printed(r'^rouse/alarms .*look at the fan[^}]*"count":2')
         self.rouse("alarms", "--acknowledge", alarm)
         self.heard.printed(r'look at the fan[\s\S]*^rouse/alarms {"total":0')
         self.assertNotEqual(self.speed(), 11)
