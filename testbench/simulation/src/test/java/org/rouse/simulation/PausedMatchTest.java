@@ -7,7 +7,11 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rouse.record.FaultLine.Target;
+import org.rouse.scenario.Fault.Action;
+import org.rouse.scenario.Stimulus;
 import org.rouse.site.SiteFiles;
+import org.rouse.tuples.Value;
 
 /** A paused building fires nothing, but its safety rules still call a person. */
 class PausedMatchTest {
@@ -46,14 +50,7 @@ class PausedMatchTest {
 
     @Test
     void anEventInAPauseIsMissed() throws IOException {
-        Workshop shop = new Workshop(folder);
-        SiteFiles files = shop.edited(
-                "b1/lamp,on,",
-                "b1/lamp,call,event,number,,\nb1/lamp,on,",
-                "rule purge\n",
-                "rule call; priority safety; when; get b1/lamp (\"call\", ?n); do; put b1/notes (?n); end\nrule purge\n");
-        shop.apply(files);
-        shop.reinstall(files, "b1/lamp");
+        Workshop shop = withACallPoint("put b1/notes (?n)");
         shop.sample("b1/lamp", "call", 1);
         pause(shop);
         shop.sample("b1/lamp", "call", 2);
@@ -61,6 +58,30 @@ class PausedMatchTest {
 
         assertThat(shop.tuples("b1/notes")).containsExactly("(1)");
         assertThat(shop.alarms("b1")).containsExactly("missed");
+    }
+
+    @Test
+    void anEventThatWaitedForAVoteWhenThePauseBeganCallsAPersonAtOnce() throws IOException {
+        Workshop shop = withACallPoint("put b1/fan (\"speed\", ?n)");
+        shop.campus.fault(Target.DEVICE, "b1/fan", Action.JAM, true);
+        shop.campus.cell("b1/gw").devices().stimulate(new Stimulus(1, 0, "b1/lamp", "call", Value.of(1), List.of()));
+        shop.passMs(500);
+        pause(shop);
+        shop.pass(2);
+
+        assertThat(shop.alarms("b1")).contains("missed");
+    }
+
+    private Workshop withACallPoint(String action) throws IOException {
+        Workshop shop = new Workshop(folder);
+        SiteFiles files = shop.edited(
+                "b1/lamp,on,",
+                "b1/lamp,call,event,number,,\nb1/lamp,on,",
+                "rule purge\n",
+                "rule call; priority safety; when; get b1/lamp (\"call\", ?n); do; " + action + "; end\nrule purge\n");
+        shop.apply(files);
+        shop.reinstall(files, "b1/lamp");
+        return shop;
     }
 
     private static void pause(Workshop shop) {

@@ -175,9 +175,12 @@ public final class Feeds {
         tenure.log()
                 .afterCommit(() -> peers.send(
                         follower,
-                        PeerMessage.newBuilder()
-                                .setFeed(feed.setSentSteadyUs(tenure.steadyUs()))
-                                .addAllSetOff(setOffs)));
+                        PeerMessage.newBuilder().setFeed(stamped(feed)).addAllSetOff(setOffs)));
+    }
+
+    /** A follower of an older release would log the stamp with a whole bag. */
+    private Feed.Builder stamped(Feed.Builder feed) {
+        return tenure.clusterVersion() >= 3 ? feed.setSentSteadyUs(tenure.steadyUs()) : feed;
     }
 
     private void record(Feed.Builder feed, long sentUs) {

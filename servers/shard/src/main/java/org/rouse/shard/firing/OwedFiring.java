@@ -40,6 +40,7 @@ final class OwedFiring {
     private Stage stage = Stage.UNTRIED;
     private List<Effect.Take> events = List.of();
     private @Nullable Decision lastAbort;
+    private boolean alarmed;
     private Loop.@Nullable Timer watch;
 
     OwedFiring(Tenure tenure, FailureLog failures, Rule rule) {
@@ -100,8 +101,16 @@ final class OwedFiring {
                     : "; it was for " + events.get(0).entry().tuple();
             failures.abort(rule, Reason.MISSED, bag, why + " before any attempt" + taken);
         }
-        if (rule.priority() == Priority.SAFETY && !served) {
-            failures.alarm("missed", rule, "this safety rule did not act: " + why + " without a commit");
+        if (!served) {
+            cannotAct(why + " without a commit");
+        }
+    }
+
+    /** The match has ended without a commit, or is sure to. */
+    void cannotAct(String why) {
+        if (rule.priority() == Priority.SAFETY && !alarmed) {
+            alarmed = true;
+            failures.alarm("missed", rule, "this safety rule did not act: " + why);
         }
     }
 

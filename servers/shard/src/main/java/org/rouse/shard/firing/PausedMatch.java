@@ -43,8 +43,17 @@ final class PausedMatch {
             if (leftUs > 0) {
                 dwell = tenure.agenda().after(leftUs, () -> trigger.firings.review(trigger));
             } else {
-                trigger.owe(solution.effects()).watch(() -> "its building is paused");
+                callAPerson(trigger.owe(solution.effects()));
             }
+        }
+    }
+
+    /** A match on an event of this building is lost already, since the resumption drops the event. */
+    private void callAPerson(OwedFiring owed) {
+        if (owed.events().stream().anyMatch(event -> tenure.plan().owns(event.bag()))) {
+            owed.cannotAct("its building was paused, which drops its event");
+        } else {
+            owed.watch(() -> "its building is paused");
         }
     }
 }

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.Attempt;
 
 /** A rule on several sensors whose readings reach the shard in another order than they were taken in. */
@@ -72,17 +73,29 @@ class LateReadingsTest {
 
     @Test
     void aNewLeaderThatCannotTellCallsAPerson() {
-        Stage stage = smokeAnd("a/hood", "when")
+        Stage stage = acrossAFailover();
+        CompletableFuture<List<String>> alarms = stage.alarmsAt(240_000);
+        stage.play(250);
+
+        assertThat(alarms.join()).containsExactly("missed purge");
+    }
+
+    @Test
+    @KnownBug(name = "two-sensor-match-lost-at-failover", failsWith = "the attempts on record")
+    void aMatchWhoseReadingsCameToTwoLeadersIsOnRecord() {
+        assertThat(acrossAFailover().play(250).attempts("purge"))
+                .as("the attempts on record")
+                .hasSize(1);
+    }
+
+    private Stage acrossAFailover() {
+        return smokeAnd("a/hood", "when")
                 .fault("at: 10s, do: jam, target: device a/smoke, for: 75s")
                 .sample(20_000, "a/smoke", 1, "")
                 .sample(21_000, "a/hood", 1, "")
                 .sample(65_000, "a/smoke", 0, "")
                 .sample(68_000, "a/hood", 0, "")
                 .fault("at: 75s, do: kill, target: leader a, for: 5s");
-        CompletableFuture<List<String>> alarms = stage.alarmsAt(240_000);
-        stage.play(250);
-
-        assertThat(alarms.join()).containsExactly("missed purge");
     }
 
     private Stage smokeAnd(String hood, String when) {
