@@ -1,5 +1,5 @@
 /* Preloaded into a node. While its folder has a file "hang-syncs", each sync of the log waits, and makes a file "sync-hangs".
- * While it has "fail-syncs", each fails. Syncs of other files are left alone. */
+ * When "fail-once" appears, one fails and all later ones succeed, as on Linux. Syncs of other files are left alone. */
 #include <errno.h>
 #include <fcntl.h>
 #include <stdio.h>
@@ -15,7 +15,8 @@ static int is_log(int file) {
 
 static int sync_unless_told(long call, int file) {
     while (is_log(file)) {
-        if (access("fail-syncs", F_OK) == 0) {
+        if (unlink("fail-once") == 0) {
+            unlink("hang-syncs");
             errno = EIO;
             return -1;
         }

@@ -6,8 +6,9 @@ import socket
 import tempfile
 from pathlib import Path
 
-# Below those that the system hands to outgoing connections, and to servers that ask for any port.
-PORTS = range(25000, 32768)
+# The system hands these to outgoing connections, and to servers that ask for any port. They come last.
+LOW, HIGH = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
+PORTS = sorted([*range(25000, 65536), *range(10000, 25000)], key=lambda port: LOW <= port <= HIGH)
 CLAIMS = os.open(Path(tempfile.gettempdir()) / f"rouse-check-ports-{os.getuid()}", os.O_CREAT | os.O_WRONLY, 0o600)
 untried = iter(PORTS)
 
@@ -22,4 +23,4 @@ def free_port(kind=socket.SOCK_STREAM):
         except OSError:
             continue
         return port
-    raise RuntimeError(f"no port is free in {PORTS}")
+    raise RuntimeError("no port is free")

@@ -38,4 +38,15 @@ class DemoTest {
                         "acts: (\"position\", 100)");
         assertThat(ProcessHandle.current().descendants()).isEmpty();
     }
+
+    @Test
+    @Timeout(300)
+    void whenItsTimeIsUpItEndsAndLeavesNoProcess() throws Exception {
+        List<String> lines = new CopyOnWriteArrayList<>();
+
+        Demo.run(Duration.ofSeconds(1), lines::add);
+
+        assertThat(String.join("\n", lines)).contains("The campus is up");
+        assertThat(ProcessHandle.current().descendants()).isEmpty();
+    }
 }
