@@ -1,5 +1,6 @@
 """The buildings `x` and `y`, with their own gateway and devices. Nothing of the main load names them."""
 
+import itertools
 import json
 import shutil
 import signal
@@ -11,6 +12,7 @@ from .drive_unit import DriveUnit
 GATEWAY = "x/gw"
 FAN_ID = "f4:ce:36:00:1a:2b:3c:4d"
 LAMPS = 40
+STACKS, STACK = 24, 12
 APART = ("x/ward/det-1", "x/ward/fan")  # Each has a process of its own.
 LINGER_S = 20
 LOOP_ENDS = 1000
@@ -19,6 +21,7 @@ RULES = f"""
 bag x/desk
 bag x/tally holds ("smoke", 0), ("hour", 0), ("linger", 0), ("flag", 0)
 bag x/loop
+bag x/flood
 bag y/desk
 bag y/loop
 
@@ -83,6 +86,7 @@ class Annex:
         self.drive = DriveUnit()
         self.buildings = ["x", "y"]
         self.fan, self.out_of_service, self.more_rules = "x/ward/fan", set(), ""
+        self.removed = set()
         self.gateway = self.cell = None
         self.apart = {}
         self._cluster = None
@@ -103,6 +107,12 @@ class Annex:
             add(f"x/ward/damper-{n}", "position", "actuator")
         for n in range(LAMPS):
             add(f"x/hall/lamp-{n}", "level", "actuator")
+        for stack, n in itertools.product(range(STACKS), range(STACK)):
+            add(f"x/stack-{stack}/lamp-{n}", "level", "actuator")
+        for name in sorted({"x/ward/blind", "x/ward/vent"} - self.removed):
+            add(name, "position", "actuator")
+        add("x/ward/sleeper", "position", "actuator", {"wake_period_s": 4, "on_demand": "no"})
+        add("x/ward/bell", "press", "event", initial="", expires_s="never")
         add("x/ward/probe", "celsius", "sensor", min=0, max=100, deadband=5)
         add("x/ward/frugal", "level", "actuator", {"allowance_ua": 0.05})
         add(self.fan, "speed", "actuator", {"hardware_id": FAN_ID})

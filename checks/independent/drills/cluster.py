@@ -6,10 +6,11 @@ import signal
 import socket
 import ssl
 import threading
+import time
 
 from drive.node import wait_until
 
-from .plant import BOUND_S
+from .plant import BOUND_S, STILL_S
 
 FORCED_WITHIN_S = 60
 
@@ -55,6 +56,20 @@ def damaged_disk(desk):
     shutil.rmtree(disk)
     desk.cluster.start([node])
     desk.cluster.wait_until_rejoined([node])
+
+
+def silent_coordinator(desk):
+    """The first coordinator takes the connection and never answers."""
+    first, mark = desk.cluster.coordinators[0], desk.record.stamp()
+    desk.cluster.wait_until_rejoined(desk.cluster.coordinators)
+    first.freeze()
+    try:
+        answer = desk.cluster.submit(f'put x/desk ("next", {mark})')
+    finally:
+        first.resume()
+    time.sleep(STILL_S)  # It now reads the request that it was sent.
+    got = [answer["outcome"], desk.tuples("x/desk", '("next", _)')]
+    desk.expect("client-asks-the-next", "the outcome, and what it put", got, ["committed", [["next", mark]]])
 
 
 def secrets(desk):
@@ -127,5 +142,5 @@ def forced_recovery(desk):
     desk.expect_within(BOUND_S, "forcing-loses-no-more", "a part afterwards", lambda: desk.parts(answer), ["applied"])
 
 
-DRILLS = (new_building, damaged_disk, secrets, no_certificate)
+DRILLS = (new_building, damaged_disk, silent_coordinator, secrets, no_certificate)
 LAST_DRILLS = (after_the_restore, lost_log, forced_recovery)

@@ -145,6 +145,42 @@ def renamed_and_wiped(desk):
     expect_output("after the release", 22)
 
 
+def removed_and_put_back(desk):
+    blind = "x/ward/blind"
+    answer = desk.commit(f'put {blind} ("position", 33)')
+    wait_until("the blind to act", lambda: desk.parts(answer) == ["applied"], BOUND_S)
+    desk.annex.removed.add(blind)
+    desk.apply()
+    desk.fail_over()
+    desk.annex.removed.clear()
+    desk.apply()
+    desk.expect_within(BOUND_S, "actuator-keeps-its-command", "its health", lambda: desk.health(blind), "ok")
+    desk.commit(f'rd {blind} ("position", _)')
+    got = [desk.tuples(blind), desk.annex.lines("act", blind)[-1]]
+    desk.expect("actuator-keeps-its-command", "its bag and its output", got, [[["position", 33]], '("position", 33)'])
+
+
+def new_secret(desk):
+    annex, damper = desk.annex, "x/ward/damper-2"
+    desk.commit(f'put {damper} ("position", 34)')
+    answer = desk.commit(f'hold {damper} ("position", 35) for 1h')
+    wait_until("the damper to act", lambda: desk.parts(answer) == ["applied"], BOUND_S)
+    desk.cluster.change_secret(GATEWAY)
+    annex.kill(annex.gateway)
+    desk.cluster.start([annex.gateway])
+    put = f'put {damper} ("position", 36)'
+    desk.expect("new-secret-serves", "whether a device with the old keys votes", desk.send(desk.request(put))["end"] == "committed", False)
+    nodes = [annex.cell, *annex.apart.values()]
+    for node in nodes:
+        annex.kill(node)
+    desk.cluster.start(nodes[:1])
+    desk.cluster.start(nodes[1:])
+    desk.commit(f'rd {damper} ("position", _)')
+    desk.expect("new-secret-serves", "its output under the hold", annex.lines("act", damper)[-1], '("position", 35)')
+    desk.commit(f'release {damper} ("position")')
+    desk.expect_within(BOUND_S, "new-secret-serves", "its output", lambda: annex.lines("act", damper)[-1], '("position", 34)')
+
+
 def wired(desk):
     annex, drive, put = desk.annex, desk.annex.drive, 'put x/ward/drive ("speed", {})'.format
     drive.writes.clear()
@@ -233,6 +269,6 @@ def date_and_time(desk):
 
 
 DRILLS = (
-    alternatives, sensors, loops, unworkable, out_of_service, wide_round, none_beside_then, spendthrift, renamed_and_wiped, wired,
-    pause, dead_radio, date_and_time,
+    alternatives, sensors, loops, unworkable, out_of_service, wide_round, none_beside_then, spendthrift, renamed_and_wiped,
+    removed_and_put_back, wired, pause, dead_radio, date_and_time, new_secret,
 )

@@ -5,9 +5,9 @@ import traceback
 
 from drive.node import Stuck
 
-from . import cluster, plant, requests
+from . import cluster, plant, rationing, requests
 
-UNDER_FIRE, UNDER_LOAD, LAST = requests.DRILLS, plant.DRILLS + cluster.DRILLS, cluster.LAST_DRILLS
+UNDER_FIRE, UNDER_LOAD, LAST = requests.DRILLS, plant.DRILLS + rationing.DRILLS + cluster.DRILLS, cluster.LAST_DRILLS + rationing.LAST_DRILLS
 
 
 def name_of(drill):

@@ -130,6 +130,13 @@ class Cluster:
     def member(self, *arguments):
         self._ask("member", *arguments)
 
+    def submit(self, *arguments):
+        """Through the command line, which tries the coordinators in their order."""
+        return self._ask("txn", *arguments, "--json")
+
+    def change_secret(self, gateway):
+        self._run("init", self.credentials, f"--site={self._folder / 'site'}", f"--new-secret={gateway}")
+
     def _ask(self, *arguments):
         servers = ",".join(f"http://127.0.0.1:{port}" for port in self._api_ports)
         return self._run(*arguments, f"--credentials={self.credentials}", f"--server={servers}", "--patience=60")
