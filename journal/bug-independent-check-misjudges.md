@@ -10,7 +10,11 @@ that was in flight a violation.
 after, and may show one in between. Only in a run that never settled may another building's bag lag, by up to 30 s. A promise without its evidence is
 *not judged*, which fails the run as a violation does. A judge that throws fails alone. After a lasting fault gets stuck, the run starts the dead nodes and goes on to its end.
 
+A run of over 11 minutes also failed `same-answer`, `whole-transaction`, `no-tuple-taken-twice` and `serial-order` wrongly. Its clients sent keys again
+that the shard had rightly forgotten: in one run 1,188 of them, all over 745 s old. They now send a key again for its promised 10 minutes, and after that only look it up.
+The judges are unchanged.
+
 **Cost.** `conservation` passes over a token that still moved during or after the listing; `committed-survives` still checks each of its tuples.
 In a run that settles, no such commit exists.
 
-**Test.** `checks/independent/tests/test_unsettled.py`.
+**Test.** `checks/independent/tests/test_unsettled.py` and `test_client.py`.

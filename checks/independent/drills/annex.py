@@ -96,6 +96,8 @@ class Annex:
         devices, points = [], []
 
         def add(name, point, role, device=None, **more):
+            if name in self.removed:
+                return
             devices.append({
                 "device": name, "gateway": GATEWAY, "wake_period_s": 2, "on_demand": "yes",
                 "out_of_service": "yes" if name in self.out_of_service else "", **(device or {}),
@@ -109,9 +111,7 @@ class Annex:
             add(f"x/hall/lamp-{n}", "level", "actuator")
         for stack, n in itertools.product(range(STACKS), range(STACK)):
             add(f"x/stack-{stack}/lamp-{n}", "level", "actuator")
-        for name in sorted({"x/ward/blind", "x/ward/vent"} - self.removed):
-            add(name, "position", "actuator")
-        add("x/ward/sleeper", "position", "actuator", {"wake_period_s": 4, "on_demand": "no"})
+        add("x/ward/blind", "position", "actuator")
         add("x/ward/bell", "press", "event", initial="", expires_s="never")
         add("x/ward/probe", "celsius", "sensor", min=0, max=100, deadband=5)
         add("x/ward/frugal", "level", "actuator", {"allowance_ua": 0.05})

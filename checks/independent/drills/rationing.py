@@ -1,11 +1,12 @@
 """Drills that use up something of which there is only so much: a channel, a battery, a device's flash or a heap."""
 
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 from drive.node import Stuck
 
-from .annex import GATEWAY, STACKS
+from .annex import GATEWAY, STACK, STACKS
 from .plant import BOUND_S
 
 MOST_FAILED_ATTEMPTS = 110  # A hundred at once, and a few for the length of the drill.
@@ -22,26 +23,31 @@ def full_radio(desk):
             fields = {"priority": "comfort", "deadline_ms": 1200} if stack else {"priority": "safety", "deadline_ms": 5000}
             return desk.send(desk.request(f'put x/stack-{stack}/lamp-* ("level", 1)', **fields), api)
 
+    before = [_votes(desk, f"x/stack-{stack}/") for stack in range(STACKS)]
     with ThreadPoolExecutor(STACKS) as pool:
         safety, *comforts = pool.map(command, range(STACKS))
     shed = {stack: answer for stack, answer in enumerate(comforts, 1) if answer["end"] == "refused:overload"}
     desk.expect("full-radio-sheds", "the `safety` command that came last", safety["end"], "committed")
     desk.expect("full-radio-sheds", f"whether any was shed, of {[answer['end'] for answer in comforts]}", bool(shed), True)
     for stack, answer in shed.items():
-        got = [GATEWAY in answer["detail"], desk.annex.lines("lock", f"x/stack-{stack}/")]
-        desk.expect("full-radio-sheds", "whether it names the cell, and its locks", got, [True, []])
+        got = [GATEWAY in answer["detail"], _votes(desk, f"x/stack-{stack}/") - before[stack]]
+        desk.expect("full-radio-sheds", "whether it names the cell, and its locks", got, [True, 0])
+
+
+def _votes(desk, prefix):
+    return len(desk.annex.lines("lock", prefix) + desk.annex.lines("offer", prefix))
 
 
 def waste(desk):
-    """The vent votes each time, and the sleeper is rarely awake in time."""
-    vent, limit, ends = "x/ward/vent", time.monotonic() + 4 * BOUND_S, []
+    """The deadline is long enough to wake some of the lamps, and too short for all of their votes."""
+    lamps, limit, ends = [f"x/stack-0/lamp-{n}" for n in range(2, STACK)], time.monotonic() + BOUND_S, []
+    before = [_votes(desk, lamp) for lamp in lamps]
     while ends[-20:] != ["budget"] * 20 and time.monotonic() < limit:
-        lines = (f'put {device} ("position", {desk.record.stamp()})' for device in (vent, "x/ward/sleeper"))
-        ends.append(desk.send(desk.request(*lines, deadline_ms=300))["reason"])
-    wasted = len(desk.annex.lines("lock", vent)) - ends.count(None)
-    desk.expect("waste-is-paced", f"whether {wasted} failed attempts woke it", 0 < wasted <= MOST_FAILED_ATTEMPTS, True)
+        ends.append(desk.send(desk.request(*(f'put {lamp} ("level", 2)' for lamp in lamps), deadline_ms=50))["reason"])
+    wasted = max(_votes(desk, lamp) - votes for lamp, votes in zip(lamps, before)) - ends.count(None)
+    desk.expect("waste-is-paced", f"whether few woke a lamp: {wasted} of {Counter(ends)}", 0 < wasted <= MOST_FAILED_ATTEMPTS, True)
     desk.expect("waste-is-paced", "the last attempt", ends[-1], "budget")
-    desk.expect("waste-is-paced", "other work on the device", desk.run(f'put {vent} ("position", 1)')["end"], "committed")
+    desk.expect("waste-is-paced", "other work on a lamp", desk.run(f'put {lamps[0]} ("level", 3)')["end"], "committed")
 
 
 def overflow(desk):
@@ -55,6 +61,7 @@ def overflow(desk):
 def flood(desk):
     """It is the last, as it leaves no room in `x`."""
     lines = [f'put x/flood ("{"f" * 4000}")'] * 60
+    desk.resume("y")
     for _ in range(MOST_FLOOD_REQUESTS):
         if (end := desk.run(*lines, deadline_ms=5000)["end"]) != "committed":
             break

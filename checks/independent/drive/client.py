@@ -1,23 +1,26 @@
 """One client: it asks until it has an outcome, and records every exchange."""
 
+import bisect
 import time
 
 from .workload import Workload
 
 PATIENCE_S = 120
+KEY_LIFE_S = 600  # After that a key may be forgotten, and sending it again would rightly run it again.
 
 
 class Client:
     def __init__(self, api, device_logs, random, record):
         self._api, self._device_logs, self._random, self._record = api, device_logs, random, record
         self._node = random.randrange(api.size)
-        self._finished = []
+        self._finished, self._first_sent = [], {}
 
     def work(self, campus, knows_owners, think_s, stop):
         workload = Workload(campus, self._random, knows_owners)
         while not stop.wait(self._random.uniform(0, 2 * think_s)):
             draw = self._random.random()
-            if draw < 0.7 or not self._finished:
+            kept = self._with_living_keys()
+            if draw < 0.7 or not kept:
                 stamp = self._record.stamp()
                 self.transact(stamp, *workload.next(stamp))
             elif draw < 0.8:
@@ -25,9 +28,13 @@ class Client:
             elif draw < 0.88:
                 self._look_up(self._finished[-1])
             elif draw < 0.96:
-                self._post(self._random.choice(self._finished))
+                self._post(self._random.choice(kept))
             else:
-                self._reuse_key(self._random.choice(self._finished), campus)
+                self._reuse_key(self._random.choice(kept), campus)
+
+    def _with_living_keys(self):
+        oldest = time.time() - KEY_LIFE_S
+        return self._finished[bisect.bisect(self._finished, oldest, key=lambda request: self._first_sent[request["key"]]) :]
 
     def transact(self, stamp, shape, lines, deadline_ms, priority):
         request = {
@@ -36,6 +43,7 @@ class Client:
             "deadline_ms": deadline_ms,
             "priority": priority,
         }
+        self._first_sent[request["key"]] = time.time()
         self._record.note("request", shape=shape, **request)
         if self._random.random() < 0.1:  # The same key then runs at two coordinators at once.
             self._api.abandon(self._random.randrange(self._api.size), "/v1/transactions", request)

@@ -76,9 +76,12 @@ class Ordeals:
             cluster.member("add", node.name)
             cluster.await_start([node])
             node.serving_since = None  # No time is promised for a newcomer.
-            cluster.member("replicas", 5)
-            self._wait_for_members(5)
-            cluster.wait_until_rejoined(cluster.coordinators)
+            self.restore_members()
+
+    def restore_members(self):
+        self._cluster.member("replicas", 5)
+        self._wait_for_members(5)
+        self._cluster.wait_until_rejoined(self._cluster.coordinators)
 
     def _leave_dead(self, random):
         self._leave(random, is_dead=True)

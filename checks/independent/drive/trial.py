@@ -18,7 +18,7 @@ from .clocks import NOTICED_S, Clocks
 from .cluster import ROUSE, Cluster
 from .faults import Faults
 from .node import Stuck, wait_until
-from .ordeals import Ordeals
+from .ordeals import MEMBERS, Ordeals
 from .stock import Stock
 from .upkeep import Upkeep
 from .watchers import DeviceLogs, follow_outcomes
@@ -120,6 +120,8 @@ class Trial:
             self._record.note("trouble", what=str(error))
             self._say(f"{error}; the run goes on")
             self._cluster.start([node for node in self._cluster.nodes if not node.is_started()])
+            if set(self._options.lasting) & set(MEMBERS):
+                self._ordeals.restore_members()
 
     def _upgrade(self, upkeep):
         """Returns the nodes that stay on the old release until the brief faults are over."""
