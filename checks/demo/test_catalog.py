@@ -23,16 +23,17 @@ class CatalogTest(ClusterCase):
 
     def test_a_building_serves_and_restarts_while_the_catalogs_only_member_is_dead(self):
         self.write_site(SITE)
-        self.issue(2)
-        nodes = {number: self.start_coordinator(number) for number in (1, 2)}
-        self.rouse("member", "add", "coordinator-2")
+        self.issue(3)
+        nodes = {number: self.start_coordinator(number) for number in (1, 2, 3)}
+        for number in (2, 3):
+            self.rouse("member", "add", f"coordinator-{number}")
         self.rouse("apply", "site")
         gateways, devices = self.start_gateways(), self.start_devices()
         self.await_joined(2 * len(BUILDINGS))
         status = self.rouse("status")
         dead = int(status["catalog_leader"][-1])
-        alive = 3 - dead
-        name = until("a building on the other coordinator", lambda: next(
+        alive = dead % 3 + 1
+        name = until("a building on another coordinator", lambda: next(
             (row["name"] for row in self.rouse("status")["buildings"] if row["members"] == [f"coordinator-{alive}"]), None))
 
         kill(nodes[dead])
