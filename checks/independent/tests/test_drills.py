@@ -1,9 +1,11 @@
 """The drills' cases, records from wrong clocks, and the drive that the drills use."""
 
+import itertools
 import socket
 import struct
 import unittest
 from datetime import datetime, timedelta
+from unittest import mock
 
 from drills.drive_unit import DriveUnit
 from drive.network import free_ports
@@ -65,3 +67,7 @@ class Ports(unittest.TestCase):
     def test_a_port_that_was_given_out_is_not_given_again_while_nothing_listens_on_it(self):
         port = next(free_ports())
         self.assertRaisesRegex(Exception, "too few", next, free_ports([port]))
+
+    def test_none_is_in_the_kernels_ephemeral_range(self):
+        with mock.patch("drive.network.EPHEMERAL_RANGE", mock.Mock(read_text=lambda: "12500\t65535\n")):
+            self.assertLess(max(itertools.islice(free_ports(), 20)), 12500)
