@@ -36,6 +36,13 @@ final class Asking {
     private static final long CROWD_MARGIN_US_A_HOP = 20_000;
     private static final int DOUBTFUL_TRIES = 32;
 
+    /** A busy channel is never empty. A poll waits so long for that, and one of a crowd, or of a doubtful device, so long. */
+    private static final long POLL_YIELDS_US = 100_000;
+
+    private static final long LONGEST_YIELD_US = 1_000_000;
+
+    private static final long STARVED_AFTER_US = 300_000;
+
     /** A wide transaction ages this many times more slowly, so that small ones pass it. */
     private static final int WIDE_AGEING = 16;
 
@@ -67,6 +74,7 @@ final class Asking {
     private boolean ofWide;
     private boolean ofCrowd;
     private boolean refreshes;
+    private boolean overdue;
     private long transaction;
 
     private Effort expected = Effort.getDefaultInstance();
@@ -74,6 +82,8 @@ final class Asking {
     private long setOffUs;
     private long retryUs;
     private long promptedUs = LONG_AGO;
+    private long begunUs;
+    private long askedUs = LONG_AGO;
     private long windowTryUs;
     private Hints hints = Hints.PLAIN;
     private boolean toldToRest;
@@ -99,9 +109,9 @@ final class Asking {
         return orderUs;
     }
 
-    /** How long its oldest transaction has been under way. */
+    /** How long its oldest transaction has been under way, or else how long an answer has been wanted. */
     long ageUs(long nowUs) {
-        return nowUs - sinceUs;
+        return nowUs - (wantsVote() ? sinceUs : begunUs);
     }
 
     boolean isLate(long nowUs) {
@@ -154,6 +164,7 @@ final class Asking {
         }
         if (!begun) {
             begun = true;
+            begunUs = nowUs;
             wokenUnasked = 0;
             chase.begin(contact.telling.chanceOfWaiting(), contact.listensFromUs(), contact.listensUntilUs());
         }
@@ -215,6 +226,15 @@ final class Asking {
                 || isInWindow(nowUs);
     }
 
+    /** Whether it has long been called in vain, since others' answers leave no room for its frame. */
+    boolean isStarved(long nowUs) {
+        return peer.hearsCalls()
+                && rank != Rank.SPARE
+                && !ofCrowd
+                && (overdue || nowUs - Math.max(Math.max(begunUs, askedUs), notBeforeUs) >= STARVED_AFTER_US)
+                && wantsFrame(nowUs, false);
+    }
+
     /** Whether a frame now would aim at a moment in which the device listens by itself. */
     boolean isInWindow(long nowUs) {
         return isMetInWindows(nowUs) && windowUs(nowUs) <= nowUs;
@@ -255,6 +275,7 @@ final class Asking {
     /** The first hop of a frame that wants an answer is over. */
     void asked(long handedUs, long reachesUs, long turnUs, boolean fair) {
         wokenUnasked = 0;
+        askedUs = handedUs;
         double reached = chase.reachListener(contact.delivery(), handedUs + contact.leadUs());
         if (isMetInWindows(handedUs)) {
             // Most tries of a search find no window, and say nothing.
@@ -370,6 +391,7 @@ final class Asking {
         ofWide = false;
         ofCrowd = false;
         refreshes = false;
+        overdue = false;
         for (Part part : peer.parts()) {
             if (part.stage() == Part.Stage.ASKING) {
                 expectedUs = part.sinceUs() >= expectedUs ? LONG_AGO : expectedUs;
@@ -393,10 +415,13 @@ final class Asking {
         }
         boolean polls = partsAsked == 0 && contact.telling.pollsUs() <= nowUs;
         if (polls) {
-            rank = lacksSafetyAck() ? Rank.SAFETY : contact.telling.isAckAwaited() ? Rank.NORMAL : Rank.SPARE;
-            orderUs = contact.telling.pollsUs();
-            callServes &= contact.telling.hasLikelyHeardAll();
             ofCrowd = peer.parts().stream().anyMatch(Part::isOfCrowd);
+            boolean awaited = contact.telling.isAckAwaited();
+            overdue = !(awaited && ofCrowd) && nowUs - contact.telling.pollsUs() >= (ofCrowd ? LONGEST_YIELD_US : POLL_YIELDS_US);
+            rank = lacksSafetyAck() ? Rank.SAFETY : overdue || awaited ? Rank.NORMAL : Rank.SPARE;
+            // It is as old as its outcome, and so passes the firings that have begun since.
+            orderUs = contact.telling.pollsUs() - (overdue ? contact.brief().ackMs() * 1_000L : 0);
+            callServes &= contact.telling.hasLikelyHeardAll();
         }
         if (peer.hasErrand(nowUs)) {
             // A search for a window is always due, so at any higher rank it would shut comfort out.
@@ -407,9 +432,15 @@ final class Asking {
         hasItems |= polls || peer.hasErrand(nowUs);
         if (rank != Rank.NONE && peer.silence().isHurried()) {
             rank = Rank.SAFETY;
-        } else if (rank != Rank.NONE && peer.silence().tries() >= DOUBTFUL_TRIES) {
+        } else if (rank != Rank.NONE && yieldsAsDoubtful(nowUs)) {
             rank = Rank.SPARE;
         }
+    }
+
+    /** It may be healthy and have been unlucky, which only a try can show. */
+    private boolean yieldsAsDoubtful(long nowUs) {
+        return peer.silence().tries() >= DOUBTFUL_TRIES
+                && nowUs - Math.max(askedUs, peer.silence().nextTryUs()) < LONGEST_YIELD_US;
     }
 
     /** The device may have missed every copy of its commit. A crowd's polls would shut everyone else out. */

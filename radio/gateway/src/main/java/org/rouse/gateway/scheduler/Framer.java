@@ -3,17 +3,21 @@ package org.rouse.gateway.scheduler;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.rouse.gateway.cell.Air;
 import org.rouse.gateway.scheduler.Asking.Rank;
 import org.rouse.platform.Loop;
 
 /**
  * Runs the data channel, one frame at a time. The queue is kept here, where it can be ordered and merged. What ends a lock
- * or a repeat goes first, and a frame that draws answers waits until the channel is nearly clear for them.
+ * or a repeat goes first, and a frame that draws answers waits until the channel is nearly clear for them. A busy
+ * one may never be, so now and then a device that has waited long goes ahead of all.
  */
 final class Framer {
     private static final long SAFETY_HORIZON_US = 10_000;
     private static final long RIDE_HORIZON_US = 15_000;
+
+    private static final long STARVED_GO_EVERY_US = 50_000;
 
     /** More than this many do not fit one frame, so it is kept to the paths of the first and shorter ones. */
     private static final int SHARE_A_FRAME = 20;
@@ -26,6 +30,7 @@ final class Framer {
     private final Channel channel;
     private final Runnable done;
     private boolean sending;
+    private long starvedWentUs = Contact.LONG_AGO;
 
     Framer(Loop loop, Air air, Channel channel, Runnable done) {
         this.loop = loop;
@@ -59,11 +64,17 @@ final class Framer {
                 }
             }
         }
-        if (toTell.isEmpty() && toAsk.isEmpty()) {
+        Contact starved = firstStarved(asked, nowUs);
+        if (toTell.isEmpty() && toAsk.isEmpty() && starved == null) {
             return againUs;
         }
         toTell.sort(LEAST_TOLD);
         FrameDraft draft = new FrameDraft(air.newFrame(), channel, nowUs);
+        if (starved != null) {
+            starvedWentUs = nowUs;
+            toAsk.add(0, starved);
+            draft.ask(starved);
+        }
         fill(draft, toAsk, toTell, asked, told, nowUs);
         if (draft.isEmpty()) {
             return nowUs + Contact.MARGIN_US;
@@ -75,6 +86,12 @@ final class Framer {
             done.run();
         });
         return Contact.NEVER;
+    }
+
+    /** In a jam, one more frame would only lose others. */
+    private @Nullable Contact firstStarved(List<Contact> asked, long nowUs) {
+ if (nowUs - starvedWentUs < STARVED_GO_EVERY_US || channel.timing().jam() > 1) { return null; }
+        return asked.stream().filter(contact -> contact.asking.isStarved(nowUs)).findFirst().orElse(null);
     }
 
     private void fill(
