@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.rouse.wire.Brief;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Hints;
+import org.rouse.wire.OfferClock;
 import org.rouse.wire.Uplink;
 
 class ListeningTest {
@@ -44,6 +45,21 @@ class ListeningTest {
         assertThat(listensAt(10, 100)).containsExactly(true, true);
         rig.tell(commit(1));
         assertThat(rig.board.log.starting("act")).containsExactly("act 1 100");
+    }
+
+    @Test
+    void aDeviceAsksInSeveralCopiesOnlyWhileItsLockNearsItsBound() {
+        Brief far = new Brief(3, true, false, false, 3, 1, 3, 0, 0, 3, 26, 14, 4, 60, 100, 100, 10, 1_500);
+        rig.tell(new Downlink.Briefing(ME, OfferClock.at(0), far), prepare(1, 1, put(DAMPER, 100)));
+        rig.board.runMs(14_000);
+        rig.forgetHistory();
+        rig.board.runMs(15_000);
+        assertThat(rig.frames).isBetween(24, 36);
+
+        rig.board.runMs(3_000);
+        rig.forgetHistory();
+        rig.board.runMs(15_000);
+        assertThat(rig.frames).isBetween(8, 12);
     }
 
     @Test

@@ -51,6 +51,11 @@ final class Patience {
     private static final long COSTLY_SPACING_US = 2 * SECOND;
     private static final long RESTING_US = 8 * SECOND;
 
+    /** Its gateway has most likely given up on a lock this old. Past the bound on locks, it is more likely gone. */
+    private static final long OLD_LOCK_US = 12 * SECOND;
+
+    private static final long LOCK_BOUND_US = 30 * SECOND;
+
     /** A quiet device sends only its oldest samples. */
     private static final int QUIET_SAMPLES = 8;
 
@@ -70,6 +75,11 @@ final class Patience {
 
     /** The end of the listening after a quiet device's last repeat, which nobody asked of it. */
     private long ownListeningUntilUs;
+
+    /** Its oldest lock, and when that became so. */
+    private long oldestLock;
+
+    private long oldestLockUs;
 
     private long restsAfterUs;
     private long spokeUs = Long.MIN_VALUE / 2;
@@ -197,6 +207,9 @@ final class Patience {
 
     /** After the turn's own work. */
     void tick() {
+        long oldest = memory.locks().stream().mapToLong(Lock::number).min().orElse(0);
+        oldestLockUs = oldest == oldestLock ? oldestLockUs : board.uptimeUs();
+        oldestLock = oldest;
         if (!hasSamples() && !hasLocks()) {
             state = State.IDLE;
             retryUs = NEVER;
@@ -213,6 +226,11 @@ final class Patience {
         } else {
             keepATimer();
         }
+    }
+
+    /** Whether it has a lock or an unlogged sample, which only its own repeats are sure to end. */
+    boolean hasBusiness() {
+        return hasSamples() || hasLocks();
     }
 
     /** However it came to wait, it must speak again: its report or its outcome may be lost. */
@@ -294,7 +312,13 @@ final class Patience {
                 && !waits.isCongested()
                 && hasSamples()
                 && !memory.backlog().hasOnlyAHeartbeat();
-        return insists ? brief().reportCopies() : 1;
+        return insists || pressesForOutcome() ? brief().reportCopies() : 1;
+    }
+
+    /** Few locks grow old, so these add little to a channel on which everybody else backs off. */
+    private boolean pressesForOutcome() {
+        long ageUs = board.uptimeUs() - oldestLockUs;
+        return hasLocks() && ageUs >= OLD_LOCK_US && ageUs < LOCK_BOUND_US && !waits.isCongested();
     }
 
     private void spoke(boolean asleep, long queued) {
@@ -399,7 +423,7 @@ final class Patience {
             return 2 * COSTLY_SPACING_US;
         }
         mostUs *= !isCallable() && waitedUs > MINUTE ? 5 : 1;
-        long usualUs = waits.pauseUs(300 * MS + waitedUs * 2 / 3, mostUs);
+        long usualUs = pressesForOutcome() ? QUIET_LOCKED_US : waits.pauseUs(300 * MS + waitedUs * 2 / 3, mostUs);
         return Math.min(usualUs, 40 * MS + (board.uptimeUs() - hurriedUs) * 2 / 3 + queuesUs());
     }
 

@@ -164,6 +164,9 @@ public final class RadioLink {
     public long rest() {
         long nextUs = Math.min(attention.nextUs(), idleCalls.nextUs());
         long ownUs = joiner != null ? joiner.nextUs() : Math.min(patience.nextUs(), outbox.nextUs());
+        if (joiner == null && patience.hasBusiness() && ownUs == Long.MAX_VALUE && !transmitter.isSending()) {
+            throw new IllegalStateException("a device with a lock or an unlogged sample has no timer");
+        }
         boolean asked = attention.listens() || patience.listensForOutcome();
         boolean listens = asked
                 || transmitter.isSending()
