@@ -34,6 +34,11 @@ final class BlockedBags {
     /** A building whose commits usually take longer is overloaded, and may leave its least urgent work without a turn. */
     private static final long BACKLOG_US = Times.SECOND_US / 2;
 
+    /** A rule of so many bags may be too wide for its cell. It is then told so this soon, and has waited for nobody. */
+    private static final int WIDE = 16;
+
+    private static final long AT_ONCE_US = 50_000;
+
     private final History history;
     private final Findings findings;
     private final Spans outages;
@@ -71,6 +76,11 @@ final class BlockedBags {
             if (op.stage() > 0) {
                 promisedUntilUs.put(op.bag(), attempt.decidedUs() + TimeBounds.LOCK_US);
             }
+        }
+        if (ranOutOfTime(attempt)
+                && attempt.decidedUs() - attempt.begunUs() < AT_ONCE_US
+                && bagsOf(attempt).size() >= WIDE) {
+            return;
         }
         String blamed = ranOutOfTime(attempt) ? attempt.bag() : null;
         if (blamed != null && attempt.decidedUs() > promisedUntilUs.getOrDefault(blamed, Long.MIN_VALUE)) {
