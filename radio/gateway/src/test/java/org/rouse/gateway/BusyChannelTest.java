@@ -27,7 +27,9 @@ class BusyChannelTest {
             cell.runUntil(() -> !cell.withheld.isEmpty(), 5 * SECOND);
             cell.unheard.clear();
             cell.clock.advance(Math.max(0, command.decidedUs + 5 * SECOND - cell.clock.nowUs()));
-            assertThat(command.isApplied()).as("command %d shows applied", value).isTrue();
+            assertThat(command.isApplied())
+                    .as("command %d shows applied", value)
+                    .isTrue();
         }
     }
 

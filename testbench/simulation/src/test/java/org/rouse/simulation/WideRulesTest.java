@@ -36,7 +36,8 @@ class WideRulesTest {
     @Test
     void aReadOfTooManySensorsBlamesNoHealthyOne() {
         RunRecord record = play(
-                new Conditions(true, Settings.Radio.DEFAULT), new RoughRecipe(RoughWorkload.READ_ALL, 1, 90, 120, 0, 1));
+                new Conditions(true, Settings.Radio.DEFAULT),
+                new RoughRecipe(RoughWorkload.READ_ALL, 1, 90, 120, 0, 1));
 
         assertThat(record.transactions())
                 .filteredOn(attempt -> "all".equals(attempt.rule()) && attempt.begunUs() >= 0)

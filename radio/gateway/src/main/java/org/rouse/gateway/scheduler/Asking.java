@@ -111,7 +111,7 @@ final class Asking {
 
     /** How long its oldest transaction has been under way, or else how long an answer has been wanted. */
     long ageUs(long nowUs) {
-        return nowUs - (wantsVote() ? sinceUs : begunUs);
+        return nowUs - (wantsVote() || contact.channel.losesToCollisions() ? sinceUs : begunUs);
     }
 
     boolean isLate(long nowUs) {
@@ -417,7 +417,9 @@ final class Asking {
         if (polls) {
             ofCrowd = peer.parts().stream().anyMatch(Part::isOfCrowd);
             boolean awaited = contact.telling.isAckAwaited();
-            overdue = !(awaited && ofCrowd) && nowUs - contact.telling.pollsUs() >= (ofCrowd ? LONGEST_YIELD_US : POLL_YIELDS_US);
+            overdue = !awaited
+                    && !contact.channel.losesToCollisions()
+                    && nowUs - contact.telling.pollsUs() >= (ofCrowd ? LONGEST_YIELD_US : POLL_YIELDS_US);
             rank = lacksSafetyAck() ? Rank.SAFETY : overdue || awaited ? Rank.NORMAL : Rank.SPARE;
             // It is as old as its outcome, and so passes the firings that have begun since.
             orderUs = contact.telling.pollsUs() - (overdue ? contact.brief().ackMs() * 1_000L : 0);
@@ -440,7 +442,8 @@ final class Asking {
     /** It may be healthy and have been unlucky, which only a try can show. */
     private boolean yieldsAsDoubtful(long nowUs) {
         return peer.silence().tries() >= DOUBTFUL_TRIES
-                && nowUs - Math.max(askedUs, peer.silence().nextTryUs()) < LONGEST_YIELD_US;
+                && (contact.channel.losesToCollisions()
+                        || nowUs - Math.max(askedUs, peer.silence().nextTryUs()) < LONGEST_YIELD_US);
     }
 
     /** The device may have missed every copy of its commit. A crowd's polls would shut everyone else out. */

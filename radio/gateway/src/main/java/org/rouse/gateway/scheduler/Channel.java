@@ -116,6 +116,11 @@ final class Channel {
         return nowUs < congestedUntilUs || lagUs() > 0;
     }
 
+    /** Whether collisions lose more than bad hops explain. Then nobody is pressed, since each further try loses others. */
+    boolean losesToCollisions() {
+        return timing().spread() > 1 || timing().jam() > 1;
+    }
+
     /** How long an answer that has come may wait to be read. */
     long lagUs() {
         return air.strain().lagUs();

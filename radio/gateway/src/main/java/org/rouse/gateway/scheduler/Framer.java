@@ -88,10 +88,14 @@ final class Framer {
         return Contact.NEVER;
     }
 
-    /** In a jam, one more frame would only lose others. */
     private @Nullable Contact firstStarved(List<Contact> asked, long nowUs) {
- if (nowUs - starvedWentUs < STARVED_GO_EVERY_US || channel.timing().jam() > 1) { return null; }
-        return asked.stream().filter(contact -> contact.asking.isStarved(nowUs)).findFirst().orElse(null);
+        if (nowUs - starvedWentUs < STARVED_GO_EVERY_US || channel.losesToCollisions()) {
+            return null;
+        }
+        return asked.stream()
+                .filter(contact -> contact.asking.isStarved(nowUs))
+                .findFirst()
+                .orElse(null);
     }
 
     private void fill(
