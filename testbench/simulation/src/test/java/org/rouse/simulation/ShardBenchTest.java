@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.generation.Generator;
@@ -27,6 +28,20 @@ class ShardBenchTest {
             assertThat(lap.commits()).isGreaterThan(330);
             assertThat((double) lap.leaderNs() / lap.commits()).isLessThan(1.25 * tasksACommit);
         });
+    }
+
+    /** At 12 ms a task it has time for a quarter of the commits above. */
+    @Test
+    @KnownBug(name = "overloaded-leader-does-less", failsWith = "the commits of each lap")
+    void aLeaderWithEightTimesTheWorkThatItCanDoLevelsOff() {
+        Scenario scenario =
+                Generator.generate(new Recipe(Workload.CAMPUS_PEAK, 12, 1, 1, 40, null, Fault.Action.KILL, 0, 1));
+        List<ShardBench.Lap> laps = new ArrayList<>();
+        new ShardBench(scenario, new AtomicLong()::incrementAndGet).play(12_000_000, laps::add);
+
+        assertThat(laps.stream().skip(1).map(ShardBench.Lap::commits))
+                .as("the commits of each lap")
+                .allMatch(commits -> commits > 330 / 4);
     }
 
     @Test

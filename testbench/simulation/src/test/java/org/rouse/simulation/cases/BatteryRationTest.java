@@ -186,17 +186,15 @@ class BatteryRationTest {
         assertThat(spentDays(played, "a/heat")).isLessThan(0.25);
     }
 
-    @Test
-    void aRuleThatHasGivenWayForMinutesIsBackWithinTenSecondsOfItsRivalsEnd() {
-        stage.device("a/smoke", "sensor", "0")
-                .actuators("a/fan")
-                .path(6, 0.2)
-                .actuators("a/far-1", "a/far-2", "a/far-3");
-        stage.rules(
-                "rule airing\nwhen\n rd a/smoke (\"v\", 1)\ndo\n put a/fan (\"v\", 1)\n put a/far-* (\"v\", 1)\nend");
+    @ParameterizedTest
+    @ValueSource(strings = {"a/fan", "b/fan"})
+    void aRuleThatHasGivenWayForMinutesIsBackWithinTenSecondsOfItsRivalsEnd(String fan) {
+        stage.device("a/smoke", "sensor", "0").actuators(fan).path(6, 0.2).actuators("a/far-1", "a/far-2", "a/far-3");
+        stage.rules("rule airing\nwhen\n rd a/smoke (\"v\", 1)\ndo\n put " + fan
+                + " (\"v\", 1)\n put a/far-* (\"v\", 1)\nend");
         stage.sample(2_500, "a/smoke", 1, "");
         for (long atMs = 2_000; atMs < 120_000; atMs += 80) {
-            stage.request(atMs, "k" + atMs, Priority.SAFETY, "put a/fan (\"v\", 0)");
+            stage.request(atMs, "k" + atMs, Priority.SAFETY, "put " + fan + " (\"v\", 0)");
         }
         Played played = stage.play(135);
 
