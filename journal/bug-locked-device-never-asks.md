@@ -10,3 +10,5 @@ A first fix set one for a device that waits with a lock. A device whose lock had
 **Cost.** None measured.
 
 **Test.** `ListeningTest.whateverItHearsAndWheneverADeviceWithUnfinishedBusinessSpeaksAgain` plays 400 random sequences of samples, prepares, releases, rests and calls.
+
+The firmware also checks, each time that it goes to rest, that a lock or an unlogged sample has a timer, and throws if not. So every seed of the simulation asserts it.

@@ -1,0 +1,24 @@
+# A gateway that fell behind never caught up
+
+**How it showed.** One process served 12 cells on a tenth of a core, and kept up with 40 presses a second. After a backlog its commits fell to none, and locks lasted over a minute.
+
+**Cause.** A called device listens only for moments. A gateway whose loop is late misses them, counts the try as lost and calls again, which makes it later still. It also took
+those devices for silent. Leaders went on starting rounds as fast as the channel could carry them, since nothing told them that the gateway was the limit.
+
+**Fix.** The gateway times a turn of its own loop (`Strain`), and reports a level. Each level halves the rounds that a leader has under way in its cells, and
+then spaces them out. `safety` does not wait. While the loop lags, no try counts towards a device's silence. The measure is a turn's length and not a timer's lateness, so a quota that only freezes the loop now and then raises nothing.
+
+| share of a core | commits a second, in each 15 s after the backlog | longest lock |
+|---|---|---|
+| 0.1 | 37, 64, 80, 40, 40 | 10 s |
+| 0.08 | 27, 56, 57, 63, 58 | 10 s |
+| 0.06 | 8, 34, 36, 30, 34 | 15 s |
+
+Each is one run of the bug's script, and the three shared six cores with a fourth cluster.
+
+**Still open.** At 0.06 the work levels off below the 40 a second that are offered, so the backlog stays. A firing that has waited has probably lost the vote in its report, and so costs more than a fresh one.
+The runs at the peak with blackouts, on 16 and 32 cores, have not been repeated.
+
+**Cost.** One field in a gateway's batches. A gateway or leader of 0.2.0 neither sends nor heeds it. Work that waits too long for a strained gateway is shed, with a result that says so.
+
+**Test.** `StrainTest`, and `CrowdedCellTest.aGatewayThatIsShortOfTimeIsGivenFewRoundsButEverySafetyOneAndThenAllTheRest`.
