@@ -1,0 +1,11 @@
+# A wiped bolt never moved, and the next stage said locked
+
+**Showed.** Its part showed applied, and `verify` failed the run for the wrong reason.
+
+**Cause.** A snapshot rests a momentary point, and the join settled the part all the same. `verify` did not know such points.
+
+**Fix.** A part that no snapshot can repeat is `dropped`, with an alarm, and later stages wait until that is acknowledged. `verify` expects the resting value in a snapshot, and fails a lost part that shows applied or a stage that follows it unacknowledged.
+
+**Cost.** Those stages need a person.
+
+**Tests.** `AppliedTest`, `BoundsTest`.

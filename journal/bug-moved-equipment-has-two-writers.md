@@ -1,0 +1,11 @@
+# Moved equipment had two writers
+
+**Showed.** A drive with a pending part was given to another gateway while its own hung. When that went on, it wrote over a later stop.
+
+**Cause.** `apply` did not look at pending parts.
+
+**Fix.** `plan` lists them, and `apply` refuses to move wired equipment while one stays pending for 5 s. A refusal is one of the answers that the bug's script accepts.
+
+**Cost.** If the old gateway is gone for good, the move needs `--abandon-holds`. That gateway must then stay off.
+
+**Tests.** `WiredEditTest`.
