@@ -8,4 +8,4 @@
 
 **Cost.** As for a rename.
 
-**Tests.** `EditUnderWorkTest`. The stored state of 0.2.0 with such a tuple has no test of its own.
+**Tests.** `EditUnderWorkTest`, `OlderStateTest`.

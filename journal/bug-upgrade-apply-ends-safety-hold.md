@@ -8,4 +8,4 @@
 
 **Cost.** That apply is refused until the cluster is at version 3.
 
-**Tests.** `ReleasedDataTest`.
+**Tests.** `OlderStateTest`. A test on the stored data of 0.1.0 passed without the fix: its holds are ambiguous, and so gain no owners.

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.TokenGrant;
@@ -55,17 +56,37 @@ final class Explanations {
                     .setRule(fields.text("rule"))
                     .setForMs(fields.number("for_ms", 0, LONGEST_DISABLED_MS))
                     .setBy(token.name());
-            askAll(call, ShardRequest.newBuilder().setDisable(order), replies -> {
-                List<String> rules = replies.stream()
+            give(call, Buildings.all(coordinator), order, replies -> {
+                List<String> rules = replies.values().stream()
                         .flatMap(reply -> reply.getExplanation().getFactsList().stream())
                         .toList();
-                if (rules.isEmpty()
-                        || replies.stream().anyMatch(reply -> !reply.hasExplanation() && !reply.hasNotFound())) {
-                    throw worst(replies);
+                if (rules.isEmpty()) {
+                    throw worst(List.copyOf(replies.values()));
                 }
-                call.reply(200, json -> JsonWriter.strings(json, "rules", rules));
+                Runnable answer = () -> call.reply(200, json -> JsonWriter.strings(json, "rules", rules));
+                // An edit that is being applied may be about to move the rule to one of these.
+                List<String> others = replies.entrySet().stream()
+                        .filter(reply -> reply.getValue().hasNotFound())
+                        .map(Map.Entry::getKey)
+                        .toList();
+                if (order.getForMs() == 0 || others.isEmpty()) {
+                    answer.run();
+                } else {
+                    give(call, others, order.setCarried(true), any -> answer.run());
+                }
             });
         });
+    }
+
+    private void give(
+            Call call, List<String> buildings, Disable.Builder order, Consumer<Map<String, ShardReply>> then) {
+        new Poll(coordinator, call, buildings, ShardRequest.newBuilder().setDisable(order), Poll.USUAL_BYTES)
+                .then(replies -> {
+                    if (replies.values().stream().anyMatch(reply -> !reply.hasExplanation() && !reply.hasNotFound())) {
+                        throw worst(List.copyOf(replies.values()));
+                    }
+                    then.accept(replies);
+                });
     }
 
     void acknowledge(Call call, TokenGrant token) {

@@ -1,15 +1,36 @@
 package org.rouse.api;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.rouse.client.RejectedException;
 import org.rouse.client.Status;
+import org.rouse.messages.proto.Explanation;
 import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.ShardReply;
 
 class AdministrationTest extends ApiFixture {
+    @Test
+    void aDisableIsAlsoGivenToTheBuildingsThatAnEditCouldMoveItsRuleTo() throws Exception {
+        var answer = send("admin", "POST", "/v1/rules/disable", "{\"rule\": \"purge\", \"for_ms\": 1000}");
+        cluster.asked
+                .take()
+                .answer(ShardReply.newBuilder()
+                        .setExplanation(Explanation.newBuilder().addFacts("purge")));
+        cluster.asked.take().answer(ShardReply.newBuilder().setNotFound("no such rule"));
+
+        FakeCoordinator.Asked again = requireNonNull(cluster.asked.poll(1, TimeUnit.MINUTES));
+        assertThat(again.building()).isEqualTo("b2");
+        assertThat(again.request().getDisable().getCarried()).isTrue();
+        assertThat(answer).isNotDone();
+        again.answer(ShardReply.newBuilder().setExplanation(Explanation.getDefaultInstance()));
+        assertThat(answer.get().body()).contains("purge");
+    }
+
     @Test
     void aLargeSiteArrivesWholeWithWhoSentItAndWhy() {
         Map<String, String> files = Map.of("devices.csv", "é,\"x\"\r\n".repeat(1_000_000));

@@ -111,7 +111,7 @@ class EditUnderWorkTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {50, 100, 200})
+    @ValueSource(ints = {50, 100, 200, 400, 800, 1500})
     void aDeviceIsRemovedWhileAFiringHasReadItsHealth(int afterMs) {
         String kept = LAMP + "b1/button,pressed,event,number,,,\nb1/fan-2,speed,actuator,number,,0,\n";
         String rule = """

@@ -161,18 +161,6 @@ class ReleasedDataTest {
     }
 
     @Test
-    void theSiteInForceIsAppliedAgainWithoutFiringARuleThatHolds() throws IOException {
-        startCoordinators();
-        stored.startRadio();
-        long before = commitsOfSmoke();
-
-        stored.await(stored.campus.apply(stored.await(stored.node().source(3))));
-        stored.pass(20);
-
-        assertThat(commitsOfSmoke()).isEqualTo(before);
-    }
-
-    @Test
     void theBackupIsRestoredIntoAnEmptyCluster() throws IOException {
         stored.startCoordinators();
         byte[] file = Files.readAllBytes(stored.folder.resolve("campus.backup"));
@@ -185,10 +173,6 @@ class ReleasedDataTest {
                         "a test"));
 
         assertStoreBagsAreWhole();
-        assertThat(stored.ask("b1", ShardRequest.newBuilder().setExplain("smoke"))
-                        .getExplanation()
-                        .getFactsList())
-                .contains("It matches, and has fired for this match.");
         assertThat(stored.tuples("b2/hall/shelf")).containsExactly("(\"box\", 1)", "(\"box\", 5)");
         assertThat(stored.await(new Repairs(stored.node()).unit("b2/hall/sign")))
                 .isEqualTo(2);
@@ -219,14 +203,6 @@ class ReleasedDataTest {
         assertThat(report.json().path("served").asInt())
                 .isPositive()
                 .isEqualTo(report.json().path("expected").asInt());
-    }
-
-    private long commitsOfSmoke() {
-        ShardRequest.Builder recall =
-                ShardRequest.newBuilder().setRecall(Recall.newBuilder().setLimit(1000));
-        return stored.ask("b1", recall).getDecisions().getDecisionsList().stream()
-                .filter(decision -> decision.getRule().equals("smoke") && decision.getOutcome() == Outcome.COMMITTED)
-                .count();
     }
 
     private void startCoordinators() throws IOException {

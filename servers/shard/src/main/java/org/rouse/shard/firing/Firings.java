@@ -169,10 +169,11 @@ public final class Firings {
                 .setUntilSteadyUs(nowUs + order.getForMs() * 1000)
                 .setBy(order.getBy())
                 .build();
-        if (order.getCarried() ? outlastsOthers(fact) : !named.isEmpty() || replacesAnother(fact)) {
+        boolean carried = order.getCarried() && tenure.log().latestVersion() >= 3;
+        if (carried ? outlastsOthers(fact) : !named.isEmpty() || replacesAnother(fact)) {
             tenure.log().record(Fact.newBuilder().setDisabled(fact));
         }
-        if (order.getCarried()) {
+        if (carried) {
             answer.setExplanation(Explanation.getDefaultInstance());
         } else if (!named.isEmpty()) {
             boolean enables = order.getForMs() == 0;
