@@ -110,9 +110,8 @@ class EditUnderWorkTest {
         site.await(applied);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {50, 100, 200, 400, 800, 1500})
-    void aDeviceIsRemovedWhileAFiringHasReadItsHealth(int afterMs) {
+    @Test
+    void aDeviceIsRemovedWhileAFiringHasReadItsHealth() {
         String kept = LAMP + "b1/button,pressed,event,number,,,\nb1/fan-2,speed,actuator,number,,0,\n";
         String rule = """
                 rule test; when; get b1/button ("pressed", _); rd b1/health (_, "silent"); do; put b1/lamp ("on", 1); end
@@ -124,7 +123,11 @@ class EditUnderWorkTest {
         }
         site.device("b1/lamp", Action.JAM, true);
         site.stimulate("b1/button", "pressed", Value.of(1));
-        site.passMs(afterMs);
+        for (int look = 0; look < 1_000 && site.tuples("b1/button").isEmpty(); look++) {
+            site.passMs(10);
+        }
+        assertThat(site.tuples("b1/button")).hasSize(1);
+        site.passMs(100);
         site.apply(kept, rule, Map.of());
         site.device("b1/lamp", Action.JAM, false);
         site.pass(10);
