@@ -8,4 +8,4 @@
 
 **Cost.** Batches between shards carry the backup's tickets for two round trips. A leader copies its devices' state once for each backup. A failover between the first step and the last page still makes the command start again.
 
-**Tests.** `MendingTest.everyBackupSucceedsAndIsWholeWhileTuplesMoveBetweenBuildings`, with two planted bugs.
+**Tests.** `MendingTest.everyBackupSucceedsAndIsWholeWhileTuplesMoveBetweenBuildings`, with two planted bugs. It has not been run at the peak load since.

@@ -4,6 +4,7 @@ import json
 import os
 import pwd
 import re
+import shutil
 import signal
 import subprocess
 
@@ -74,6 +75,17 @@ class BridgeTest(DemoCase):
         self.rouse("alarms", "--acknowledge", alarm)
         self.heard.printed(r'look at the fan[\s\S]*^rouse/alarms {"total":0')
         self.assertNotEqual(self.speed(), 11)
+
+    def test_an_alarm_that_is_raised_again_is_published_with_its_count(self):
+        site = shutil.copytree(self.told(r"^ +site +(\S+)"), self.scratch / "calling")
+        (site / "rules/calls.rules").write_text('bag b01/calls\nrule call\nwhen\n  get b01/calls (1)\ndo\n  alarm "staff call"\nend\n')
+        self.rouse("apply", site)
+        self.start_bridge("viewer")
+        self.listen()
+        for count in 1, 2:
+            self.rouse("put", "b01/calls", "(1)")
+            alarm = self.heard.printed(rf'^rouse/alarms .*"id":"([^"]+)"[^}}]*staff call[^}}]*"count":{count}')[1]
+        self.rouse("alarms", "--acknowledge", alarm)
 
     def test_a_bridge_that_starts_says_that_it_may_have_missed_outcomes(self):
         self.publish("marker", "here", "--retain")
