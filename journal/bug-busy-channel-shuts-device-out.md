@@ -16,3 +16,5 @@ last two refinements, a part showed `pending` for 3.9 to 4.0 s at most.
 **Cost.** Those runs committed 14,839 to 15,555 firings, and four runs before the change 15,075 to 15,582.
 
 **Test.** `BusyChannelTest`.
+
+The second of its tests failed before the change, but passes with only the bound for doubtful devices taken out. So that bound has no planted bug.

@@ -256,7 +256,7 @@ class BatteryRationTest {
 
     @Test
     void doorsInTwoBuildingsThatCountInBothDoNotWakeTheirDevicesOverAndOver() {
-        stage.path(1, 0.1).rules("bag a/tally holds (0)\nbag b/audit holds (0)");
+        stage.wireDelayMs(10).path(1, 0.1).rules("bag a/tally holds (0)\nbag b/audit holds (0)");
         Random random = new Random(1);
         for (int index = 0; index < 12; index++) {
             String door = (index % 2 == 0 ? "a" : "b") + "/door-" + index;

@@ -46,6 +46,7 @@ final class Stage {
     private String onDemand = "yes";
     private int periodS = WAKE_PERIOD_MS / 1000;
     private int allowanceUa = 6;
+    private int wireDelayMs;
     private String start = "";
     private String backup = "";
 
@@ -136,6 +137,11 @@ final class Stage {
         return this;
     }
 
+    Stage wireDelayMs(int ms) {
+        wireDelayMs = ms;
+        return this;
+    }
+
     /** As scenario.yaml has it, without the braces. */
     Stage fault(String fault) {
         faults.add("{" + fault + "}");
@@ -212,7 +218,10 @@ final class Stage {
         write(
                 "stimuli.csv",
                 stimuli.stream().map(Row::text).collect(joining("", "at_ms,device,point,value,expects\n", "")));
-        write("scenario.yaml", start + "seed: 1\nwarmup: 0s\nduration: " + durationS + "s\nfaults: " + faults + "\n");
+        write(
+                "scenario.yaml",
+                start + "seed: 1\nwarmup: 0s\nduration: " + durationS + "s\nwire_delay: " + wireDelayMs + "ms\nfaults: "
+                        + faults + "\n");
         Scenario loaded = ScenarioFolder.load(folder);
         return new Scenario(
                 loaded.siteFiles(), loaded.site(), loaded.settings(), loaded.links(), loaded.stimuli(), requests);
