@@ -14,6 +14,10 @@ A run of over 11 minutes also failed `same-answer`, `whole-transaction`, `no-tup
 that the shard had rightly forgotten: in one run 1,188 of them, all over 745 s old. They now send a key again for its promised 10 minutes, and after that only look it up.
 The judges are unchanged.
 
+On a slow machine `enough-commits` failed with 122 of 154 `consult` requests committed. It counted them among those that nothing can stop, but they read a sensor
+that changes about once a second, and most of the others had rightly aborted for that. Such an abort is now left out only if the sensor's own log has a new sample between the request and its answer.
+Four in five of the rest must commit, and half of all.
+
 **Cost.** `conservation` passes over a token that still moved during or after the listing; `committed-survives` still checks each of its tuples.
 In a run that settles, no such commit exists.
 

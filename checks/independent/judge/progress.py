@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-# Nothing in the bags can make these fail.
+# Nothing in the bags can make these fail, but for a `consult` whose sensor changes under it.
 UNCONDITIONAL = {"count", "device_count", "command", "audit", "staged", "override", "hold", "consult"}
 MAY_NEVER_COMMIT = {"doomed", "hurried", "shut_out"}
 LONG_OUTAGE_S = 75  # Devices that are off for so long sense nothing, however large the machine.
@@ -15,12 +15,16 @@ def enough_commits(history):
     for key, request in history.requests.items():
         ends = request["t"] + request["deadline_ms"] / 1000
         met_outage = any(o["start"] <= ends and request["t"] <= o["t"] for o in history.all("outage"))
-        if request["shape"] not in MAY_NEVER_COMMIT and (request["shape"] not in UNCONDITIONAL or not met_outage):
+        is_hindered = request["shape"] in UNCONDITIONAL and met_outage or _lost_its_reading(history, request)
+        if request["shape"] not in MAY_NEVER_COMMIT and not is_hindered:
             asked[request["shape"]] += 1
             served[request["shape"]] += key in committed
     for shape, count in asked.items():
         if served[shape] < (0.8 * count if shape in UNCONDITIONAL else 1):
             yield f"only {served[shape]} of {count} `{shape}` requests committed"
+    consults = [key in committed for key, request in history.requests.items() if request["shape"] == "consult"]
+    if sum(consults) < len(consults) / 2:
+        yield f"only {sum(consults)} of all {len(consults)} `consult` requests committed"
     if not asked.keys() & UNCONDITIONAL:
         yield "no request ran outside an outage"
     if not any(commit.rule for commit in history.commits):
@@ -33,6 +37,16 @@ def enough_commits(history):
         sensed /= load["t"] - load["start"] - sum(b - a for a, b in off)
         if sensed < 0.8 * load["firings_a_second"]:
             yield f"only {sensed:.0f} of {load['firings_a_second']} firings a second were set off; the machine is too small"
+
+
+def _lost_its_reading(history, request):
+    """Whether it had to abort, since its sensor's own log shows a new sample while it ran."""
+    if request["shape"] != "consult" or not (reports := history.reports_by_key.get(request["key"])):
+        return False
+    sensor, body = request["lines"].split()[1], reports[0]["body"]
+    return (body["reason"], body["bag"]) == ("nok", sensor) and any(
+        request["t"] <= line["t"] and line["since"] <= reports[0]["t"] for line, _ in history.device_items(sensor, "sample")
+    )
 
 
 def recovers(history):

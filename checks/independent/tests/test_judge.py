@@ -251,6 +251,29 @@ class RulesAndProgress(Case):
         self.story.abort("k", 10, 'rd a/census ("count", ?n)', shape="count")
         self.breaks("enough-commits")
 
+    def consult(self, commits, aborts):
+        self.story.sense(9, CO2, "ppm", 5)
+        for n in range(commits):
+            self.story.commit(f"read {n}", 10, 11, ("rd", CO2, "ppm", 5), shape="consult")
+        for n in range(aborts):
+            self.story.abort(f"lost {n}", 20, f'rd {CO2} ("ppm", ?p)', shape="consult", bag=CO2)
+
+    def test_a_read_may_abort_if_its_sensor_changed_while_it_ran(self):
+        self.consult(commits=2, aborts=1)
+        self.story.device(20.5, CO2, "sample", "ppm", 6)
+        self.breaks()
+
+    def test_a_change_before_or_after_it_is_no_excuse(self):
+        self.consult(commits=2, aborts=1)
+        self.story.device(19.9, CO2, "sample", "ppm", 6)
+        self.story.device(21.1, CO2, "sample", "ppm", 7)
+        self.breaks("enough-commits")
+
+    def test_most_reads_must_commit_however_the_sensor_changes(self):
+        self.consult(commits=1, aborts=2)
+        self.story.device(20.5, CO2, "sample", "ppm", 6)
+        self.breaks("enough-commits")
+
     def test_a_node_that_died_by_itself_fails(self):
         self.story.note("trouble", 10, what="coordinator-1 exited by itself with 70")
         self.breaks("recovers")
