@@ -170,13 +170,14 @@ final class Contenders {
         return fresh(phrase.replace("@", building));
     }
 
+    /** They begin with a put, since {@code then} needs one above it. */
     private String stages() {
         StringBuilder lines = new StringBuilder();
         for (int stage = 0; stage < 2 && dice.chance(stagedShare); stage++) {
             lines.append(fresh("\nthen\nput " + (dice.chance(0.5) ? any() : hot())
                     + oneOf("/fan (\"v\", #)", "/valve (\"v\", #)", "/notes (#)")));
         }
-        return lines.toString();
+        return lines.isEmpty() ? "" : fresh("\nput " + hot() + "/notes (#)") + lines;
     }
 
     private Request request(String lines, int deadlineMs) {
