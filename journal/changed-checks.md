@@ -107,7 +107,7 @@ The reviewer could not run at the peak, so these stand.
 ### Faults of the product that it showed
 
 - **A rule can lose a turn at a promised point.** `WaitingTest` takes its sample at 5.5 s. Of 60 pairs of sample time (2.5 to 9.5 s) and wake period, four fail: 2.5, 3, 7.5
-  and 8 s at a period of 20 s. The older match then commits at 54 s, not 36 s. No promise breaks, and it is open.
+  and 8 s at a period of 20 s. The older match then commits at 54 s, not 36 s. It is [mended](bug-tests-step-round-a-bug-waiting.md).
 - **The stream may keep fewer than 4,096 outcomes.** A replica that starts from a snapshot has none from before it. This was read in `RecentDecisions`, not seen; `stream-complete` would now report it.
 - **A late vote looked fresh to a backup gateway.** Each offer clock counted from its gateway's start, so a vote that was 4 s late counted at a backup that had started 4 s later.
   The simulation could not show it, as its processes share one clock. 54a2f10 sets the clocks hours apart, and `LateReadyTest` failed before it.

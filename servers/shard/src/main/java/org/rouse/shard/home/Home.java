@@ -124,7 +124,7 @@ public final class Home {
 
     void forget(HomeTransaction transaction) {
         undecided.remove(transaction.id);
-        participant.ended(transaction.id);
+        participant.ended(transaction.id, transaction.work.isRule() && transaction.leftUs() == 0);
     }
 
     private @Nullable Round round(TxnId txn, int number) {

@@ -214,7 +214,7 @@ final class Binder {
         }
         Progress absence = devices.isEmpty() ? null : reach.seek(branch, List.copyOf(devices.values()));
         if (absence != null && absence.getPatienceMs() > 0) {
-            promises.keepPlace(branch.txn);
+            promises.keepPlace(branch);
         }
         return absence;
     }

@@ -57,7 +57,7 @@ final class BranchEndings {
         }
         chains.committed(branch);
         resolve(branch, true);
-        promises.leave(branch.txn);
+        promises.committed(branch);
         for (Branch successor : List.copyOf(branch.successors)) {
             successor.predecessors.remove(branch);
             successor.restsOn.remove(branch);

@@ -236,9 +236,9 @@ public final class Participant {
         return branches.values().stream().flatMap(Locks::of);
     }
 
-    /** A transaction of this shard has ended. */
-    public void ended(TxnId txn) {
-        promises.leave(txn);
+    /** A transaction of this shard has ended. {@code triesAgain} is for a firing that ran out of time. */
+    public void ended(TxnId txn, boolean triesAgain) {
+        promises.ended(txn, triesAgain);
         searches.forget(txn);
     }
 

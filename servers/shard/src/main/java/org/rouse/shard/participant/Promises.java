@@ -17,7 +17,7 @@ import org.rouse.shard.state.Ops;
  * Keeps a device's point, for a while, for a part that waits after {@code then}.
  *
  * <p>Those who find it kept hold nothing and so lose their rank. They form a line instead, by the rank that they came
- * with, which a rule keeps from one attempt to the next. Nobody behind them may
+ * with. A rule keeps its place from one attempt to the next. Nobody behind them may
  * promise the point again, or a busy rule with {@code then} would keep it for ever. Only a {@code safety} transaction
  * passes a promise or a line of lower priority. One that finds somebody who has been passed before gives them a moment.
  */
@@ -27,16 +27,33 @@ final class Promises {
     /** A waiting transaction looks again at least once a second. One of another shard may end unheard. */
     private static final long PLACE_IN_LINE_US = 1_200_000;
 
+    /** A rule pauses for up to 6 s after an attempt that woke devices. */
+    private static final long PLACE_BETWEEN_ATTEMPTS_US = 6_000_000 + PLACE_IN_LINE_US;
+
     /** Long enough for a round over a poor path. */
     private static final long SAFETY_GIVES_WAY_US = 500_000;
 
     private final Tenure tenure;
-    private final Map<TxnId, Waiter> line = new LinkedHashMap<>();
+    private final Map<Claimant, Waiter> line = new LinkedHashMap<>();
 
     /** The safety transaction that first passed each waiter. */
-    private final Map<TxnId, TxnId> passedBy = new HashMap<>();
+    private final Map<Claimant, TxnId> passedBy = new HashMap<>();
 
-    private record Waiter(String bag, int point, Urgency urgency, Rank rank, long sinceUs, long seenUs) {
+    /** A client's transaction, or a rule with all its attempts. */
+    private record Claimant(@Nullable TxnId txn, int rule) {
+        static Claimant of(Branch branch) {
+            return branch.request.getForClient()
+                    ? new Claimant(branch.txn, 0)
+                    : new Claimant(null, branch.request.getCause());
+        }
+    }
+
+    /** {@code txn} is the attempt that last found the point kept. */
+    private record Waiter(TxnId txn, String bag, int point, Urgency urgency, Rank rank, long sinceUs, long untilUs) {
+        Waiter until(long laterUs) {
+            return new Waiter(txn, bag, point, urgency, rank, sinceUs, laterUs);
+        }
+
         boolean sharesPoint(Waiter other) {
             return bag.equals(other.bag) && point == other.point;
         }
@@ -52,9 +69,9 @@ final class Promises {
                 || (line.isEmpty() && tenure.state().staged().transactions().isEmpty())) {
             return null;
         }
-        line.values().removeIf(waiter -> tenure.steadyUs() - waiter.seenUs > PLACE_IN_LINE_US);
+        line.values().removeIf(waiter -> tenure.steadyUs() > waiter.untilUs);
         passedBy.keySet().retainAll(line.keySet());
-        Waiter before = line.get(branch.txn);
+        Waiter before = line.get(Claimant.of(branch));
         long sinceUs = before == null ? tenure.steadyUs() : before.sinceUs;
         Rank rank = before == null ? branch.rank : before.rank;
         for (Effect effect : effects) {
@@ -63,10 +80,16 @@ final class Promises {
                 continue;
             }
             Waiter waiter = new Waiter(
-                    effect.bag(), DeviceLines.point(device, effect), branch.urgency, rank, sinceUs, tenure.steadyUs());
+                    branch.txn,
+                    effect.bag(),
+                    DeviceLines.point(device, effect),
+                    branch.urgency,
+                    rank,
+                    sinceUs,
+                    tenure.steadyUs() + PLACE_IN_LINE_US);
             if (isPromised(device, waiter)
                     || (effect instanceof Effect.Later && (isBehindAnother(waiter) || givesWay(branch.txn, waiter)))) {
-                line.put(branch.txn, waiter);
+                line.put(Claimant.of(branch), waiter);
                 return effect.bag();
             }
         }
@@ -75,16 +98,28 @@ final class Promises {
     }
 
     /** Its turn has come, but it has first to meet a device that listens only in its windows. */
-    void keepPlace(TxnId txn) {
-        line.computeIfPresent(
-                txn,
-                (any, waiter) -> new Waiter(
-                        waiter.bag, waiter.point, waiter.urgency, waiter.rank, waiter.sinceUs, tenure.steadyUs()));
+    void keepPlace(Branch branch) {
+        line.computeIfPresent(Claimant.of(branch), (any, waiter) -> waiter.until(tenure.steadyUs() + PLACE_IN_LINE_US));
     }
 
-    /** Only once it has ended: a transaction binds in steps, and getting through one must not cost it its place. */
-    void leave(TxnId txn) {
-        Waiter waiter = line.remove(txn);
+    /** No sooner: a transaction binds in steps, and getting through one must not cost it its place. */
+    void committed(Branch branch) {
+        leave(Claimant.of(branch));
+    }
+
+    /** An attempt that had its turn from the start hands no place on, so a rule that cannot commit does not keep one for ever. */
+    void ended(TxnId txn, boolean triesAgain) {
+        for (Map.Entry<Claimant, Waiter> place : List.copyOf(line.entrySet())) {
+            if (place.getValue().txn.equals(txn) && triesAgain) {
+                line.put(place.getKey(), place.getValue().until(tenure.steadyUs() + PLACE_BETWEEN_ATTEMPTS_US));
+            } else if (place.getValue().txn.equals(txn)) {
+                leave(place.getKey());
+            }
+        }
+    }
+
+    private void leave(Claimant claimant) {
+        Waiter waiter = line.remove(claimant);
         if (waiter != null) {
             tenure.wakeups().signal(waiter.bag);
         }
@@ -107,7 +142,7 @@ final class Promises {
     /** Or a safety rule that fires without pause would keep its point from all others for ever. */
     private boolean givesWay(TxnId txn, Waiter waiter) {
         boolean passedBefore = false;
-        for (Map.Entry<TxnId, Waiter> other : line.entrySet()) {
+        for (Map.Entry<Claimant, Waiter> other : line.entrySet()) {
             if (other.getValue().sharesPoint(waiter) && passes(waiter, other.getValue().urgency)) {
                 passedBefore |=
                         !passedBy.computeIfAbsent(other.getKey(), first -> txn).equals(txn);

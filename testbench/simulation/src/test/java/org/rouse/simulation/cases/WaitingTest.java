@@ -81,19 +81,21 @@ class WaitingTest {
                 .isLessThan(10);
     }
 
-    static Stream<Arguments> periodsAndSampleTimes() {
-        return Stream.of(5, 8, 13, 20).flatMap(periodS -> IntStream.rangeClosed(5, 19)
-                .mapToObj(halves -> Arguments.of(periodS, halves * 500)));
+    /** An attempt lasts 5 s, so these samples end one at every half second around the point's release. */
+    static Stream<Arguments> periodsAndTimes() {
+        return Stream.of(5, 8, 13, 20)
+                .flatMap(periodS -> IntStream.rangeClosed(5, 16).boxed().flatMap(halves -> Stream.of(20, 25)
+                        .map(restartS -> Arguments.of(periodS, halves * 500, restartS))));
     }
 
     @ParameterizedTest
-    @MethodSource("periodsAndSampleTimes")
-    void aRuleKeepsItsTurnAtAPromisedPointWhileItMeetsASleeper(int periodS, int sampleMs) {
+    @MethodSource("periodsAndTimes")
+    void aRuleKeepsItsTurnAtAPromisedPointWhileItMeetsASleeper(int periodS, int sampleMs, int restartS) {
         Played played = hogsAndOther(periodS, false)
                 .sample(sampleMs, "a/co2", 1, "")
                 // The valve is no longer attentive, and its windows must be sought afresh.
                 .fault("at: 18s, do: kill, target: device a/valve, for: 1s")
-                .fault("at: 20s, do: kill, target: gateway " + Stage.CELL + ", for: 1s")
+                .fault("at: " + restartS + "s, do: kill, target: gateway " + Stage.CELL + ", for: 1s")
                 .request(10_000, "again", 5_000, "put a/pile (\"v\", 1)")
                 .play(70);
 
