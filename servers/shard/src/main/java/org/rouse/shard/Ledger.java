@@ -34,6 +34,7 @@ final class Ledger implements ShardState.Listener {
     private ShardState state = new ShardState();
     private volatile KeyBook keys = new KeyBook();
     private volatile int version = Release.FIRST_ROLLING_VERSION;
+    private volatile long lastAlarmId;
     private long steadyUs;
     private long wallUs;
     private final SteadyClock clock;
@@ -72,6 +73,11 @@ final class Ledger implements ShardState.Listener {
         return Math.max(version, host.clusterVersion());
     }
 
+    /** Any thread may ask. */
+    long lastAlarmId() {
+        return lastAlarmId;
+    }
+
     /** Makes sure that the entry holds nothing newer than the cluster version that it is marked with. */
     byte[] encode(LogEntry entry) {
         host.release().requireWritable(entry.getFormat(), entry);
@@ -97,6 +103,7 @@ final class Ledger implements ShardState.Listener {
         }
         recent.followEpoch(state.epoch().number());
         keys.forgetOld(steadyUs);
+        lastAlarmId = state.alarms().lastId();
         host.heap().tuples().use(building, state.shelves().heapBytes());
         host.heap().answers().use(building, keys.bytes());
         indexer.poll();
@@ -163,6 +170,7 @@ final class Ledger implements ShardState.Listener {
                 parse(BuildingPlan.parser(), chunks.get(1)), parse(StateImage.parser(), chunks.get(2)));
         keys = KeyBook.restore(chunks.subList(3, chunks.size()));
         keys.forgetOld(steadyUs);
+        lastAlarmId = state.alarms().lastId();
         recent.restartAt(state.committed() + state.aborted(), state.epoch().number());
     }
 

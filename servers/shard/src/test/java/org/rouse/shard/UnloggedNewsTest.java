@@ -9,9 +9,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Offer;
+import org.rouse.messages.proto.PartState;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Submit;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Vote;
 
 /** A leader falls with facts that its log never gets. Nothing that it has said of them may mislead anyone. */
@@ -66,6 +68,37 @@ class UnloggedNewsTest {
         campus.pass(50);
 
         assertCommitsOnItsOwnVote(reply);
+    }
+
+    @Test
+    void aKeyIsToldNoStateOfAPartThatTheNextLeaderWouldTakeBack() {
+        campus.gateway("a").asleep.add("a/fan");
+        campus.submit("first", "put a/fan (\"v\", 1)", Urgency.NORMAL);
+        campus.pass(100);
+        campus.log("a").stalled = true;
+        campus.gateway("a").send("a/fan", GatewayItem.newBuilder().setApplied(1));
+        campus.pass(100);
+        List<ShardReply> early = campus.ask("a", ShardRequest.newBuilder().setLookUp("first"));
+        campus.pass(100);
+        campus.log("a").electAnother();
+        campus.pass(100);
+        List<ShardReply> late = campus.ask("a", ShardRequest.newBuilder().setLookUp("first"));
+        campus.pass(100);
+
+        assertThat(late.get(0).getAnswer().getParts(0).getState()).isEqualTo(PartState.State.PENDING);
+        assertThat(early).singleElement().matches(ShardReply::hasUnavailable, "is told to ask again");
+    }
+
+    @Test
+    void anAlarmIsNotShownWhileTheNextLeaderCouldGiveItsNumberToAnother() {
+        campus.log("a").stalled = true;
+        campus.submit("put a/store (1); alarm \"lost\"");
+        campus.pass(100);
+        assertThat(campus.alarms("a")).isEmpty();
+
+        campus.log("a").stalled = false;
+        campus.pass(10);
+        assertThat(campus.alarms("a")).hasSize(1);
     }
 
     /** Leaves the gateway in its session with the last leader. */

@@ -2,6 +2,7 @@ package org.rouse.shard.clients;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
@@ -29,8 +30,10 @@ public final class LeaderHealth {
     private final RadioAlarms radioAlarms;
     private final Firings firings;
     private final Home home;
+    private final LongSupplier lastCommittedAlarmId;
 
-    public LeaderHealth(Tenure tenure, Cells cells, Firings firings, Home home) {
+    public LeaderHealth(Tenure tenure, Cells cells, Firings firings, Home home, LongSupplier lastCommittedAlarmId) {
+        this.lastCommittedAlarmId = lastCommittedAlarmId;
         this.tenure = tenure;
         this.cells = cells;
         this.deviceAlarms = new DeviceAlarms(tenure);
@@ -106,7 +109,15 @@ public final class LeaderHealth {
         return status.addAllAlarms(deviceAlarms.list())
                 .addAllAlarms(SiteAlarms.list(tenure, deviceAlarms))
                 .addAllAlarms(radioAlarms.list())
-                .addAllAlarms(tenure.state().alarms().all());
+                .addAllAlarms(raised());
+    }
+
+    /** The next leader may give an uncommitted id to another alarm, which a person would then acknowledge unseen. */
+    private List<Alarm> raised() {
+        long lastId = lastCommittedAlarmId.getAsLong();
+        return tenure.state().alarms().all().stream()
+                .filter(alarm -> alarm.getId() <= lastId)
+                .toList();
     }
 
     public void acknowledge(Acknowledge request, Consumer<ShardReply> reply) {

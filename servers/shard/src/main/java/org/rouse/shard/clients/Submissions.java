@@ -94,7 +94,7 @@ public final class Submissions {
                     .setKeyReused("the key was used before with other lines; choose a new one")
                     .build());
         } else if (known != null) {
-            reply.accept(answer(known.getDecision()));
+            repeat(known.getDecision(), reply);
         } else if (under != null) {
             under.waiting.add(reply);
             if (under.waiting.size() > MOST_WAITING_ON_A_KEY) {
@@ -154,7 +154,7 @@ public final class Submissions {
     public void lookUp(String key, Consumer<ShardReply> reply) {
         Decided known = keys.get().find(key);
         if (known != null) {
-            reply.accept(answer(known.getDecision()));
+            repeat(known.getDecision(), reply);
         } else if (running.containsKey(key)) {
             reply.accept(answer(Decision.newBuilder().setKey(key).build()));
         } else {
@@ -237,12 +237,22 @@ public final class Submissions {
                         .setDecision(decision)
                         .setLinesHash(requireNonNull(running.get(decision.getKey())).linesHash)
                         .build());
+        ShardReply answer = answer(decision);
         tenure.log().afterCommit(() -> {
             uncommitted.remove(decision.getKey());
-            ShardReply answer = answer(decision);
             requireNonNull(running.remove(decision.getKey())).waiting.forEach(reply -> reply.accept(answer));
         });
         tenure.log().hurry();
+    }
+
+    /** The outcome is committed, but the states of its parts may rest on later facts. */
+    private void repeat(Decision decision, Consumer<ShardReply> reply) {
+        ShardReply answer = answer(decision);
+        if (answer.getAnswer().getPartsList().stream().allMatch(part -> part.getState() == PartState.State.PENDING)) {
+            reply.accept(answer);
+        } else {
+            tenure.log().afterCommit(() -> reply.accept(answer));
+        }
     }
 
     private ShardReply answer(Decision decision) {

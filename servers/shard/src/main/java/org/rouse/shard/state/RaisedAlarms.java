@@ -35,6 +35,10 @@ public final class RaisedAlarms {
         return Collections.unmodifiableCollection(open.values());
     }
 
+    public long lastId() {
+        return lastId;
+    }
+
     public @Nullable Alarm find(long id) {
         return open.values().stream()
                 .filter(alarm -> alarm.getId() == id)
