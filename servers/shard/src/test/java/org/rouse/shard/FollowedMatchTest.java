@@ -49,8 +49,10 @@ class FollowedMatchTest {
                         : "put b/tokens (\"u\"); put b/fan (\"v\", 1); none b/tokens (\"x\"); get b/tokens (\"t\")"));
         campus.gateway("a").mute.add("a/lamp");
         campus.pass(100);
-        campus.submit("put a/store (true); "
+        campus.submit("put a/count (1); "
                 + (needsToken ? "none b/tokens (\"t\"); put b/tokens (\"t\")" : "get b/tokens (\"u\")"));
+        campus.pass(50);
+        campus.submit("get a/count (1); put a/store (true)");
         campus.pass(50);
         campus.gateway("a").mute.clear();
         campus.pass(5_000);
