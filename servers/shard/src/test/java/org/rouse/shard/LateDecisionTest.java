@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
 
@@ -32,6 +33,28 @@ class LateDecisionTest {
         campus.pass(100);
 
         assertThat(decision(reply).getOutcome()).isEqualTo(outcome);
+    }
+
+    @Test
+    @KnownBug(name = "commit-outlives-its-sensor-lock", failsWith = "unlocked before the commit")
+    void aDecisionThatWaitsForItsLogFindsAnotherBuildingsSensorStillLocked() {
+        TestCampus slow = new TestCampus();
+        slow.gateway("b").sample("b/co2", 5);
+        slow.pass(20);
+        List<ShardReply> reply = slow.submit("put a/store (1); rd b/co2 (\"v\", < 10)");
+        while (!slow.gateway("b").told.contains("prepare b/co2")) {
+            slow.clock.advance(100);
+        }
+        slow.log("a").stalled = true;
+        slow.pass(8_000);
+        assertThat(reply).isEmpty();
+        boolean unlocked = slow.gateway("b").told.contains("release b/co2");
+        slow.log("a").stalled = false;
+        slow.pass(100);
+
+        assertThat(unlocked && TestCampus.decision(reply).getOutcome() == Outcome.COMMITTED)
+                .as("unlocked before the commit")
+                .isFalse();
     }
 
     @Test
