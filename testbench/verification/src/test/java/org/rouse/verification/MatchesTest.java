@@ -223,6 +223,23 @@ class MatchesTest {
     }
 
     @Test
+    void aTimerOnAlternativesNeedsOneThatFittedWhenItBegan() {
+        Story slow = new Story(
+                Story.PURGE.replace("when", "when for 60s").replace("do", "or a/lab/co2 (\"ppm\", < 100)\ndo"));
+        slow.ppm(1000, 500);
+        slow.purge(100_000, slow.ppm(80_000, 1500)).commit();
+        slow.breaks(Check.MATCH_TIMING, "none of its alternatives");
+    }
+
+    @Test
+    void aTimerOnNoneCountsNoTimeWithoutPower() {
+        Story slow = new Story(Story.PURGE.replace("when", "when for 60s").replace("rd a/lab/co2", "none a/lab/co2"));
+        slow.line(DeviceLine.off(Story.us(20_000), Story.CO2)).line(DeviceLine.boot(Story.us(50_000), Story.CO2));
+        slow.txn(61_000).rule("purge").none(Story.CO2, "(\"ppm\", > 1000)").commit();
+        slow.breaks(Check.MATCH_TIMING, "had no power");
+    }
+
+    @Test
     void servingTooLittleFailsUnlessASaturatedTextbookRunSaysSo() {
         for (int firing = 0; firing < 20; firing++) {
             story.ppm(firing * 1000, 500);

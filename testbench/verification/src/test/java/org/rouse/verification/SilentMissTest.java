@@ -155,6 +155,23 @@ class SilentMissTest {
     }
 
     @Test
+    void aReadingThatALockHeldBackCountsWhereItWasLogged() {
+        Story story = new Story(
+                Story.PURGE.replace("do", "rd a/lab/co2 (\"on\", 1)\ndo"),
+                Map.of(
+                        SiteFiles.DEVICES,
+                        HOODED.getOrDefault(SiteFiles.DEVICES, ""),
+                        SiteFiles.POINTS,
+                        HOODED.get(SiteFiles.POINTS) + "a/lab/co2,on,sensor,number\n"));
+        logged(story, 1_100, CO2, story.publish(1_000, CO2, tuple("on", 0)));
+        logged(story, 2_100, CO2, story.ppm(2_000, 1500));
+        int held = story.sample(3_000, CO2, tuple("ppm", 600));
+        logged(story, 4_100, CO2, story.publish(4_000, CO2, tuple("on", 1)));
+        logged(story, 3_100, CO2, story.letOut(5_000, CO2, held, tuple("ppm", 600)));
+        story.passes(NO_SILENT_MISS);
+    }
+
+    @Test
     void aTimedMatchNeedsAnAttemptThoughACoordinatorFailed() {
         Story story = new Story(Story.PURGE.replace("when", "when for 30s"));
         story.fault(10_000, 12_000, "kill", FaultLine.Target.COORDINATOR, "coordinator-1");
