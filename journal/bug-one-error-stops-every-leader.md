@@ -9,15 +9,16 @@ until a majority was down. A rule did it again at every start.
 all that it had proposed is applied, the replica logs one more entry from the committed state alone: an `error` alarm, and the abort of a client's key.
 Then it gives up the term. Later leaders leave alone whatever an open `error` alarm names. A shard that fails on another's transaction tells its home,
 which sets it aside. The catalog answers the request and gives up its term. The entry holds only facts that 0.2.0 knows.
+A pause, restore or resume used to go to the log untried; the leader now applies it to its own copy first.
 
 A timed disable was considered for rules and dropped: a disabled rule still follows its match, which may be what throws, and the order would
 replace an operator's.
 
-**Cost.** One change of leader for each error. A rule that met a one-off error, even a `safety` rule, stays off until somebody acknowledges the alarm.
+**Cost.** One change of leader for each error, and a restore is applied twice on the leader. A rule that met a one-off error, even a `safety` rule, stays off until somebody acknowledges the alarm.
 A 0.2.0 leader sets nothing aside. If the word to a home is lost, its transaction costs another change of leader.
 
 **Not contained.** An error in a tick or in a gateway's message has no input to set aside: no node stops, but if it repeats the building has no
-lasting leader. Errors on the log's own loop, such as in applying an entry or in reading the history, still halt the node.
+lasting leader. An error in applying an entry, or on the thread that reads the history's files, still halts the node.
 
 **Test.** `InternalErrorTest` plants an exception at each of these places in a cluster with real logs. Only `rouse coordinator` goes on after one; every other host rethrows it.
 On three real processes, a rule that had stopped two 0.2.0 nodes ran after the upgrade. An exception planted in another building's `Binder` then cost one

@@ -50,11 +50,14 @@ final class ShardService implements ReplicatedService {
                 .setShard(within(request.getMostBytes(), answer))
                 .build());
         if (request.hasRecall()) {
-            history.recall(
-                    request.getRecall(),
-                    request.getMostBytes(),
-                    page -> reply.accept(
-                            ShardReply.newBuilder().setDecisions(page).build()));
+            shard.readOnly(
+                    request,
+                    reply,
+                    () -> history.recall(
+                            request.getRecall(),
+                            request.getMostBytes(),
+                            page -> reply.accept(
+                                    ShardReply.newBuilder().setDecisions(page).build())));
         } else {
             shard.request(request, reply);
         }

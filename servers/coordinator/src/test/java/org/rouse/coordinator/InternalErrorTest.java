@@ -15,13 +15,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.catalog.Directories;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.Inspect;
+import org.rouse.messages.proto.Mend;
 import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.ReadBag;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Watch;
 
 /** An exception is planted in the way of one input. That ends with a result and an alarm, after one try, and the rest goes on. */
 class InternalErrorTest {
@@ -138,6 +143,40 @@ class InternalErrorTest {
         cluster.plantedError = null;
         assertOneErrorOf("b1");
         assertThat(term()).isEqualTo(term);
+    }
+
+    @Test
+    void norDoesAWatch() {
+        apply("");
+        Decisions now = ask(ShardRequest.newBuilder().setWatch(Watch.getDefaultInstance()))
+                .getDecisions();
+        cluster.plantedError = stack -> stack.contains("RecentDecisions.watch");
+
+        assertThat(ask(ShardRequest.newBuilder()
+                                .setWatch(Watch.newBuilder()
+                                        .setCursor(now.getCursor())
+                                        .setEpoch(now.getEpoch())))
+                        .getUnavailable())
+                .contains("internal error");
+        assertOneErrorOf("b1");
+    }
+
+    @Test
+    void aRestoreThatNoReplicaCouldApplyDoesNotReachTheLog() {
+        apply("");
+        cluster.expectedError = IllegalArgumentException.class;
+        int epoch = ask(ShardRequest.newBuilder()
+                        .setMend(Mend.newBuilder().setPause(Pause.newBuilder().setBy("ann"))))
+                .getMended()
+                .getPause()
+                .getEpoch();
+        Mend.Builder load = Mend.newBuilder().setEpoch(epoch);
+        BuildingImage.Device.Builder lamp = load.getLoadBuilder().addDevicesBuilder();
+        lamp.getUnitBuilder().setDevice("b1/lamp").setReplacements(1);
+        lamp.addEntriesBuilder().getTupleBuilder().addFieldsBuilder().setDecimal("no number");
+
+        assertThat(ask(ShardRequest.newBuilder().setMend(load)).getMistake()).contains("internal error");
+        assertOneErrorOf("b1");
     }
 
     @Test

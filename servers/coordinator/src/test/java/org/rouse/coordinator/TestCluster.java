@@ -43,11 +43,13 @@ final class TestCluster {
     /** Moves the nodes' clocks on without running anything, as a pause of their processes does. */
     long skippedUs;
 
-    /** A node's clocks throw when they are read from a stack that this picks. Its frames are given as "Class.method". */
+    /** A node's clocks and timers throw when they are used from a stack that this picks. Its frames are given as "Class.method". */
     @Nullable
     Predicate<List<String>> plantedError;
 
-    /** How many of those a leader has contained. Any other error fails the test. */
+    /** The errors that a leader may contain. Any other fails the test. */
+    Class<? extends Throwable> expectedError = PlantedError.class;
+
     int containedErrors;
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -143,7 +145,7 @@ final class TestCluster {
                         new NodeListener() {
                             @Override
                             public void contained(String group, Throwable error) {
-                                if (!(error instanceof PlantedError)) {
+                                if (!expectedError.isInstance(error)) {
                                     NodeListener.super.contained(group, error);
                                 }
                                 containedErrors++;
@@ -244,6 +246,7 @@ final class TestCluster {
 
         @Override
         public Timer after(long delayUs, Runnable task) {
+            throwIfPlanted();
             return clock.after(delayUs, () -> {
                 if (!dead) {
                     task.run();

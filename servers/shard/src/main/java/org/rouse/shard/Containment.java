@@ -49,13 +49,17 @@ final class Containment {
                     work.run();
                 } catch (RuntimeException | StackOverflowError error) {
                     host.contained(tenure.building(), error);
-                    Alarm alarm = ofRequest(kind(request), Quarantine.cause(error));
-                    tenure.quarantine().raise(alarm);
-                    reply.accept(Replies.unavailable(alarm.getText()));
+                    readFailed(request, error, reply);
                 }
             }
             default -> tenure.agenda().actFor(() -> new Culprit.Request(kind(request), reply), work);
         }
+    }
+
+    void readFailed(ShardRequest request, Throwable error, Consumer<ShardReply> reply) {
+        Alarm alarm = ofRequest(kind(request), Quarantine.cause(error));
+        tenure.quarantine().raise(alarm);
+        reply.accept(Replies.unavailable(alarm.getText()));
     }
 
     /** The leader's tasks have stopped. The suspects are what it was working on, the innermost first. */

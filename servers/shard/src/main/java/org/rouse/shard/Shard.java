@@ -130,11 +130,22 @@ public final class Shard implements Replica.Machine {
         if (!isLeading()) {
             reply.accept(runner.notLeading());
         } else if (request.hasWatch()) {
-            ledger.recent().watch(request.getWatch(), request.getMostBytes(), reply);
+            readOnly(request, reply, () -> ledger.recent().watch(request.getWatch(), request.getMostBytes(), reply));
         } else if (Overhaul.isOne(request.getMend())) {
             runner.ask(back, leader -> overhaul(leader, request, new Overhaul(request.getMend(), back)));
         } else {
             runner.ask(back, leader -> leader.request(request, back));
+        }
+    }
+
+    /** Serves a request that changes nothing and needs no leader's state. An internal error ends it alone. */
+    public void readOnly(ShardRequest request, Consumer<ShardReply> reply, Runnable work) {
+        try {
+            work.run();
+        } catch (RuntimeException | StackOverflowError error) {
+            host.contained(building, error);
+            Consumer<ShardReply> back = answer -> runner.handBack(() -> reply.accept(answer));
+            runner.ask(back, leader -> leader.readFailed(request, error, back));
         }
     }
 
@@ -241,17 +252,11 @@ public final class Shard implements Replica.Machine {
 
     /** On the leader's loop. */
     private void overhaul(ShardLeader former, ShardRequest request, Overhaul order) {
-        ShardReply barred = former.refusal(request);
-        ShardReply refusal = barred != null
-                ? barred
-                : order.refusal(building, former.tenure().state(), runner.loop().wallUs());
-        if (refusal != null) {
-            order.reply().accept(refusal);
-            return;
-        }
-        runner.dismiss(former);
-        long steadyUs = former.tenure().steadyUs();
-        runner.handBack(() -> propose(order, former.term(), steadyUs));
+        former.rehearse(request, order, () -> {
+            runner.dismiss(former);
+            long steadyUs = former.tenure().steadyUs();
+            runner.handBack(() -> propose(order, former.term(), steadyUs));
+        });
     }
 
     /** The entry is encoded here because the leader's loop, where it has its own, is by far the busier. */

@@ -37,6 +37,7 @@ import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.mending.Mender;
+import org.rouse.shard.mending.Overhaul;
 import org.rouse.shard.mending.StorePages;
 import org.rouse.shard.participant.Participant;
 import org.rouse.shard.proto.Fact;
@@ -164,8 +165,7 @@ final class ShardLeader {
     }
 
     /** Null unless the request's token has been revoked, or it brings what this shard's log may not hold yet. */
-    @Nullable
-    ShardReply refusal(ShardRequest request) {
+    private @Nullable ShardReply refusal(ShardRequest request) {
         if (warrants.isVoid(request.getWarrant())) {
             return Warrants.REVOKED;
         }
@@ -217,6 +217,30 @@ final class ShardLeader {
     void request(ShardRequest request, Consumer<ShardReply> untracked) {
         Consumer<ShardReply> reply = replies.track(untracked);
         tenure.agenda().run(() -> containment.serve(request, reply, () -> serve(request, reply)));
+    }
+
+    void readFailed(ShardRequest request, Throwable error, Consumer<ShardReply> reply) {
+        tenure.agenda().run(() -> containment.readFailed(request, error, reply));
+    }
+
+    /** An order that every replica would fail to apply must not reach the log. {@code then} has to end this leader, whose state is spent. */
+    void rehearse(ShardRequest request, Overhaul order, Runnable then) {
+        tenure.agenda()
+                .run(() -> containment.serve(request, order.reply(), () -> {
+                    long wallUs = tenure.loop().wallUs();
+                    ShardReply barred = refusal(request);
+                    ShardReply refusal =
+                            barred != null ? barred : order.refusal(tenure.building(), tenure.state(), wallUs);
+                    if (refusal != null) {
+                        order.reply().accept(refusal);
+                        return;
+                    }
+                    LogEntry entry = order.entry(
+                            tenure.building(), tenure.log().latestVersion(), term(), tenure.steadyUs(), wallUs);
+                    entry.getFactsList().forEach(fact -> tenure.state()
+                            .apply(fact, entry.getFormat(), new ShardState.Listener() {}));
+                    then.run();
+                }));
     }
 
     private void serve(ShardRequest request, Consumer<ShardReply> reply) {
