@@ -4,7 +4,7 @@
 
 **Cause.** A repeat was judged by the minute of the firing, not by the last minute that its match had covered.
 
-**Fix.** A rule's moment moves on with its match (`Moments`). A rule that does fire in repeated time clears the later moments of rules on the same outputs, so they fire again.
+**Fix.** A rule's moment moves on with its match (`ClockFacts`). A rule that does fire in repeated time clears the later moments of rules on the same outputs, so they fire again.
 
 **Cost.** It needs cluster version 3.
 

@@ -4,8 +4,8 @@
 
 **Cause.** A failed publication was only logged, and a new bridge has no place in the stream.
 
-**Fix.** `Outbox` keeps each outcome until the broker acknowledges it, and sends the rest first on the next connection. A bridge that starts publishes an uncounted gap for each building.
+**Fix.** `UnconfirmedEvents` keeps each outcome until the broker acknowledges it, and sends the rest first on the next connection. A bridge that starts publishes an uncounted gap for each building.
 
 **Cost.** An outcome may come twice. The first start of all also tells of a gap.
 
-**Tests.** `OutboxTest`, `test_mqtt`.
+**Tests.** `UnconfirmedEventsTest`, `test_mqtt`.

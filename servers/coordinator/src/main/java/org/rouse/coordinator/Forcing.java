@@ -9,8 +9,8 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import org.rouse.coordinator.catalog.ClusterVersions;
 import org.rouse.coordinator.catalog.Directories;
-import org.rouse.coordinator.peers.Census;
 import org.rouse.coordinator.peers.NodeHeartbeats;
+import org.rouse.coordinator.peers.PeerSurvey;
 import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.Leaderless;
 import org.slf4j.Logger;
@@ -51,7 +51,7 @@ final class Forcing {
     }
 
     private void watch(int looksLeft) {
-        Census census = peers.census();
+        PeerSurvey census = peers.census();
         candidates.removeIf(group -> !group.isLeaderless() || census.isLed(group.name()));
         if (looksLeft > 0 && !candidates.isEmpty()) {
             hosting.loop().after(LOOK_US, () -> watch(looksLeft - 1));
@@ -61,7 +61,7 @@ final class Forcing {
         awaitLeaders(MOST_LOOKS_FOR_LEADERS);
     }
 
-    private void force(Group group, Census census) {
+    private void force(Group group, PeerSurvey census) {
         SortedMap<String, Leaderless> replicas = census.leaderless(group.name());
         replicas.put(hosting.self(), group.logEnd());
         // Of equal logs the first by name is taken, so two survivors that are both given the order agree.
@@ -82,7 +82,7 @@ final class Forcing {
         }
     }
 
-    private String objection(Group group, Census census, Map<String, Leaderless> replicas, Leaderless newest) {
+    private String objection(Group group, PeerSurvey census, Map<String, Leaderless> replicas, Leaderless newest) {
         if (!peers.whyApart().isEmpty()) {
             return peers.whyApart();
         }
@@ -112,7 +112,7 @@ final class Forcing {
     }
 
     private void awaitLeaders(int looksLeft) {
-        Census census = peers.census();
+        PeerSurvey census = peers.census();
         List<String> led = forced.keySet().stream()
                 .filter(group -> group.lead() != null || census.isLed(group.name()))
                 .map(Group::name)

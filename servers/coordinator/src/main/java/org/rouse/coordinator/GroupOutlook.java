@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.rouse.coordinator.catalog.Directories;
-import org.rouse.coordinator.peers.Census;
+import org.rouse.coordinator.peers.PeerSurvey;
 import org.rouse.coordinator.proto.Leaderless;
 import org.rouse.coordinator.proto.Placement;
 import org.rouse.replication.Outlook;
@@ -15,7 +15,7 @@ record GroupOutlook(Group group, Group.Node node) implements Outlook {
 
     @Override
     public String againstFounding() {
-        Census census = node.peers().census();
+        PeerSurvey census = node.peers().census();
         Placement placement = group.placement();
         boolean catalog = group.name().equals(Directories.CATALOG);
         if (catalog && !census.hasListened()) {
@@ -35,7 +35,7 @@ record GroupOutlook(Group group, Group.Node node) implements Outlook {
 
     @Override
     public String againstLeadingAlone(boolean forced) {
-        Census census = node.peers().census();
+        PeerSurvey census = node.peers().census();
         if (!census.hasListened()) {
             return LISTENING;
         }
@@ -47,7 +47,7 @@ record GroupOutlook(Group group, Group.Node node) implements Outlook {
                 : againstActingUnheard(census, 1, "going on from a disk that may be from before the cluster grew");
     }
 
-    private boolean isAheadElsewhere(Census census) {
+    private boolean isAheadElsewhere(PeerSurvey census) {
         Leaderless own = group.logEnd();
         return census.isBehind()
                 || census.isLed(group.name())
@@ -55,7 +55,7 @@ record GroupOutlook(Group group, Group.Node node) implements Outlook {
                         .anyMatch(theirs -> Forcing.BY_LOG.compare(theirs, own) > 0);
     }
 
-    private String againstActingUnheard(Census census, int overHalf, String act) {
+    private String againstActingUnheard(PeerSurvey census, int overHalf, String act) {
         Set<String> known = new TreeSet<>(node.listed());
         census.own().getCoordinatorsList().forEach(seat -> known.add(seat.getNode()));
         known.removeAll(census.own().getRemovedList());

@@ -14,7 +14,7 @@ import org.rouse.messages.proto.Recall;
 class ForcingTest {
     @Test
     void aShardThatServesElsewhereIsNotForcedFromAStaleCopy() {
-        Operator site = new Operator(3, 3, 14);
+        TestOperator site = new TestOperator(3, 3, 14);
         site.kill(3);
         site.waitS(5);
         site.add(1, 4, 5);
@@ -23,7 +23,7 @@ class ForcingTest {
         site.start(1);
         site.waitS(5);
         List<String> serving = site.cluster.node(4).buildings().stream()
-                .filter(building -> Operator.isCommitted(site.put(4, building, "first")))
+                .filter(building -> TestOperator.isCommitted(site.put(4, building, "first")))
                 .toList();
         assertThat(serving).isNotEmpty();
 
@@ -36,7 +36,7 @@ class ForcingTest {
 
     @Test
     void aGroupWithEnoughMembersUpIsNotForced() {
-        Operator site = new Operator(3, 3, 1);
+        TestOperator site = new TestOperator(3, 3, 1);
         site.cluster.loses = mailbox -> mailbox.startsWith("raft/");
         site.waitS(5);
 
@@ -45,7 +45,7 @@ class ForcingTest {
 
     @Test
     void theNewestSurvivorGoesOnWhicheverAreGivenTheOrder() {
-        Operator site = new Operator(5, 5, 1);
+        TestOperator site = new TestOperator(5, 5, 1);
         site.kill(4);
         site.commit(1, "b1", "on the fifth alone");
         site.waitS(1);
@@ -66,7 +66,7 @@ class ForcingTest {
     @Test
     void aShardIsPausedWheneverItsSurvivorLosesPower() {
         for (int afterMs = 2_950; afterMs < 3_500; afterMs += 50) {
-            Operator site = withCommitsThatTheThirdLacks("lost");
+            TestOperator site = withCommitsThatTheThirdLacks("lost");
             var unused = site.cluster.node(3).forceRecovery();
             site.waitS(afterMs / 1000.0);
             site.kill(3);
@@ -83,7 +83,7 @@ class ForcingTest {
 
     @Test
     void membersThatReturnForgetTheDecisionsThatWereLost() {
-        Operator site = withCommitsThatTheThirdLacks("lost1", "lost2", "lost3");
+        TestOperator site = withCommitsThatTheThirdLacks("lost1", "lost2", "lost3");
         site.force(3);
         site.resume(3, "b1");
         site.commit(3, "b1", "new1", "new2");
@@ -100,7 +100,7 @@ class ForcingTest {
 
     @Test
     void aForcedShardIsGivenTheSiteThatItMissed() {
-        Operator site = new Operator(6, 3, 2);
+        TestOperator site = new TestOperator(6, 3, 2);
         String building = site.buildingOn(4, 5, 6);
         site.waitS(1);
         site.kill(6);
@@ -118,7 +118,7 @@ class ForcingTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void editsTakeEffectAfterTheCatalogIsForced(boolean backToItsLastSite) {
-        Operator site = new Operator(6, 3, 2);
+        TestOperator site = new TestOperator(6, 3, 2);
         TestCluster cluster = site.cluster;
         for (String token : List.of("before", "after")) {
             cluster.await(
@@ -152,7 +152,7 @@ class ForcingTest {
 
     @Test
     void alsoOnNodesThatWereDownMeanwhileAndHadSeenTheLostEdits() {
-        Operator site = new Operator(6, 3, 2);
+        TestOperator site = new TestOperator(6, 3, 2);
         TestCluster cluster = site.cluster;
         String building = site.buildingOn(4, 5, 6);
         site.waitS(1);
@@ -176,8 +176,8 @@ class ForcingTest {
     }
 
     /** The third node is up, and the others are down. */
-    private static Operator withCommitsThatTheThirdLacks(String... keys) {
-        Operator site = new Operator(3, 3, 1);
+    private static TestOperator withCommitsThatTheThirdLacks(String... keys) {
+        TestOperator site = new TestOperator(3, 3, 1);
         site.commit(1, "b1", "kept");
         site.waitS(6);
         site.kill(3);

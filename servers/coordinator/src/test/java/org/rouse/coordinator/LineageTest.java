@@ -23,7 +23,7 @@ class LineageTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3})
     void aMemberOfTheLostClusterStandsApartFromTheRestoredOneUntilItIsEmptied(int restarts) {
-        Operator site = new Operator(5, 5, 1);
+        TestOperator site = new TestOperator(5, 5, 1);
         TestCluster cluster = site.cluster;
         site.commit(1, "b1", "saved");
         for (int life = 0; life < restarts; life++) {
@@ -52,7 +52,7 @@ class LineageTest {
 
     @Test
     void theOldClustersNodesAndTheNewOnesHearNothingOfEachOther() {
-        Operator site = new Operator(5, 5, 1);
+        TestOperator site = new TestOperator(5, 5, 1);
         site.commit(1, "b1", "saved");
         replaceAllButTheFifth(site);
         site.cluster.loses = mailbox -> mailbox.equals("peers");
@@ -65,7 +65,7 @@ class LineageTest {
 
     @Test
     void anEmptyNodeJoinsTheRestoredClusterThoughItHearsTheOldMemberFirst() {
-        Operator site = new Operator(5, 5, 1);
+        TestOperator site = new TestOperator(5, 5, 1);
         site.commit(1, "b1", "saved");
         replaceAllButTheFifth(site);
         site.commit(1, "b1", "new");
@@ -82,7 +82,7 @@ class LineageTest {
 
     @Test
     void aRestoredClustersDirectoryOutranksTheLostOnesAtAGateway() throws IOException {
-        Operator site = new Operator(5, 5, 1);
+        TestOperator site = new TestOperator(5, 5, 1);
         for (int edit = 0; edit < 20; edit++) {
             site.apply(1, Sites.of(1, "# " + edit + "\n"));
         }
@@ -96,7 +96,7 @@ class LineageTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 100, 200, 300})
     void threeEmptyFoundersDoNotFoundAgainAClusterThatHasGrownToFive(int lateMs) {
-        Operator site = grownToFive();
+        TestOperator site = grownToFive();
         site.wipe(1, 2, 3);
         site.waitS(10);
 
@@ -111,7 +111,7 @@ class LineageTest {
 
     @Test
     void norWhileTheOtherTwoAreDown() {
-        Operator site = grownToFive();
+        TestOperator site = grownToFive();
         site.wipe(1, 2, 3);
         site.kill(4, 5);
         site.cluster.list(5, 3);
@@ -126,7 +126,7 @@ class LineageTest {
 
     @Test
     void aShardIsNotFoundedAgainOnEmptyDisksUntilItIsForced() {
-        Operator site = new Operator(6, 3, 2);
+        TestOperator site = new TestOperator(6, 3, 2);
         String building = site.buildingOn(4, 5, 6);
         site.commit(1, building, "lost");
         site.waitS(1);
@@ -146,7 +146,7 @@ class LineageTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aFounderThatWasAloneWaitsForTheOthersWithAnEmptyOrOldDisk(boolean empty) {
-        Operator site = new Operator(1, 1, 1);
+        TestOperator site = new TestOperator(1, 1, 1);
         TestCluster cluster = site.cluster;
         site.commit(1, "b1", "alone");
         site.waitS(1);
@@ -175,7 +175,7 @@ class LineageTest {
 
     @Test
     void emptyNewcomersFoundNoClusterBesideALoneNode() {
-        Operator site = new Operator(1, 1, 1);
+        TestOperator site = new TestOperator(1, 1, 1);
         site.commit(1, "b1", "alone");
         site.cluster.list(5, 5);
         site.start(2, 3, 4, 5);
@@ -189,7 +189,7 @@ class LineageTest {
 
     @Test
     void aNodeWhoseDirectoryListsNoneOfItsPeersCatchesUp() {
-        Operator site = new Operator(3, 3, 1);
+        TestOperator site = new TestOperator(3, 3, 1);
         site.waitS(1);
         SimulatedDisk old = site.cluster.disk(1).copy();
         site.add(1, 4, 5);
@@ -207,7 +207,7 @@ class LineageTest {
 
     @Test
     void aRemovedCoordinatorIsNotHeardEvenWithoutACatalog() {
-        Operator site = new Operator(4, 3, 1);
+        TestOperator site = new TestOperator(4, 3, 1);
         site.remove(1, 4);
         site.kill(2, 3, 4);
         site.waitS(10);
@@ -227,7 +227,7 @@ class LineageTest {
 
     @Test
     void aBuildingThatIsAddedWhileANodeIsDeadServesAndLetsItBeRemoved() {
-        Operator site = new Operator(3, 3, 1);
+        TestOperator site = new TestOperator(3, 3, 1);
         site.kill(3);
         site.waitS(5);
 
@@ -242,7 +242,7 @@ class LineageTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5})
     void fewerReplicasAreKeptOnTheLiving(int dead) {
-        Operator site = new Operator(5, 5, 5);
+        TestOperator site = new TestOperator(5, 5, 5);
         int via = dead % 5 + 1;
         site.kill(dead);
         site.waitS(3);
@@ -258,7 +258,7 @@ class LineageTest {
 
     @Test
     void noLiveMemberIsGivenUpForOneThatDiedTooLateToBeNoticed() {
-        Operator site = new Operator(5, 5, 5);
+        TestOperator site = new TestOperator(5, 5, 5);
         site.kill(2);
         site.waitS(0.5);
 
@@ -268,8 +268,8 @@ class LineageTest {
         assertThat(site.cluster.status(1).margin().failuresToSpare()).isOne();
     }
 
-    private static Operator grownToFive() {
-        Operator site = new Operator(3, 3, 1);
+    private static TestOperator grownToFive() {
+        TestOperator site = new TestOperator(3, 3, 1);
         site.add(1, 4, 5);
         site.cluster.await(site.cluster.node(1).setReplicas(5, "admin"));
         site.waitS(20);
@@ -278,7 +278,7 @@ class LineageTest {
         return site;
     }
 
-    private static void replaceAllButTheFifth(Operator site) {
+    private static void replaceAllButTheFifth(TestOperator site) {
         TestCluster cluster = site.cluster;
         ArrayDeque<BackupPiece> pieces = new ArrayDeque<>();
         Backup backup = cluster.await(new Backups(cluster.node(1)).take(cluster.clock.wallUs(), page -> {
@@ -295,7 +295,7 @@ class LineageTest {
         site.resume(1, "b1");
     }
 
-    private static long versionToldToAGateway(Operator site) throws IOException {
+    private static long versionToldToAGateway(TestOperator site) throws IOException {
         TestCluster.Life gateway = site.cluster.connect("b1/gw");
         gateway.send(name(1), "directory", new byte[0]);
         site.waitS(0.1);

@@ -226,8 +226,8 @@ public final class RouseClient {
     }
 
     /** The oldest locks and pending parts of a building. */
-    public Rows<Lock> locks(String building, int limit) {
-        return page("/v1/locks?limit=" + limit + "&building=" + encode(building), Lock.class);
+    public Rows<BagLock> locks(String building, int limit) {
+        return page("/v1/locks?limit=" + limit + "&building=" + encode(building), BagLock.class);
     }
 
     public Maintenance maintenance() {

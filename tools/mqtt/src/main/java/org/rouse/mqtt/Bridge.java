@@ -36,7 +36,7 @@ public final class Bridge implements RouseClient.Watcher {
     private final @Nullable PublishedTransactions orders;
     private final Consumer<String> log;
     private final Map<String, Readings> readings = new HashMap<>();
-    private final Outbox outbox;
+    private final UnconfirmedEvents outbox;
 
     /** The buildings whose outcomes an earlier run of the bridge may have been publishing. */
     private final Set<String> startedLate = ConcurrentHashMap.newKeySet();
@@ -50,7 +50,7 @@ public final class Bridge implements RouseClient.Watcher {
         this.cluster = cluster;
         this.log = log;
         broker = new Broker(settings, log);
-        outbox = new Outbox(broker);
+        outbox = new UnconfirmedEvents(broker);
         orders = acceptsTransactions ? new PublishedTransactions(cluster, broker, log) : null;
     }
 

@@ -25,8 +25,8 @@ public final class Air {
     private final Tickets frames = new Tickets();
     private final Tickets calls = new Tickets();
     private final Strain strain;
-    private final Transmitter ofFrames;
-    private final Transmitter ofCalls;
+    private final RadioWatch ofFrames;
+    private final RadioWatch ofCalls;
     private int epoch;
     private long tickets;
 
@@ -48,8 +48,8 @@ public final class Air {
         this.loop = loop;
         this.radio = radio;
         this.link = link;
-        ofFrames = new Transmitter(loop);
-        ofCalls = new Transmitter(loop);
+        ofFrames = new RadioWatch(loop);
+        ofCalls = new RadioWatch(loop);
         strain = new Strain(loop);
         agedUs = loop.nowUs();
     }

@@ -115,7 +115,7 @@ public final class NodeHeartbeats {
     }
 
     /** Any thread may ask. */
-    public Census census() {
+    public PeerSurvey census() {
         SortedMap<String, Heartbeat> others = new TreeMap<>();
         for (Map<String, Heard> kind : List.of(outsiders, heard)) {
             kind.forEach((peer, last) -> {
@@ -124,7 +124,7 @@ public final class NodeHeartbeats {
                 }
             });
         }
-        return new Census(node.directory(), others, loop.nowUs() >= listenedUs);
+        return new PeerSurvey(node.directory(), others, loop.nowUs() >= listenedUs);
     }
 
     /** Empty unless this node's disk is of another cluster than most of its peers'. Any thread may ask. */
@@ -176,7 +176,7 @@ public final class NodeHeartbeats {
                 others.put(peer, theirs);
             }
         }
-        Census census = census();
+        PeerSurvey census = census();
         judgeLineage(census);
         Heartbeat.Builder own = Heartbeat.newBuilder();
         fitness.describe(own, others, loop.nowUs());
@@ -205,7 +205,7 @@ public final class NodeHeartbeats {
         });
     }
 
-    private void judgeLineage(Census census) {
+    private void judgeLineage(PeerSurvey census) {
         String foreigners = String.join(", ", census.foreigners());
         whyApart = census.isOutnumbered()
                 ? self + " has the disk of another cluster than " + foreigners
@@ -242,7 +242,7 @@ public final class NodeHeartbeats {
     private void heardBeat(String from, Heartbeat beat) {
 
         Directory own = node.directory();
-        boolean foreign = Census.isForeign(own, beat);
+        boolean foreign = PeerSurvey.isForeign(own, beat);
         boolean inside = !foreign && transport.isMember(from);
         (inside ? heard : outsiders).put(from, new Heard(beat, loop.nowUs()));
         (inside ? outsiders : heard).remove(from);

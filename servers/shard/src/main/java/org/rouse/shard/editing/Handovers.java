@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.rouse.messages.Seat;
+import org.rouse.messages.CellAddress;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.ShardSender;
@@ -83,10 +83,10 @@ public final class Handovers {
     }
 
     private void answer(String building, Handover question) {
-        Set<Seat> asked = question.getUnitsList().stream()
-                .map(unit -> new Seat(unit.getCell(), unit.getAddress()))
+        Set<CellAddress> asked = question.getUnitsList().stream()
+                .map(unit -> new CellAddress(unit.getCell(), unit.getAddress()))
                 .collect(Collectors.toSet());
-        if (tenure.plan().devices().values().stream().map(Seat::of).noneMatch(asked::contains)) {
+        if (tenure.plan().devices().values().stream().map(CellAddress::of).noneMatch(asked::contains)) {
             Handover.Builder answer = Handover.newBuilder()
                     .setVersion(question.getVersion())
                     .setCounters(UnitCounters.highest(tenure.state()));

@@ -18,7 +18,7 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Moment;
-import org.rouse.shard.state.Moments;
+import org.rouse.shard.state.ClockFacts;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
@@ -54,7 +54,7 @@ final class Repeats {
         if (daily && (!takes || isLogged())) {
             cause.setMoment(Moment.newBuilder()
                     .setRule(id)
-                    .setMinute(Moments.shownMinute(tenure.state()))
+                    .setMinute(ClockFacts.shownMinute(tenure.state()))
                     .setSpent(takes));
         }
     }
@@ -91,8 +91,8 @@ final class Repeats {
 
     private @Nullable Moment repeated() {
         Moment last = tenure.state().lastMoment(id);
-        long minutes = last == null ? -1 : last.getMinute() - Moments.shownMinute(tenure.state());
-        return minutes >= 0 && minutes < Moments.LONGEST_REPEAT_MINUTES ? last : null;
+        long minutes = last == null ? -1 : last.getMinute() - ClockFacts.shownMinute(tenure.state());
+        return minutes >= 0 && minutes < ClockFacts.LONGEST_REPEAT_MINUTES ? last : null;
     }
 
     private boolean matchesAt(long minute) {

@@ -7,7 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.rouse.messages.Seat;
+import org.rouse.messages.CellAddress;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Offer;
 import org.rouse.rules.matching.Effect;
@@ -178,6 +178,6 @@ final class Offers {
     /** Otherwise the unit repeats its offer, under whatever name it now has. */
     private boolean isStillAt(DeviceSpec device) {
         DeviceSpec now = tenure.plan().devices().get(device.getName());
-        return now != null && Seat.of(now).equals(Seat.of(device));
+        return now != null && CellAddress.of(now).equals(CellAddress.of(device));
     }
 }

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.CellAddress;
 import org.rouse.messages.Protos;
-import org.rouse.messages.Seat;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.shard.proto.Fitting;
@@ -51,7 +51,7 @@ final class DeviceInstallation {
             }
             device.fitting = Fitting.getDefaultInstance();
         }
-        if (before == null || !Seat.of(before).equals(Seat.of(spec))) {
+        if (before == null || !CellAddress.of(before).equals(CellAddress.of(spec))) {
             device.awaitsHandover = spec.getFormerBuildingsCount() > 0;
         }
         if (before != null && state.factVersion >= 3 && !keepsItsOutputs(before)) {

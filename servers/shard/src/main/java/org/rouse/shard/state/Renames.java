@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.rouse.messages.Seat;
+import org.rouse.messages.CellAddress;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.tuples.IndexedBag;
@@ -16,11 +16,11 @@ final class Renames {
 
     /** The new names by the old, as entries before cluster version 3 have them. */
     static Map<String, String> byAddress(Collection<DeviceSpec> before, Collection<DeviceSpec> after) {
-        Map<Seat, String> oldNames = new HashMap<>();
-        before.forEach(device -> oldNames.put(Seat.of(device), device.getName()));
+        Map<CellAddress, String> oldNames = new HashMap<>();
+        before.forEach(device -> oldNames.put(CellAddress.of(device), device.getName()));
         Map<String, String> renames = new LinkedHashMap<>();
         for (DeviceSpec device : after) {
-            String oldName = oldNames.get(Seat.of(device));
+            String oldName = oldNames.get(CellAddress.of(device));
             if (oldName != null && !oldName.equals(device.getName())) {
                 renames.put(oldName, device.getName().intern());
             }

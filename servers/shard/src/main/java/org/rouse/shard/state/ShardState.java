@@ -100,8 +100,8 @@ public final class ShardState {
             case HOLD_DATED -> DeviceFacts.dateHold(this, fact.getHoldDated());
             case SAMPLED -> DeviceFacts.sample(this, fact.getSampled());
             case EXPIRED -> DeviceFacts.expire(this, fact.getExpired());
-            case TICKED -> Moments.tick(this, fact.getTicked());
-            case MOMENT -> Moments.note(this, fact.getMoment());
+            case TICKED -> ClockFacts.tick(this, fact.getTicked());
+            case MOMENT -> ClockFacts.note(this, fact.getMoment());
             case QUIET ->
                 device(fact.getQuiet().getDevice()).quietSinceUs =
                         fact.getQuiet().getSinceSteadyUs();

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.rouse.messages.Seat;
+import org.rouse.messages.CellAddress;
 import org.rouse.messages.Units;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
@@ -27,16 +27,16 @@ public final class Succession {
 
     public Succession(BuildingPlan old, BuildingPlan next) {
         Map<Long, String> byHardware = new HashMap<>();
-        Map<Seat, String> bySeat = new HashMap<>();
+        Map<CellAddress, String> bySeat = new HashMap<>();
         for (DeviceSpec device : old.getDevicesList()) {
             before.put(device.getName(), device);
             byHardware.put(Units.hardwareId(device), device.getName());
-            bySeat.put(Seat.of(device), device.getName());
+            bySeat.put(CellAddress.of(device), device.getName());
         }
         Map<String, String> unitCameFrom = new HashMap<>();
         for (DeviceSpec device : next.getDevicesList()) {
             after.put(device.getName(), device);
-            String oldName = bySeat.getOrDefault(Seat.of(device), byHardware.get(Units.hardwareId(device)));
+            String oldName = bySeat.getOrDefault(CellAddress.of(device), byHardware.get(Units.hardwareId(device)));
             if (oldName != null && !oldName.equals(device.getName())) {
                 renames.put(oldName, device.getName().intern());
                 unitCameFrom.put(device.getName(), oldName);
@@ -73,7 +73,7 @@ public final class Succession {
         Set<String> names = new LinkedHashSet<>(renames.keySet());
         before.forEach((name, device) -> {
             DeviceSpec heir = heirOf(name);
-            if (heir == null || !Seat.of(heir).equals(Seat.of(device))) {
+            if (heir == null || !CellAddress.of(heir).equals(CellAddress.of(device))) {
                 names.add(name);
             }
         });

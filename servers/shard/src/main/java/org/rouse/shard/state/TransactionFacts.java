@@ -80,7 +80,7 @@ final class TransactionFacts {
                 state.rests.put(decided.getRests(), ShardState.UNDATED);
             }
             if (decided.hasMoment()) {
-                Moments.committed(state, decided.getMoment());
+                ClockFacts.committed(state, decided.getMoment());
             }
             if (decided.hasMark()) {
                 state.mark(decided.getMark());

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
-class OutboxTest {
+class UnconfirmedEventsTest {
     private static final byte[] CONNACK = {0x20, 3, 0, 0, 0};
 
     @Test
@@ -22,7 +22,7 @@ class OutboxTest {
         try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             URI url = URI.create("mqtt://127.0.0.1:" + server.getLocalPort());
             Broker broker = new Broker(new BrokerSettings(url, null, null, null, "p"), line -> {});
-            Outbox outbox = new Outbox(broker);
+            UnconfirmedEvents outbox = new UnconfirmedEvents(broker);
             try (Socket first = connect(broker, server)) {
                 outbox.send("outcomes/b1", "one".getBytes(ISO_8859_1));
                 outbox.send("outcomes/b1", "two".getBytes(ISO_8859_1));

@@ -15,14 +15,14 @@ import org.rouse.tuples.*;
  * Wrote the folder "files" with the jars of 0.2.0, for ReleasedFilesTest. Parts 1 and 2 are applied: speed 80, and a hold of
  * speed 20. Part 3, a hold of speed 30, is committed, and the drive has refused its write. Part 4, run 1, is locked.
  */
-public final class Write implements Bus {
+public final class WriteEquipment implements Bus {
     private final VirtualClock clock = new VirtualClock(0);
     private final int[] registers = new int[2];
     private final WiredDevice device;
     private boolean refusesWrites;
     private long logged;
 
-    private Write(Path folder) {
+    private WriteEquipment(Path folder) {
         DeviceSpec.Builder spec = DeviceSpec.newBuilder().setName("b1/fan").setAddress(1).setWakePeriodMs(1_000);
         for (String name : List.of("run", "speed")) {
             spec.getModbusBuilder().addRegistersBuilder().setPoint(name).setAddress(spec.getPointsCount()).setScale(number(1));
@@ -34,7 +34,7 @@ public final class Write implements Bus {
     }
 
     public static void main(String[] arguments) {
-        new Write(Path.of(arguments[0])).play();
+        new WriteEquipment(Path.of(arguments[0])).play();
     }
 
     private void play() {

@@ -1,4 +1,4 @@
 package org.rouse.client;
 
 /** A bag that a transaction holds, or a device that has yet to apply its part: then its state is {@code pending} or {@code overdue}. */
-public record Lock(String bag, String txn, String state) {}
+public record BagLock(String bag, String txn, String state) {}

@@ -16,10 +16,10 @@ import org.rouse.messages.proto.ShardRequest;
 import org.rouse.site.SiteFiles;
 
 /** What an operator does to a {@link TestCluster}, and sees of it. */
-final class Operator {
+final class TestOperator {
     final TestCluster cluster;
 
-    Operator(int coordinators, int replicas, int buildings) {
+    TestOperator(int coordinators, int replicas, int buildings) {
         cluster = new TestCluster(coordinators, replicas);
         apply(1, Sites.of(buildings, ""));
     }
@@ -81,7 +81,7 @@ final class Operator {
 
     void commit(int via, String building, String... keys) {
         for (String key : keys) {
-            assertThat(put(via, building, key)).matches(Operator::isCommitted, "committed");
+            assertThat(put(via, building, key)).matches(TestOperator::isCommitted, "committed");
         }
     }
 

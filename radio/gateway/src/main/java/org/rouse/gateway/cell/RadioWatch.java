@@ -13,7 +13,7 @@ import org.rouse.platform.Loop;
  * A gateway that has given up its cell has nothing to send, so a dead one is handed its last failure again now and then. Devices
  * ignore what is late.
  */
-final class Transmitter {
+final class RadioWatch {
     private static final long DEAD_AFTER_US = 3_000_000;
     private static final int FEWEST_FAILURES = 6;
     /** Failures that are further apart say nothing of the time between. */
@@ -28,7 +28,7 @@ final class Transmitter {
     private boolean dead;
     private Loop.@Nullable Timer trial;
 
-    Transmitter(Loop loop) {
+    RadioWatch(Loop loop) {
         this.loop = loop;
     }
 

@@ -5,13 +5,13 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /** Keeps each event until the broker has acknowledged it. Those that a connection lost go first on the next, in order. */
-final class Outbox {
+final class UnconfirmedEvents {
     private final Broker broker;
     private final Map<Long, Event> unsettled = new ConcurrentSkipListMap<>();
     private long serial;
     private long connection;
 
-    Outbox(Broker broker) {
+    UnconfirmedEvents(Broker broker) {
         this.broker = broker;
     }
 

@@ -13,7 +13,7 @@ import org.rouse.coordinator.proto.Leaderless;
  * @param own this node's directory
  * @param hasListened whether this node has run for long enough to have heard each that sends to it
  */
-public record Census(Directory own, SortedMap<String, Heartbeat> others, boolean hasListened) {
+public record PeerSurvey(Directory own, SortedMap<String, Heartbeat> others, boolean hasListened) {
     /** A node without a directory is of no cluster yet, and so foreign to none. */
     static boolean isForeign(Directory own, Heartbeat beat) {
         return own.getVersion() > 0 && beat.getDirectoryVersion() > 0 && beat.getCluster() != own.getCluster();

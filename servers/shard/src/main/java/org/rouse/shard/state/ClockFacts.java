@@ -16,11 +16,11 @@ import org.rouse.shard.proto.Ticked;
 import org.rouse.tuples.Entry;
 
 /** Applies the facts about the clock, and about the moments of the day that have had their firings. */
-public final class Moments {
+public final class ClockFacts {
     /** Summer time, or a correction, sets the clocks back by less than this. */
     public static final int LONGEST_REPEAT_MINUTES = 180;
 
-    private Moments() {}
+    private ClockFacts() {}
 
     /** The minute that the bag {@code clock} shows, counted from 1970 in local time; or zero. */
     public static long shownMinute(ShardState state) {
