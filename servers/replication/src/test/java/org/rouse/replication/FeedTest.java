@@ -61,8 +61,11 @@ class FeedTest {
         cluster.snapshotBytes = 5 << 20;
         cluster.hosts.forEach(Host::start);
         cluster.settle();
-        cluster.propose(GROUP, 20 << 20);
-        cluster.settle();
+        // One alone may not reach the second snapshot, whose time each member staggers, and the first drops no entry.
+        for (int entry = 0; entry < 2; entry++) {
+            cluster.propose(GROUP, 20 << 20);
+            cluster.settle();
+        }
         Host wiped = cluster.followers().get(0);
         wiped.wipe();
         wiped.start();

@@ -19,6 +19,8 @@ public interface Disk {
      * Reads a file whose last write may have failed, and makes those bytes durable. After a failed sync the kernel goes on
      * showing bytes that the disk lacks, and a second sync passes over them, so they are written afresh. It blocks, and no change to the
      * file may succeed meanwhile.
+     *
+     * @throws WriteException if the file is sound, as far as is known, but cannot be written afresh
      */
     byte[] secure(String file) throws IOException;
 
@@ -41,6 +43,15 @@ public interface Disk {
     enum Lane {
         LOG,
         BULK
+    }
+
+    /** The disk is full or failing. It says nothing against what is stored. */
+    final class WriteException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        public WriteException(String file, IOException cause) {
+            super(file + ": " + cause.getMessage(), cause);
+        }
     }
 
     /** Hears the end of one change. */

@@ -7,7 +7,9 @@ import java.util.Locale;
 /** The kinds of file in a node's folder: their names and version. */
 enum Format {
     SEGMENT("log-"),
-    SNAPSHOT("snapshot-");
+    SNAPSHOT("snapshot-"),
+    /** Empty. It says that the segment with its number was begun, which no earlier segment can. */
+    NEWEST("newest-");
 
     static final int VERSION = 1;
 

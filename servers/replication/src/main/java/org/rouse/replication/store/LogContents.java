@@ -23,6 +23,8 @@ final class LogContents {
     final TreeMap<String, Long> baseSegments = new TreeMap<>();
 
     final ArrayDeque<Long> segments = new ArrayDeque<>();
+    /** The numbers of the {@link Format#NEWEST} files. */
+    final ArrayDeque<Long> marks = new ArrayDeque<>();
     /** The header that the next segment must have. */
     final SegmentHeader.Builder end = SegmentHeader.newBuilder().setVersion(Format.VERSION);
 
@@ -34,6 +36,10 @@ final class LogContents {
             String file = Format.SEGMENT.file(segment);
             // The earlier ones were synced before this was begun, or secured at an earlier start.
             readSegment(disk, segment, segment == segments.getLast() ? disk.secure(file) : disk.read(file));
+        }
+        marks.addAll(Format.NEWEST.numbers(disk.list()));
+        if (!marks.isEmpty() && marks.getLast() > end.getPreviousSegment()) {
+            throw new IOException(Format.SEGMENT.file(marks.getLast()) + " is missing or empty");
         }
         if (!withoutBase.isEmpty()) {
             throw new IOException("the log of " + withoutBase.first() + " has lost its beginning");

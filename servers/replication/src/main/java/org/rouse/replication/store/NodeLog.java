@@ -45,6 +45,8 @@ public final class NodeLog {
             files.keepOnly(contents.groups.values().stream()
                     .map(GroupImage::snapshotFile)
                     .toList());
+        } catch (Disk.WriteException failure) {
+            halt.cannotWrite(disk, failure);
         } catch (IOException failure) {
             halt.cannotRead(disk, failure);
         }
@@ -137,11 +139,13 @@ public final class NodeLog {
         List<ByteBuffer> bytes = new ArrayList<>();
         long segment;
         long offset;
+        boolean begins;
         synchronized (this) {
             sync = next;
             next = new Sync();
             offset = contents.end.getPreviousBytes();
-            if (!segmentOpen || offset >= segmentBytes) {
+            begins = !segmentOpen || offset >= segmentBytes;
+            if (begins) {
                 segmentOpen = true;
                 contents.segments.add(contents.segments.isEmpty() ? 1 : contents.segments.getLast() + 1);
                 offset = FileFrames.add(bytes, 0, contents.end.build().toByteArray());
@@ -149,14 +153,33 @@ public final class NodeLog {
             segment = contents.segments.getLast();
         }
         long end = FileFrames.add(bytes, offset, sync.batch.build().toByteArray());
-        disk.append(Disk.Lane.LOG, Format.SEGMENT.file(segment), bytes, failure -> {
-            if (failure != null) {
-                halt.cannotWrite(disk, failure);
-                return;
-            }
+        Runnable durable = () -> {
             sync.told.values().forEach(Runnable::run);
             finish(sync, segment, end);
             startSync();
+        };
+        append(Format.SEGMENT.file(segment), bytes, begins ? () -> mark(segment, durable) : durable);
+    }
+
+    /** Nothing in a segment is promised to anybody until its loss would be noticed. */
+    private void mark(long segment, Runnable then) {
+        append(Format.NEWEST.file(segment), List.of(), () -> {
+            synchronized (this) {
+                contents.marks.forEach(older -> files.delete(Format.NEWEST, older));
+                contents.marks.clear();
+                contents.marks.add(segment);
+            }
+            then.run();
+        });
+    }
+
+    private void append(String file, List<ByteBuffer> bytes, Runnable then) {
+        disk.append(Disk.Lane.LOG, file, bytes, failure -> {
+            if (failure == null) {
+                then.run();
+            } else {
+                halt.cannotWrite(disk, failure);
+            }
         });
     }
 

@@ -2,13 +2,18 @@ package org.rouse.replication.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.rouse.platform.VirtualClock;
 import org.rouse.replication.disk.Disk.Lane;
+import org.rouse.replication.disk.file.FileDisk;
 import org.rouse.replication.disk.simulated.SimulatedDisk;
 import org.rouse.replication.proto.SegmentHeader;
 
@@ -54,6 +59,30 @@ class NodeLogTest {
         disk.delete(Lane.LOG, Format.SEGMENT.file(2), failure -> {});
         open();
         assertThat(fatals).singleElement().asString().contains("log-000000000002 has a corrupt or missing end");
+    }
+
+    @Test
+    void aMissingNewestSegmentStopsTheNode() {
+        List.of("a", "b").forEach(group -> new GroupStore(group, open(), clock::execute, clock::nowUs).open());
+        clock.advance(100_000);
+        disk.delete(Lane.LOG, Format.SEGMENT.file(2), failure -> {});
+        open();
+        assertThat(fatals).singleElement().asString().contains("log-000000000002 is missing");
+    }
+
+    @Test
+    void aDiskThatTakesNoWriteAtStartUpIsNotGivenUp(@TempDir Path folder) throws IOException {
+        Files.write(folder.resolve(Format.SEGMENT.file(1)), new byte[0]);
+        Files.createDirectories(folder.resolve("copy/in the way"));
+        try (FileDisk blocked = new FileDisk(folder)) {
+            assertThat(new NodeLog(blocked, new Halt(fatals::add), 1 << 20).groups())
+                    .isEmpty();
+        }
+        assertThat(fatals)
+                .singleElement()
+                .asString()
+                .contains("Free some space")
+                .doesNotContain("aside");
     }
 
     @Test

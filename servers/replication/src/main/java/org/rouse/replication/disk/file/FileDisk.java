@@ -98,13 +98,17 @@ public final class FileDisk implements Disk, Closeable {
     public synchronized byte[] secure(String file) throws IOException {
         byte[] bytes = Files.readAllBytes(folder.resolve(file));
         Path copy = folder.resolve(COPY_FILE);
-        Files.deleteIfExists(copy);
-        Files.write(copy, bytes, CREATE_NEW, WRITE);
-        try (FileChannel channel = FileChannel.open(copy, WRITE)) {
-            channel.force(true);
+        try {
+            Files.deleteIfExists(copy);
+            Files.write(copy, bytes, CREATE_NEW, WRITE);
+            try (FileChannel channel = FileChannel.open(copy, WRITE)) {
+                channel.force(true);
+            }
+            Files.move(copy, folder.resolve(file), StandardCopyOption.ATOMIC_MOVE);
+            syncFolder(folder);
+        } catch (IOException failure) {
+            throw new WriteException(file, failure);
         }
-        Files.move(copy, folder.resolve(file), StandardCopyOption.ATOMIC_MOVE);
-        syncFolder(folder);
         return bytes;
     }
 
