@@ -56,6 +56,20 @@ class JoinTest {
         assertThat(rig.all(Sample.class)).as("still unlogged").isNotEmpty();
     }
 
+    /** The rig fails on a counter that it has seen. */
+    @Test
+    void anIncarnationThatIsGivenTwiceRepeatsNoCounter() {
+        Rig rig = new Rig();
+        for (int life = 0; life < 20; life++) {
+            rig.board.wipe();
+            rig.forgetHistory();
+            rig.link = new GatewayLink(SECRET);
+            rig.incarnation = 0;
+            rig.join(1, FIRST_TUPLES);
+            assertThat(rig.all(Sample.class)).isNotEmpty();
+        }
+    }
+
     @Test
     void aChallengedDeviceSleepsUntilItsTurnWhateverOthersAreTold() {
         Rig rig = new Rig();

@@ -21,6 +21,8 @@ class LyingDeviceTest {
     private static final List<Long> NUMBERS =
             List.of(0L, 1L, 2L, 3L, 300L, (1L << 31) - 1, 1L << 32, (1L << 40) - 1, (1L << 55) - 1, Long.MAX_VALUE);
 
+    private static final long PAST_ANY_FIRST_COUNT = DeviceLink.MAX_COUNT / 2;
+
     private final SplittableRandom random = new SplittableRandom(1);
 
     @ParameterizedTest
@@ -34,7 +36,7 @@ class LyingDeviceTest {
             if (count % 100 == 0) {
                 cell.command(0, 1, count);
             }
-            cell.hear(link.seal(1, count, List.of(oddItem()), false));
+            cell.hear(link.seal(1, PAST_ANY_FIRST_COUNT + count, List.of(oddItem()), false));
             cell.clock.advance(random.nextInt(20_000));
         }
         cell.runUntil(cell.command(1, 2, 1)::isApplied, 10 * SECOND);

@@ -181,6 +181,7 @@ final class ToyShard {
             case REACHABLE_MS -> device.reachableMs.add(item.getReachableMs());
             case SILENT -> device.silentAtUs.add(loop.nowUs());
             case PATH, RADIO_VERSION, SPENDING -> {}
+            case OVER -> {}
             case KIND_NOT_SET -> throw new AssertionError("an empty item");
         }
     }

@@ -302,14 +302,21 @@ class ClientTransactionTest {
     }
 
     @Test
+    void devicesThatKnowMoreThanTheLogStopABuildingThatHasNoOtherGateway() {
+        showMoreThanTheLog();
+        List<ShardReply> stored = campus.submit("put a/store (1)");
+        campus.pass(15_000);
+
+        assertThat(campus.alarms("a")).contains("halted a");
+        assertThat(decision(stored).getOutcome()).isNotEqualTo(Outcome.COMMITTED);
+    }
+
+    @Test
     void devicesThatKnowMoreThanTheLogStopTheirCellAndNoMore() {
-        for (String device : List.of("a/fan", "a/lamp", "a/slot")) {
-            campus.gateway("a")
-                    .send(
-                            device,
-                            GatewayItem.newBuilder().setVote(Vote.newBuilder().setNumber(9)));
-        }
-        campus.pass(10);
+        campus.backupGateway = "spare/gw";
+        campus.install();
+        campus.pass(1_000);
+        showMoreThanTheLog();
         campus.submit("put a/fan (\"v\", 1)");
         campus.submit("put b/store (1); put a/lamp (\"v\", 1)");
         List<ShardReply> stored = campus.submit("put a/store (1)");
@@ -319,6 +326,16 @@ class ClientTransactionTest {
         assertThat(decision(stored).getOutcome()).isEqualTo(Outcome.COMMITTED);
         assertThat(campus.gateway("a").told)
                 .noneMatch(item -> item.startsWith("prepare") || item.startsWith("release"));
+    }
+
+    private void showMoreThanTheLog() {
+        for (String device : List.of("a/fan", "a/lamp", "a/slot")) {
+            campus.gateway("a")
+                    .send(
+                            device,
+                            GatewayItem.newBuilder().setVote(Vote.newBuilder().setNumber(9)));
+        }
+        campus.pass(10);
     }
 
     private PartState.State partState() {

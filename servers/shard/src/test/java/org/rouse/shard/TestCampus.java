@@ -63,6 +63,9 @@ final class TestCampus implements ShardHost {
     /** Of each device, from the next install on. Zero sets no limit. */
     double allowanceUa;
 
+    /** Of each cell, from the next install on. It is never heard. */
+    String backupGateway = "";
+
     private final int crowd;
     private int keys;
     private int version;
@@ -241,7 +244,10 @@ final class TestCampus implements ShardHost {
         BuildingPlan.Builder plan = BuildingPlan.newBuilder()
                 .setBuilding(building)
                 .setVersion(version)
-                .addCells(CellSpec.newBuilder().setGateway(building + "/gw").setKeeper(building))
+                .addCells(CellSpec.newBuilder()
+                        .setGateway(building + "/gw")
+                        .setBackup(backupGateway)
+                        .setKeeper(building))
                 .addBags(StoreBagSpec.newBuilder().setName(building + "/store"))
                 .addBags(StoreBagSpec.newBuilder()
                         .setName(building + "/count")

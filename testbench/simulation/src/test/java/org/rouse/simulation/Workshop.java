@@ -363,6 +363,10 @@ final class Workshop {
         assertThat(tuples("b1/purges")).hasSize(purges + 1);
     }
 
+    List<String> downlinkNonces() {
+        return downlinkNonces;
+    }
+
     void assertNothingRepeated() {
         assertThat(downlinkNonces).doesNotHaveDuplicates();
         assertThat(transactions).doesNotHaveDuplicates();

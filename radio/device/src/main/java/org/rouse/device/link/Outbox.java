@@ -143,7 +143,7 @@ final class Outbox {
 
     /** For a new incarnation. */
     void reset() {
-        count = 0;
+        count = memory.link().reservedCount();
         acks.clear();
         acksDueUs = NEVER;
         tellsOver = false;

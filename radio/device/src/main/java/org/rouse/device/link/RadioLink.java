@@ -335,6 +335,8 @@ public final class RadioLink {
 
     private void join(Downlink.Welcome welcome, DeviceLink.Received frame) {
         journal.write(new Change.Joined(welcome.device(), welcome.incarnation(), welcome.floor(), welcome.tuples()));
+        // A log that has lost its end may give an incarnation twice, so each begins its count at a random place.
+        journal.write(new Change.Reserved(welcome.nonce() & (DeviceLink.MAX_COUNT >>> 1)));
         setGroups(welcome.groups(), frame);
         joiner = null;
         numbers = new ShortNumbers.Receiver();

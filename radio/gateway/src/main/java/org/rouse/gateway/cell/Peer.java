@@ -44,6 +44,9 @@ public final class Peer {
     /** The highest number that it has been heard to lock or finish. */
     long highestHeard;
 
+    /** Whether it has said, in this session, which numbers are over. */
+    boolean saidOver;
+
     long heardUs = Long.MIN_VALUE / 2;
     long enrolledUs;
     long probedSinceUs;

@@ -40,6 +40,7 @@ final class ShardItems {
         peer.enrolledUs = nowUs;
         peer.toldHops = 0;
         peer.toldVersion = 0;
+        peer.saidOver = false;
         for (Part part : peer.parts()) {
             part.orphaned |= !part.isOutcome();
             if (part.stage() == Stage.ASKING) {

@@ -20,6 +20,9 @@ final class UplinkItems {
         peer.heardUs = nowUs;
         peer.silence().end();
         peer.joining.joined();
+        if (!peer.saidOver) {
+            tellFirstOver(peer, frame.items());
+        }
         for (Uplink item : frame.items()) {
             if (item instanceof Uplink.Sample sample) {
                 sample(peer, sample, nowUs);
@@ -45,6 +48,17 @@ final class UplinkItems {
         if (isAnswer || (wasSilent && peer.hearsCalls())) {
             peer.probedUntilUs = Long.MIN_VALUE;
             peer.tell(peer.item().setReachableMs(peer.hearsCalls() ? 0 : 1));
+        }
+    }
+
+    private static void tellFirstOver(Peer peer, List<Uplink> items) {
+        for (Uplink item : items) {
+            if (item instanceof Uplink.Over over) {
+                peer.saidOver = true;
+                if (over.through() >= peer.floor) {
+                    peer.tell(peer.item().setOver(over.through()));
+                }
+            }
         }
     }
 

@@ -33,6 +33,9 @@ public final class Cells {
     private final Transport transport;
     private final RandomGenerator random;
     private final Witnesses witnesses = new Witnesses();
+    /** They become witnesses once this leader knows that it has not been deposed. */
+    private final Set<String> doubted = new HashSet<>();
+
     private final Map<String, CellSession> cells = new LinkedHashMap<>();
 
     /** The shard's side of the talk with devices. */
@@ -78,6 +81,9 @@ public final class Cells {
             cells.put(spec.getGateway(), cell);
         }
         before.values().forEach(removed -> removed.monitor.end());
+        witnesses.forget(
+                device -> !tenure.plan().devices().containsKey(device),
+                tenure.loop().wallUs());
     }
 
     private void paceReports() {
@@ -157,19 +163,43 @@ public final class Cells {
         CellSession cell = cells.get(device.getCell());
         Witnesses.Server server = cell == null ? null : cell.server();
         if (cell != null && server != null) {
+            doubted.add(device.getName());
             tenure.log().afterBarrier(() -> {
-                if (witnesses.heard(
-                        device.getName(),
-                        device.getCell(),
-                        cell.gateways(),
-                        server,
-                        tenure.loop().wallUs())) {
+                if (doubted.remove(device.getName()) && stopsBuilding(device, cell, server)) {
                     tenure.halt(
                             "the devices " + witnesses.devices() + " know of transactions that this shard's log lacks;"
                                     + " its members may have been restored from old disks. 'rouse pause' starts a new epoch");
                 }
             });
         }
+    }
+
+    /** A building's only gateway is believed, since no other could ever bear it out. */
+    private boolean stopsBuilding(DeviceSpec device, CellSession cell, Witnesses.Server server) {
+        Set<String> gateways = cell.gateways();
+        boolean borneOut = witnesses.heard(
+                device.getName(),
+                device.getCell(),
+                gateways,
+                server,
+                tenure.loop().wallUs());
+        return borneOut || (cells.size() == 1 && gateways.size() == 1 && !halted().isEmpty());
+    }
+
+    /** Whether the device knows of transactions that the log lacks. It then takes part in no more. */
+    public boolean isAhead(String device) {
+        return doubted.contains(device) || witnesses.has(device);
+    }
+
+    /** The device has forgotten whatever it knew. */
+    public void joined(String device) {
+        doubted.remove(device);
+        witnesses.forget(device::equals, tenure.loop().wallUs());
+    }
+
+    /** The devices that are ahead, while they are too few to stop a cell, and since when on the wall clock. */
+    public Map<String, Long> haltedDevices() {
+        return witnesses.haltedDevices();
     }
 
     /** The cells that one gateway's word has stopped, and since when on the wall clock. */

@@ -6,6 +6,7 @@ import org.rouse.platform.Transport;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Served;
+import org.rouse.shard.state.Epoch;
 
 /**
  * Chooses which of a cell's two gateways serves it. The cell's keeper decides and logs an epoch; the other shards
@@ -102,9 +103,15 @@ final class Serving {
                                                                     .equals(gateway)
                                                     ? served.getSinceWallUs()
                                                     : tenure.loop().wallUs())
-                                    .setEpoch(Math.max(leastEpoch, served == null ? 1 : served.getEpoch() + 1))));
+                                    .setEpoch(Math.max(
+                                            leastEpoch, served == null ? firstEpoch() : served.getEpoch() + 1))));
         }
         return true;
+    }
+
+    /** A cluster that was lost may have used the cell's secret, with epochs that grew more slowly than the clock. */
+    private int firstEpoch() {
+        return Math.max(1, Epoch.at(tenure.loop().wallUs()));
     }
 
     /** Whether to call both gateways now. */

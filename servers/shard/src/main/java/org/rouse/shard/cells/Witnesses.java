@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The devices that know of transactions which the log lacks. Either the log has lost its end, or their gateway lies, and a
@@ -21,11 +22,12 @@ final class Witnesses {
     /** One boot of the gateway that serves a cell. */
     record Server(String gateway, long boot) {}
 
-    private record Statement(String cell, Set<String> secretHolders, Server server) {}
+    private record Statement(String cell, Set<String> secretHolders, Server server, long sinceUs) {}
 
     /** Whether the whole building must stop. */
     boolean heard(String device, String cell, Set<String> secretHolders, Server server, long wallUs) {
-        byDevice.put(device, new Statement(cell, secretHolders, server));
+        Statement earlier = byDevice.get(device);
+        byDevice.put(device, new Statement(cell, secretHolders, server, earlier == null ? wallUs : earlier.sinceUs));
         review(wallUs);
         return byDevice.size() >= ENOUGH && secretHolders.stream().noneMatch(this::couldBeBehindAll);
     }
@@ -39,6 +41,24 @@ final class Witnesses {
         if (byDevice.values().removeIf(said -> said.cell.equals(cell) && !said.server.equals(server))) {
             review(wallUs);
         }
+    }
+
+    void forget(Predicate<String> devices, long wallUs) {
+        if (byDevice.keySet().removeIf(devices)) {
+            review(wallUs);
+        }
+    }
+
+    boolean has(String device) {
+        return byDevice.containsKey(device);
+    }
+
+    Map<String, Long> haltedDevices() {
+        Map<String, Long> sinceUs = new TreeMap<>();
+        if (byDevice.size() < ENOUGH) {
+            byDevice.forEach((device, said) -> sinceUs.put(device, said.sinceUs));
+        }
+        return sinceUs;
     }
 
     List<String> devices() {

@@ -76,6 +76,13 @@ public final class LeaderHealth {
                             "its gateway says that devices know of transactions which the log lacks. If the coordinators have been restored from old disks,"
                                     + " 'rouse pause' starts a new epoch; if not, the gateway lies, and 'rouse certificate revoke' shuts it out",
                             sinceUs)));
+            cells.haltedDevices()
+                    .forEach((device, sinceUs) -> status.addAlarms(DeviceAlarms.alarmSince(
+                            "halted",
+                            device,
+                            "it knows of transactions which the log lacks. If the coordinators have come back with old or empty disks,"
+                                    + " 'rouse pause' starts a new epoch; if not, wipe or replace the device",
+                            sinceUs)));
         }
 
         firings.throttled()

@@ -149,7 +149,9 @@ public final class Mender implements Cells.Listener {
             if (item.hasSample()) {
                 onUnlogged.accept(device, item);
             }
-            heardInPause(device, item);
+            if (!item.hasOver()) {
+                heardInPause(device, item);
+            }
             return;
         }
         DeviceState state = tenure.state().device(device.getName());

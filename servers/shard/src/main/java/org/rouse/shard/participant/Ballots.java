@@ -98,6 +98,14 @@ final class Ballots {
         }
     }
 
+    boolean isAhead(DeviceSpec device) {
+        return cells.isAhead(device.getName());
+    }
+
+    void joined(DeviceSpec device) {
+        cells.joined(device.getName());
+    }
+
     void showsMoreThanTheLog(DeviceSpec device) {
         cells.showsMoreThanTheLog(device);
     }

@@ -166,6 +166,11 @@ public final class Devices implements Cells.Listener {
                 case SAMPLE ->
                     sample(device, state, filter.sound(device.getName(), item.getSample(), tenure.clusterVersion()));
                 case SPENDING -> tenure.rations().heard(device, item.getSpending());
+                case OVER -> {
+                    if (item.getOver() >= state.nextNumber()) {
+                        ballots.showsMoreThanTheLog(device);
+                    }
+                }
                 case VOTE -> ballots.vote(device, item.getVote());
                 case OFFER -> {
                     claims.noteTaken(device.getName(), item.getOffer().getNumber());
@@ -212,6 +217,7 @@ public final class Devices implements Cells.Listener {
                 return;
             }
             tenure.rations().joined(device);
+            ballots.joined(device);
             earlySamples.remove(device.getName());
             for (Entry entry : tenure.state().shelves().entries(device.getName())) {
                 if (tenure.plan().role(device.getName(), entry.tuple()) == PointSpec.Role.EVENT) {

@@ -72,7 +72,8 @@ final class Offers {
             } else if (offer.getKind() == Offer.Kind.COVERS && part.ask() == 0 && part.awaitsAnswer()) {
                 ballots.covered(part, offer);
             }
-        } else if (key.number > claims.nextNumber(key.device) + FURTHEST_AHEAD) {
+        } else if (key.number > claims.nextNumber(key.device) + FURTHEST_AHEAD || ballots.isAhead(device)) {
+            // To spend the number would hide what the log has lost.
             ballots.showsMoreThanTheLog(device);
         } else if (withReport && (part != null || key.number >= claims.nextNumber(key.device))) {
             keep(device, key, offer);

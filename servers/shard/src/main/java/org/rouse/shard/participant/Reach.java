@@ -122,6 +122,9 @@ final class Reach {
         if (cells.halted().containsKey(device.getCell())) {
             return "its cell " + device.getCell() + " is halted";
         }
+        if (cells.isAhead(device.getName())) {
+            return "it knows of transactions that the log lacks";
+        }
         if (!cells.isServed(device.getCell())) {
             return "no gateway serves its cell " + device.getCell();
         }

@@ -1,0 +1,77 @@
+package org.rouse.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rouse.messages.proto.Outcome;
+import org.rouse.scenario.Fault.Action;
+
+/** Every coordinator has forgotten the same past, and only the devices remember it. */
+class LostLogTest {
+    private static final String THREE =
+            "put b1/lamp (\"on\", %1$d); put b1/fan (\"speed\", %1$d); put b1/door (\"mode\", %1$d)";
+
+    @TempDir
+    @SuppressWarnings("NullAway.Init")
+    private Path folder;
+
+    @Test
+    void threeDevicesThatAreAFewPartsAheadHaltABuildingWithOneGateway() throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.commit("put b1/notes (1)");
+        shop.campus.copyDisks();
+        shop.commit("get b1/notes (1)");
+        List.of(1, 2, 3).forEach(value -> shop.commit(THREE.formatted(value)));
+        shop.loseCoordinators(Action.ROLLBACK);
+
+        assertThat(commits(shop, THREE.formatted(9))).isFalse();
+        assertThat(shop.alarms("b1")).contains("halted");
+        assertThat(commits(shop, "get b1/notes (1)")).isFalse();
+        mend(shop);
+    }
+
+    @Test
+    void oneDeviceThatIsAheadTakesNoPartAndHasAnAlarm() throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.campus.copyDisks();
+        List.of(1, 2, 3).forEach(value -> shop.commit("put b1/lamp (\"on\", " + value + ")"));
+        shop.loseCoordinators(Action.ROLLBACK);
+
+        for (int attempt = 0; attempt < 5; attempt++) {
+            assertThat(commits(shop, "put b1/lamp (\"on\", 9)")).isFalse();
+        }
+        assertThat(shop.alarms("b1")).contains("halted");
+        shop.commit("put b1/fan (\"speed\", 1)");
+        mend(shop);
+    }
+
+    @Test
+    void aNewClusterWithOldSecretsRepeatsNoDownlinkNonceAndHearsTheOldDevices() throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.commit(THREE.formatted(1));
+        shop.loseCoordinators(Action.WIPE);
+
+        shop.apply(shop.files());
+        shop.sample("b1/co2", "ppm", 500);
+
+        assertThat(shop.alarms("b1")).contains("halted");
+        mend(shop);
+        assertThat(shop.downlinkNonces()).doesNotHaveDuplicates();
+    }
+
+    private static boolean commits(Workshop shop, String lines) {
+        return shop.submit(lines).getAnswer().getDecision().getOutcome() == Outcome.COMMITTED;
+    }
+
+    private static void mend(Workshop shop) {
+        shop.await(shop.repairs().pause(List.of("b1", "b2"), "ann", "a lost log"));
+        shop.findings();
+        shop.resume();
+        assertThat(shop.alarms("b1")).doesNotContain("halted");
+        shop.assertServes();
+    }
+}
