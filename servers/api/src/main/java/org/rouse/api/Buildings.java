@@ -21,10 +21,12 @@ final class Buildings {
         return buildings;
     }
 
-    /** The one that is named, or else all. */
+    /** The one that is named, which may be a former one, or else all. */
     static List<String> chosen(Coordinator coordinator, @Nullable String only) {
         List<String> all = all(coordinator);
-        if (only != null && !all.contains(only)) {
+        if (only != null
+                && !all.contains(only)
+                && !coordinator.formerBuildings().contains(only)) {
             throw new Rejection(
                     Kind.NOT_FOUND, "the site has no building " + Names.quoted(only) + Names.suggestion(only, all));
         }

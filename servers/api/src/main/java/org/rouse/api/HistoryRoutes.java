@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.messages.ActionLog;
@@ -67,7 +68,10 @@ final class HistoryRoutes {
         int limit = (int) query.number("limit", DEFAULT_ACTIONS, MOST_ACTIONS);
         Recall recall = recall(query).setLimit(limit).build();
         String only = query.optionalText("building");
-        List<String> buildings = only == null ? coordinator.buildings() : Buildings.chosen(coordinator, only);
+        List<String> buildings = only == null
+                ? Stream.concat(coordinator.buildings().stream(), coordinator.formerBuildings().stream())
+                        .toList()
+                : Buildings.chosen(coordinator, only);
         int firstBytes = Poll.USUAL_BYTES + Math.min(limit, ActionLog.KEPT) * USUAL_ACTION_BYTES;
         new Poll(coordinator, call, buildings, ShardRequest.newBuilder().setActions(recall), firstBytes)
                 .then(replies -> {

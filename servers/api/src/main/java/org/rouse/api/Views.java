@@ -95,6 +95,7 @@ final class Views {
             JsonWriter.textOrNull(json, "url", node.apiUrl());
             JsonWriter.textOrNull(json, "release", node.release());
         });
+        JsonWriter.strings(json, "former_buildings", status.formerBuildings());
         JsonWriter.objects(json, "buildings", status.buildings(), building -> {
             json.writeStringField("name", building.name());
             JsonWriter.strings(json, "members", building.members());

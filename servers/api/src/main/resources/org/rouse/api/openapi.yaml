@@ -809,6 +809,10 @@ components:
         failures_to_spare: {type: integer, description: How many more coordinators may fail with every shard going on.}
         coordinators: {type: array, items: {$ref: "#/components/schemas/Coordinator"}}
         buildings: {type: array, items: {$ref: "#/components/schemas/Building"}}
+        former_buildings:
+          type: array
+          items: {type: string}
+          description: Those that only an earlier site had. Each keeps its history, and is among the buildings while it has an alarm to acknowledge.
     Coordinator:
       type: object
       properties:

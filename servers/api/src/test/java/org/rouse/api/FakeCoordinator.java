@@ -122,7 +122,13 @@ final class FakeCoordinator implements Coordinator {
                 List.of(
                         new ClusterStatus.Building("b1", List.of(name()), led, ""),
                         new ClusterStatus.Building("b2", List.of(name()), reachesB2 ? led : null, "a majority")),
+                formerBuildings(),
                 new ClusterStatus.Margin(1, 0, List.of())));
+    }
+
+    @Override
+    public List<String> formerBuildings() {
+        return List.of();
     }
 
     @Override

@@ -4,13 +4,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.ShardStatus;
 
-/** What one node could learn of the cluster. {@code siteVersion} is zero before the first site. */
+/** What one node could learn of the cluster. {@code siteVersion} is zero before the first site. A former building is among the
+ * {@code buildings} while it has, or may have, an alarm to acknowledge. */
 public record ClusterStatus(
         long siteVersion,
         int clusterVersion,
         @Nullable String catalogLeader,
         List<Node> coordinators,
         List<Building> buildings,
+        List<String> formerBuildings,
         Margin margin) {
 
     /**

@@ -34,6 +34,9 @@ public interface Coordinator {
     /** The buildings of the site, in order, from this node's copy of the directory. */
     List<String> buildings();
 
+    /** Those that only an earlier site had. Their shards keep their history, and the alarms that nobody has acknowledged. */
+    List<String> formerBuildings();
+
     /**
      * Passes a request to the building's leader, wherever that is, and answers exactly once. The answer is {@code
      * not_found} for a building that the site lacks, and {@code unavailable} if no leader answers in time.

@@ -96,6 +96,11 @@ public final class CoordinatorNode implements Coordinator {
         return hosting.directory().getBuildingsList();
     }
 
+    @Override
+    public List<String> formerBuildings() {
+        return Directories.formerBuildings(hosting.directory());
+    }
+
     /** The node that last told this one that it leads the building. */
     public @Nullable String leaderOf(String building) {
         Group group = hosting.group(building);
@@ -311,6 +316,11 @@ public final class CoordinatorNode implements Coordinator {
      */
     public CompletableFuture<List<String>> forceRecovery() {
         return Forcing.order(hosting);
+    }
+
+    /** Whether a file of this name in a node's folder shows that it has founded or joined a cluster. */
+    public static boolean showsCluster(String file) {
+        return DirectoryFile.isCopy(file);
     }
 
     static ShardReply shardReply(Result result) {

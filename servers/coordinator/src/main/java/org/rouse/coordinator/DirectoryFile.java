@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.rouse.coordinator.catalog.ClusterIds;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.platform.Loop;
 import org.rouse.replication.disk.Disk;
@@ -42,11 +43,15 @@ final class DirectoryFile {
         this.fatal = fatal;
     }
 
+    static boolean isCopy(String file) {
+        return file.matches(PREFIX + "[0-9]{12}");
+    }
+
     /** The newest whole copy, if there is one. It blocks. */
     @Nullable
     Directory load() throws IOException {
         for (String file : disk.list()) {
-            if (file.matches(PREFIX + "[0-9]{12}")) {
+            if (isCopy(file)) {
                 files.add(file);
                 serial = Long.parseLong(file.substring(PREFIX.length()));
                 Directory copy = decode(file, disk.secure(file));
@@ -61,7 +66,7 @@ final class DirectoryFile {
     /** Stores the directory and passes it on, unless it is of another cluster, or a newer one is known or turns up first. */
     void offer(Directory directory) {
         if (directory.getVersion() > newest.getVersion()
-                && (newest.getVersion() == 0 || directory.getCluster() == newest.getCluster())) {
+                && (newest.getVersion() == 0 || ClusterIds.areKin(directory.getCluster(), newest.getCluster()))) {
             newest = directory;
             if (!writing) {
                 write(directory);
@@ -86,8 +91,7 @@ final class DirectoryFile {
 
     private void written(String file, Directory directory, @Nullable IOException failure) {
         if (failure != null) {
-            fatal.accept("cannot write " + file + " (" + failure.getMessage()
-                    + "); free or replace the disk, then start this node again");
+            fatal.accept(cannotWrite(failure));
             return;
         }
         // A copy that cannot be deleted does no harm, and is tried again after the next start.
@@ -99,6 +103,11 @@ final class DirectoryFile {
         if (newest.getVersion() > directory.getVersion()) {
             write(newest);
         }
+    }
+
+    static String cannotWrite(IOException failure) {
+        return "cannot write the directory (" + failure.getMessage()
+                + "); free or replace the disk, then start this node again";
     }
 
     private static @Nullable Directory decode(String file, byte[] bytes) {

@@ -50,6 +50,7 @@ import org.rouse.platform.Loop;
 import org.rouse.replication.Aides;
 import org.rouse.replication.ReplicaNode;
 import org.rouse.replication.Sizes;
+import org.rouse.replication.disk.Disk;
 import org.rouse.shard.ReplicaContents;
 import org.rouse.shard.Shard;
 import org.rouse.shard.ShardHost;
@@ -127,6 +128,9 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         Directory first;
         try {
             first = Objects.requireNonNullElse(file.load(), founding);
+        } catch (Disk.WriteException e) {
+            listener.fatal(DirectoryFile.cannotWrite(e));
+            return;
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read this node's copy of the directory", e);
         }

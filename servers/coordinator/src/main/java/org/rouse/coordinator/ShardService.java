@@ -13,16 +13,20 @@ import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Watch;
 import org.rouse.platform.Loop;
 import org.rouse.replication.Replica;
 import org.rouse.shard.Shard;
+import org.rouse.shard.clients.RecentDecisions;
 
 /** A shard, as a group that answers clients' requests and the catalog's plans. */
 final class ShardService implements ReplicatedService {
     private static final long POLL_US = 10_000;
     private static final int MOST_POLLS = 1000;
+    private static final int MOST_FILLED = 512;
 
     private final Shard shard;
     private final SharedHistory history;
@@ -58,9 +62,36 @@ final class ShardService implements ReplicatedService {
                             request.getMostBytes(),
                             page -> reply.accept(
                                     ShardReply.newBuilder().setDecisions(page).build())));
+        } else if (request.hasWatch()) {
+            shard.request(request, answer -> fillGap(request, answer, reply));
         } else {
             shard.request(request, reply);
         }
+    }
+
+    /** A replica remembers no decision from before the snapshot that it started from, but the history has them. */
+    private void fillGap(ShardRequest request, ShardReply answer, Consumer<ShardReply> reply) {
+        Watch watch = request.getWatch();
+        Decisions page = answer.getDecisions();
+        long after = Math.max(watch.getCursor(), history.cursor() - RecentDecisions.KEPT);
+        long last = Math.min(watch.getCursor() + page.getMissed(), after + MOST_FILLED);
+        if (last <= after || page.getEpoch() != watch.getEpoch()) {
+            reply.accept(answer);
+            return;
+        }
+        history.between(after, last + 1, found -> {
+            Decisions all = Decisions.newBuilder()
+                    .addAllDecisions(found)
+                    .setMissed(after - watch.getCursor())
+                    .setCursor(after + found.size())
+                    .build();
+            Decisions.Builder filled =
+                    RecentDecisions.firstPage(all, request.getMostBytes()).setEpoch(page.getEpoch());
+            reply.accept(
+                    found.isEmpty()
+                            ? answer
+                            : answer.toBuilder().setDecisions(filled).build());
+        });
     }
 
     /** A little more is asked for than is needed now, since the next answer may differ. */

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Heartbeat;
+import org.rouse.coordinator.proto.Placement;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.Seat;
@@ -43,7 +44,8 @@ final class StatusSurvey {
     }
 
     private void ask() {
-        for (String building : directory.getBuildingsList()) {
+        for (Placement shard : directory.getShardsList()) {
+            String building = shard.getGroup();
             Group group = hosting.group(building);
             if (group == null) {
                 throw new IllegalStateException("the directory does not place " + building);
@@ -66,7 +68,7 @@ final class StatusSurvey {
     }
 
     private void finishIfAllAnswered() {
-        if (buildings.size() < directory.getBuildingsCount()) {
+        if (buildings.size() < directory.getShardsCount()) {
             return;
         }
         Redundancy redundancy = new Redundancy(directory, hosting::heartbeat);
@@ -75,6 +77,8 @@ final class StatusSurvey {
             hosting.loop().after(LOOK_AGAIN_US, this::finishIfAllAnswered);
             return;
         }
+        List<String> former = Directories.formerBuildings(directory);
+        buildings.values().removeIf(building -> former.contains(building.name()) && isSettled(building));
         List<ClusterStatus.Node> nodes = new ArrayList<>();
         for (Seat seat : directory.getCoordinatorsList()) {
             String node = seat.getNode();
@@ -101,7 +105,13 @@ final class StatusSurvey {
                 catalogLeader(),
                 nodes,
                 List.copyOf(buildings.values()),
+                former,
                 margin(redundancy)));
+    }
+
+    private static boolean isSettled(ClusterStatus.Building building) {
+        return building.status() != null
+                && building.status().getAlarmsList().stream().allMatch(alarm -> alarm.getId() == 0);
     }
 
     private ClusterStatus.Margin margin(Redundancy redundancy) {

@@ -5,15 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.rouse.coordinator.TestCluster.name;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.coordinator.mending.Backups;
 import org.rouse.coordinator.proto.Gossip;
 import org.rouse.coordinator.proto.Heartbeat;
-import org.rouse.messages.proto.Backup;
+import org.rouse.messages.Release;
 import org.rouse.messages.proto.BackupPiece;
 import org.rouse.messages.proto.GatewayDirectory;
 import org.rouse.replication.disk.simulated.SimulatedDisk;
@@ -268,6 +266,43 @@ class LineageTest {
         assertThat(site.cluster.status(1).margin().failuresToSpare()).isOne();
     }
 
+    @Test
+    void twoClustersThatWereUpgradedAreToldApartAndEachTakesItsOwnOlderDisk() {
+        TestOperator site = new TestOperator(3, 3, 1);
+        TestCluster cluster = site.cluster;
+        foundOnVersion2AndUpgrade(site);
+        site.commit(1, "b1", "of", "the", "first");
+        SimulatedDisk foreign = cluster.disk(3).copy();
+        SimulatedDisk older = foundOnVersion2AndUpgrade(site);
+        site.commit(1, "b1", "second");
+
+        site.kill(3);
+        cluster.swapDisk(3, foreign);
+        site.start(3);
+        site.waitS(10);
+        assertThat(site.put(3, "b1", "foreign").getUnavailable()).contains("another cluster");
+
+        site.kill(3);
+        cluster.swapDisk(3, older);
+        site.start(3);
+        cluster.runUntil(() -> cluster.status(1).margin().failuresToSpare() == 1, 30);
+        assertThat(site.notes(3, "b1")).isOne();
+    }
+
+    /** Gives the third node's disk from before the upgrade. */
+    private static SimulatedDisk foundOnVersion2AndUpgrade(TestOperator site) {
+        site.wipe(1, 2, 3);
+        List.of(1, 2, 3).forEach(node -> site.cluster.start(node, new Release("0.2.0", 2, Release.CURRENT.since())));
+        site.waitS(3);
+        site.apply(1, Sites.of(1, ""));
+        site.waitS(1);
+        SimulatedDisk before = site.cluster.disk(3).copy();
+        List.of(1, 2, 3).forEach(site::restart);
+        site.cluster.runUntil(() -> site.cluster.status(1).clusterVersion() == Release.NEWEST_VERSION, 10);
+        site.waitS(1);
+        return before;
+    }
+
     private static TestOperator grownToFive() {
         TestOperator site = new TestOperator(3, 3, 1);
         site.add(1, 4, 5);
@@ -279,19 +314,12 @@ class LineageTest {
     }
 
     private static void replaceAllButTheFifth(TestOperator site) {
-        TestCluster cluster = site.cluster;
-        ArrayDeque<BackupPiece> pieces = new ArrayDeque<>();
-        Backup backup = cluster.await(new Backups(cluster.node(1)).take(cluster.clock.wallUs(), page -> {
-            pieces.add(BackupPiece.newBuilder().setPage(page).build());
-            return CompletableFuture.completedFuture(null);
-        }));
-        pieces.add(BackupPiece.newBuilder().setRest(backup).build());
+        List<BackupPiece> backup = site.backUp(1);
         site.kill(5);
         site.wipe(1, 2, 3, 4);
         site.start(1, 2, 3, 4);
         site.waitS(10);
-        cluster.await(new Backups(cluster.node(1))
-                .restore(backup, () -> CompletableFuture.completedFuture(pieces.remove()), "ann"));
+        site.restore(1, backup);
         site.resume(1, "b1");
     }
 

@@ -23,6 +23,7 @@ import org.rouse.messages.proto.Submit;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 import org.rouse.platform.VirtualClock;
+import org.rouse.replication.Sizes;
 import org.rouse.replication.disk.simulated.SimulatedDisk;
 
 /** Coordinators with real shards and logs, on one virtual clock. */
@@ -51,6 +52,12 @@ final class TestCluster {
     Class<? extends Throwable> expectedError = PlantedError.class;
 
     int containedErrors;
+
+    /** How far the nodes' date and time are ahead. */
+    long wallAheadUs;
+
+    /** For the nodes that start from now on. */
+    Sizes sizes = Sizes.DEFAULT;
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final Map<Integer, SpareLoop> spareLoops = new HashMap<>();
@@ -136,11 +143,7 @@ final class TestCluster {
                 number,
                 CoordinatorNode.start(
                         new NodeSettings(
-                                settings.founders(),
-                                settings.replicas(),
-                                settings.firstTokenHash(),
-                                settings.sizes(),
-                                release),
+                                settings.founders(), settings.replicas(), settings.firstTokenHash(), sizes, release),
                         resources,
                         new NodeListener() {
                             @Override
@@ -236,7 +239,7 @@ final class TestCluster {
         @Override
         public long wallUs() {
             throwIfPlanted();
-            return clock.wallUs();
+            return clock.wallUs() + wallAheadUs;
         }
 
         @Override

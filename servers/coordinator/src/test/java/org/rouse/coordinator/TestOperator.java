@@ -5,14 +5,20 @@ import static org.rouse.coordinator.TestCluster.name;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.rouse.coordinator.mending.Backups;
 import org.rouse.coordinator.mending.Repairs;
+import org.rouse.messages.proto.Backup;
+import org.rouse.messages.proto.BackupPiece;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ReadBag;
 import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
+import org.rouse.replication.Sizes;
 import org.rouse.site.SiteFiles;
 
 /** What an operator does to a {@link TestCluster}, and sees of it. */
@@ -71,6 +77,42 @@ final class TestOperator {
                         cluster.await(repairs.resume(name, found.getPause().getEpoch(), "admin")));
     }
 
+    /** The pages, and then the rest. */
+    List<BackupPiece> backUp(int via) {
+        List<BackupPiece> pieces = new ArrayList<>();
+        Backup rest = cluster.await(new Backups(cluster.node(via)).take(cluster.clock.wallUs(), page -> {
+            pieces.add(BackupPiece.newBuilder().setPage(page).build());
+            return CompletableFuture.completedFuture(null);
+        }));
+        pieces.add(BackupPiece.newBuilder().setRest(rest).build());
+        return pieces;
+    }
+
+    void restore(int via, List<BackupPiece> backup) {
+        Iterator<BackupPiece> pieces = backup.iterator();
+        cluster.await(new Backups(cluster.node(via))
+                .restore(
+                        backup.get(backup.size() - 1).getRest(),
+                        () -> CompletableFuture.completedFuture(pieces.next()),
+                        "ann"));
+    }
+
+    /** Starts each again, in turn, with snapshots and log files so small that a short test meets them. */
+    void restartWithSmallSizes(int... nodes) {
+        cluster.sizes = new Sizes(4 << 10, 16 << 10, 200_000, 8 << 10);
+        for (int node : nodes) {
+            restart(node);
+        }
+    }
+
+    void restart(int node) {
+        kill(node);
+        waitS(2);
+        start(node);
+        cluster.runUntil(cluster.node(node)::hasRejoined, 30);
+        waitS(1);
+    }
+
     ShardReply put(int via, String building, String key) {
         return cluster.await(cluster.submit(via, building, key, "put " + building + "/notes (\"" + key + "\")"));
     }
@@ -101,7 +143,7 @@ final class TestOperator {
         return cluster.await(cluster.send(via, bag.substring(0, bag.indexOf('/')), read));
     }
 
-    /** The keys, oldest first. */
+    /** The keys of the commits, oldest first. */
     List<String> history(int via, String building, Recall.Builder recall) {
         List<String> keys = new ArrayList<>();
         do {
@@ -111,7 +153,9 @@ final class TestOperator {
             assertThat(reply.getDecisions().getMissed())
                     .as("decisions that no member has")
                     .isZero();
-            reply.getDecisions().getDecisionsList().forEach(decision -> keys.add(decision.getKey()));
+            reply.getDecisions().getDecisionsList().stream()
+                    .filter(decision -> decision.getOutcome() == Outcome.COMMITTED)
+                    .forEach(decision -> keys.add(decision.getKey()));
             recall.setBefore(reply.getDecisions().getCursor());
         } while (recall.getBefore() != 0);
         Collections.reverse(keys);

@@ -61,7 +61,7 @@ class FeedTest {
         cluster.snapshotBytes = 5 << 20;
         cluster.hosts.forEach(Host::start);
         cluster.settle();
-        // One alone may not reach the second snapshot, whose time each member staggers, and the first drops no entry.
+        // After one alone, the leader may have taken no snapshot that drops an entry.
         for (int entry = 0; entry < 2; entry++) {
             cluster.propose(GROUP, 20 << 20);
             cluster.settle();

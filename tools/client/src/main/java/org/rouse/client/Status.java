@@ -3,6 +3,7 @@ package org.rouse.client;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster as one {@code node} saw it. {@code siteVersion} is zero before the first site. */
@@ -14,7 +15,17 @@ public record Status(
         int replicas,
         int failuresToSpare,
         List<Coordinator> coordinators,
-        List<Building> buildings) {
+        List<Building> buildings,
+        @Nullable List<String> formerBuildings) {
+
+    /** The buildings of the site, and those that only an earlier site had. */
+    public List<String> buildingsWithHistory() {
+        return Stream.concat(
+                        buildings.stream().map(Building::name),
+                        formerBuildings == null ? Stream.empty() : formerBuildings.stream())
+                .distinct()
+                .toList();
+    }
 
     /** Whether no other coordinator could have more to say. */
     boolean isWhole() {
@@ -41,7 +52,15 @@ public record Status(
                                 .orElse(own))
                 .toList();
         return new Status(
-                node, siteVersion, clusterVersion, catalogLeader, replicas, failuresToSpare, coordinators, filled);
+                node,
+                siteVersion,
+                clusterVersion,
+                catalogLeader,
+                replicas,
+                failuresToSpare,
+                coordinators,
+                filled,
+                formerBuildings);
     }
 
     private long leaderless() {

@@ -354,11 +354,7 @@ final class CatalogLeader {
         }
         int known = ClusterVersions.knownToAll(state.directory(), host);
         if (proposed == null && queue.isEmpty() && known > ClusterVersions.of(state.directory())) {
-            change(
-                    0,
-                    directory -> directory.toBuilder().setClusterVersion(known).build(),
-                    null,
-                    result -> {});
+            change(0, directory -> Lineage.upgraded(directory, known, host), null, result -> {});
         }
         Map<String, Long> loads = loadWatch.look(state.directory(), loop.nowUs());
         if (loads != null) {

@@ -53,6 +53,13 @@ public final class Directories {
                 .toList();
     }
 
+    public static List<String> formerBuildings(Directory directory) {
+        return directory.getShardsList().stream()
+                .map(Placement::getGroup)
+                .filter(group -> !directory.getBuildingsList().contains(group))
+                .toList();
+    }
+
     static Directory withSite(
             Directory directory, long version, Set<String> buildings, CompiledSite site, Predicate<String> isUp) {
         Directory.Builder next = directory.toBuilder()

@@ -1,5 +1,6 @@
 package org.rouse.coordinator.catalog;
 
+import java.util.function.LongConsumer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.rouse.coordinator.proto.StoredPlan;
 final class Installer {
     private final CatalogState state;
     private final CatalogHost host;
-    private final Map<String, Answer> installed = new HashMap<>();
+    private final ShardVersions installed;
     private final Set<String> asking = new HashSet<>();
     /** Why each building has turned its plan down, for an internal error. */
     private final Map<String, Failure> failures = new HashMap<>();
@@ -27,12 +28,10 @@ final class Installer {
 
     private record Failure(long version, String why) {}
 
-    /** It holds while that term's leader does: the next may have been forced, and lack the plan. */
-    private record Answer(long version, long term) {}
-
     Installer(CatalogState state, CatalogHost host) {
         this.state = state;
         this.host = host;
+        installed = new ShardVersions(host);
     }
 
     void stop() {
@@ -42,7 +41,7 @@ final class Installer {
     void push() {
         for (StoredPlan plan : state.plans()) {
             String building = plan.getBuilding();
-            if (installed(building) < plan.getVersion() && asking.add(building)) {
+            if (installed.of(building) < plan.getVersion() && asking.add(building)) {
                 ask(plan.toBuilder().clearPlan().build(), plan);
             }
         }
@@ -51,7 +50,7 @@ final class Installer {
     /** Whether no shard still lacks a plan of this version of the site or an earlier one, unless it cannot install it. */
     boolean hasInstalled(long siteVersion) {
         return state.plans().stream()
-                .allMatch(plan -> installed(plan.getBuilding()) >= Math.min(siteVersion, plan.getVersion())
+                .allMatch(plan -> installed.of(plan.getBuilding()) >= Math.min(siteVersion, plan.getVersion())
                         || failure(plan) != null);
     }
 
@@ -70,21 +69,21 @@ final class Installer {
     }
 
     private void ask(StoredPlan sent, StoredPlan plan) {
-        long term = host.leaderTerm(plan.getBuilding());
+        LongConsumer note = installed.asking(plan.getBuilding());
         host.call(
                 plan.getBuilding(),
                 Question.newBuilder().setInstall(sent).build(),
-                result -> answered(sent, plan, term, result));
+                result -> answered(sent, plan, note, result));
     }
 
-    private void answered(StoredPlan sent, StoredPlan plan, long term, Result result) {
+    private void answered(StoredPlan sent, StoredPlan plan, LongConsumer note, Result result) {
         if (result.getCatalog().getMistakesCount() > 0) {
             failures.put(
                     plan.getBuilding(),
                     new Failure(plan.getVersion(), result.getCatalog().getMistakes(0)));
         } else if (result.hasInstalled()) {
             failures.remove(plan.getBuilding());
-            installed.put(plan.getBuilding(), new Answer(result.getInstalled(), term));
+            note.accept(result.getInstalled());
             if (!stopped
                     && result.getInstalled() < plan.getVersion()
                     && sent.getPlan().isEmpty()) {
@@ -93,10 +92,5 @@ final class Installer {
             }
         }
         asking.remove(plan.getBuilding());
-    }
-
-    private long installed(String building) {
-        Answer last = installed.get(building);
-        return last != null && last.term == host.leaderTerm(building) ? last.version : 0;
     }
 }

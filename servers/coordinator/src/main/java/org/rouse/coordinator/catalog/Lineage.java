@@ -28,7 +28,7 @@ final class Lineage {
 
     private Lineage() {}
 
-    /** A cluster has an identity from its founding or never, so a disk without one is foreign to a cluster with one. */
+    /** If an older release is among the founders, the identity waits for its upgrade. */
     static Directory founded(Directory founding, CatalogHost host, long wallUs) {
         Directory.Builder first = founding.toBuilder().setVersion(dated(wallUs));
         boolean allKnowIt = host.release().newestVersion() >= ClusterVersions.LINEAGE
@@ -37,9 +37,17 @@ final class Lineage {
                         .filter(Objects::nonNull)
                         .allMatch(beat -> beat.getNewestVersion() >= ClusterVersions.LINEAGE);
         if (allKnowIt) {
-            first.setClusterVersion(ClusterVersions.LINEAGE).setCluster(host.randomId());
+            first.setClusterVersion(ClusterVersions.LINEAGE).setCluster(ClusterIds.atFounding(host.randomId()));
         }
         return first.build();
+    }
+
+    static Directory upgraded(Directory directory, int version, CatalogHost host) {
+        Directory.Builder next = directory.toBuilder().setClusterVersion(version);
+        if (version >= ClusterVersions.LINEAGE && directory.getCluster() == 0) {
+            next.setCluster(ClusterIds.atUpgrade(host.randomId()));
+        }
+        return next.build();
     }
 
     /** Notes which shards have had a leader. */

@@ -1,11 +1,10 @@
 package org.rouse.coordinator.catalog;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.Placement;
@@ -21,13 +20,14 @@ import org.rouse.shard.clients.Warrants;
 final class RollCall {
     private final CatalogState state;
     private final CatalogHost host;
-    private final Map<String, Long> confirmed = new HashMap<>();
+    private final ShardVersions confirmed;
     private final Set<String> asking = new HashSet<>();
     private long demanded;
 
     RollCall(CatalogState state, CatalogHost host) {
         this.state = state;
         this.host = host;
+        confirmed = new ShardVersions(host);
     }
 
     /** Marks a change as one that every shard must hear of, whichever node leads the catalog by then. */
@@ -52,14 +52,15 @@ final class RollCall {
         long wanted = Math.max(demanded, directory.getRevokedIn());
         for (Placement shard : directory.getShardsList()) {
             String building = shard.getGroup();
-            if (confirmed.getOrDefault(building, 0L) < wanted && asking.add(building)) {
+            if (confirmed.of(building) < wanted && asking.add(building)) {
                 TokenRoll roll = Tokens.roll(directory);
+                LongConsumer confirm = confirmed.asking(building);
                 host.call(
                         building,
                         Question.newBuilder()
                                 .setShard(ShardRequest.newBuilder().setRoll(roll))
                                 .build(),
-                        result -> answered(building, directory, result));
+                        result -> answered(building, directory, result, confirm));
             }
         }
     }
@@ -72,7 +73,7 @@ final class RollCall {
         Directory directory = state.directory();
         List<String> unreached = new ArrayList<>();
         for (Placement shard : directory.getShardsList()) {
-            if (confirmed.getOrDefault(shard.getGroup(), 0L) < version) {
+            if (confirmed.of(shard.getGroup()) < version) {
                 unreached.add(shard.getGroup());
             }
         }
@@ -87,11 +88,11 @@ final class RollCall {
         return unreached;
     }
 
-    private void answered(String building, Directory sent, Result result) {
+    private void answered(String building, Directory sent, Result result, LongConsumer confirm) {
         ShardReply reply = result.getShard();
         // A leader of release 0.2.0 takes the roll for an empty request.
         if (isLogged(sent) ? reply.getRolled() >= sent.getVersion() : reply.hasRolled() || reply.hasMistake()) {
-            confirmed.put(building, sent.getVersion());
+            confirm.accept(sent.getVersion());
         }
         asking.remove(building);
     }

@@ -9,7 +9,10 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.rouse.coordinator.proto.HistoryBlock;
@@ -46,6 +49,9 @@ public final class DecisionHistory {
 
     /** The newest of those, which have yet to be given to the disk. */
     private final ArrayDeque<Packed> packing = new ArrayDeque<>();
+
+    /** Of the files that have been read, so that a search for recent decisions need not read the old ones again. */
+    private Map<Long, HistoryBlock> outlines = new ConcurrentHashMap<>();
 
     private Decisions.Builder unwritten = Decisions.newBuilder();
     private Loop.Timer timer = () -> {};
@@ -160,15 +166,26 @@ public final class DecisionHistory {
         search.through(unwritten.build());
         writing.descendingIterator().forEachRemaining(search::through);
         List<Long> older = List.copyOf(files.headSet(before, false).descendingSet());
+        Map<Long, HistoryBlock> known = outlines;
         background.execute(() -> {
+            int passed = 0;
             int read = 0;
             // A page must get somewhere, or its asker would take files that hold nothing for a gap.
-            while (read < older.size()
+            while (passed < older.size()
                     && !search.isOver()
                     && (read < FILES_A_PAGE || search.stretch().getReached() == before)) {
-                blocks(older.get(read++)).forEach(search::through);
+                long first = older.get(passed++);
+                HistoryBlock outline = known.get(first);
+                if (outline != null && search.passesOver(outline)) {
+                    search.through(outline);
+                } else {
+                    read++;
+                    Collection<HistoryBlock> blocks = blocks(first);
+                    blocks.forEach(search::through);
+                    outline(blocks).ifPresent(whole -> known.put(first, whole));
+                }
             }
-            if (read == older.size()) {
+            if (passed == older.size()) {
                 search.gapDownTo(0, 0);
             }
             Stretch stretch = search.stretch();
@@ -176,8 +193,20 @@ public final class DecisionHistory {
         });
     }
 
+    /** The numbers and times of a file's blocks, as those of one. */
+    private static Optional<HistoryBlock> outline(Collection<HistoryBlock> newestFirst) {
+        return newestFirst.stream()
+                .map(block -> block.toBuilder().clearDecisions().build())
+                .reduce((newer, older) -> newer.toBuilder()
+                        .setFirst(older.getFirst())
+                        .setEarliestUs(Math.min(newer.getEarliestUs(), older.getEarliestUs()))
+                        .setLatestUs(Math.max(newer.getLatestUs(), older.getLatestUs()))
+                        .build());
+    }
+
     /** Forgets every decision. */
     void clear() {
+        outlines = new ConcurrentHashMap<>();
         write();
         List.copyOf(files).forEach(this::delete);
         unwritten = Decisions.newBuilder();
@@ -238,7 +267,10 @@ public final class DecisionHistory {
                 disk.secure(name(first));
             }
         } catch (IOException e) {
-            throw new UncheckedIOException(name(first) + " cannot be written afresh", e);
+            throw new UncheckedIOException(
+                    name(first)
+                            + " cannot be written afresh; free some space or replace the disk, then start this node again",
+                    e);
         }
     }
 
@@ -259,6 +291,7 @@ public final class DecisionHistory {
 
     private void delete(long first) {
         files.remove(first);
+        outlines.remove(first);
         disk.delete(Disk.Lane.BULK, name(first), failure -> {
             if (failure != null) {
                 LOG.warn("{} could not be deleted: {}", name(first), failure.toString());

@@ -17,7 +17,7 @@ import org.rouse.shard.state.Notes;
 
 /**
  * One page of a walk back through a member's decisions, which stops at the first that the member lacks. A decision that
- * it is shown twice counts once.
+ * it is shown twice counts once. Clocks step, so one that is too old says nothing of those before it.
  */
 final class HistoryWalk {
     private static final int MOST_A_PAGE = 1_000;
@@ -49,6 +49,11 @@ final class HistoryWalk {
         return stopped || isComplete() || found.getDecisionsCount() == limit;
     }
 
+    /** Whether the outline of a file, which may have grown since, is all that this walk needs of it. */
+    boolean passesOver(HistoryBlock outline) {
+        return outline.getLatestUs() < recall.getSinceUs() && outline.getLast() >= before - 1;
+    }
+
     /** Unpacks no more than it must. A block that cannot be read is a gap. */
     void through(HistoryBlock block) {
         if (isOver() || block.getFirst() >= before) {
@@ -69,7 +74,6 @@ final class HistoryWalk {
         if (joins(block.getLast(), block.getLatestUs())) {
             before = block.getFirst();
             lastWasTooOld = block.getEarliestUs() < recall.getSinceUs();
-            found.setComplete(tooOld);
         }
     }
 
@@ -81,7 +85,6 @@ final class HistoryWalk {
                 || !joins(number, block.getDecisions((int) (number - first)).getProposedUs())) {
             return;
         }
-        boolean allTooOld = true;
         for (; number >= first && !isOver(); number--) {
             Decision decision = block.getDecisions((int) (number - first));
             if (isWanted(decision) && !add(decision)) {
@@ -89,21 +92,23 @@ final class HistoryWalk {
             }
             before = number;
             lastWasTooOld = decision.getProposedUs() < recall.getSinceUs();
-            allTooOld &= lastWasTooOld;
         }
-        found.setComplete(allTooOld && number < first);
     }
 
     /** The member has nothing from here down to this number, which is zero if it has nothing lower at all. */
     void gapDownTo(long nextHeld, long nextHeldUs) {
         if (!isOver()) {
             stopped = true;
-            found.setNextHeld(nextHeld).setNextHeldUs(nextHeldUs).setComplete(lastWasTooOld);
+            found.setNextHeld(nextHeld).setNextHeldUs(nextHeldUs).setComplete(lastWasTooOld && nextHeld == 0);
         }
     }
 
     Stretch stretch() {
-        return found.setReached(before).setComplete(isComplete()).build();
+        // The next page sees that last one again, and so can judge a gap that follows it.
+        boolean repeats = lastWasTooOld && !stopped && !isComplete() && before + 1 < recall.getBefore();
+        return found.setReached(repeats ? before + 1 : before)
+                .setComplete(isComplete())
+                .build();
     }
 
     static boolean isTooNew(Recall recall, long atUs) {
@@ -115,7 +120,8 @@ final class HistoryWalk {
     }
 
     private boolean joins(long number, long atUs) {
-        if (number < before - 1) {
+        boolean amongTooOld = lastWasTooOld && atUs < recall.getSinceUs();
+        if (number < before - 1 && !amongTooOld) {
             gapDownTo(number, atUs);
         }
         return !stopped;

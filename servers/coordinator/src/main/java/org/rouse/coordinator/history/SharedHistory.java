@@ -1,8 +1,12 @@
 package org.rouse.coordinator.history;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Consumer;
 import org.rouse.coordinator.proto.HistoryQuery;
 import org.rouse.coordinator.proto.Stretch;
+import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.Recall;
 import org.rouse.platform.Loop;
@@ -55,11 +59,33 @@ public final class SharedHistory {
                 .setRecall(recall.toBuilder().setBefore(before))
                 .setMostBytes(mostBytes)
                 .build();
+        search(query, stretch -> answer.accept(page(query, stretch)));
+    }
+
+    /** Answers on the loop with the first of the decisions between two numbers, in order, or with none if no member has the very first. */
+    public void between(long after, long before, Consumer<List<Decision>> answer) {
+        HistoryQuery query = HistoryQuery.newBuilder()
+                .setRecall(Recall.newBuilder().setBefore(before))
+                .setAfter(after)
+                .build();
+        search(query, stretch -> {
+            long next = OtherHistories.gotSomewhere(query, stretch) ? stretch.getReached() : stretch.getNextHeld() + 1;
+            if (next > after + 1 && next < before) {
+                between(after, next, answer);
+            } else {
+                List<Decision> found = new ArrayList<>(stretch.getDecisionsList());
+                Collections.reverse(found);
+                answer.accept(found);
+            }
+        });
+    }
+
+    private void search(HistoryQuery query, Consumer<Stretch> answer) {
         own.search(query, stretch -> {
             if (OtherHistories.gotSomewhere(query, stretch)) {
-                answer.accept(page(query, stretch));
+                answer.accept(stretch);
             } else {
-                others.search(query, stretch, found -> answer.accept(page(query, found.best())));
+                others.search(query, stretch, found -> answer.accept(found.best()));
             }
         });
     }

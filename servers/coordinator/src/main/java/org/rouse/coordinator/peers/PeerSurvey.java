@@ -3,6 +3,7 @@ package org.rouse.coordinator.peers;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.rouse.coordinator.catalog.ClusterIds;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.Leaderless;
@@ -16,7 +17,9 @@ import org.rouse.coordinator.proto.Leaderless;
 public record PeerSurvey(Directory own, SortedMap<String, Heartbeat> others, boolean hasListened) {
     /** A node without a directory is of no cluster yet, and so foreign to none. */
     static boolean isForeign(Directory own, Heartbeat beat) {
-        return own.getVersion() > 0 && beat.getDirectoryVersion() > 0 && beat.getCluster() != own.getCluster();
+        return own.getVersion() > 0
+                && beat.getDirectoryVersion() > 0
+                && !ClusterIds.areKin(beat.getCluster(), own.getCluster());
     }
 
     public SortedMap<String, Heartbeat> kin() {
@@ -69,7 +72,7 @@ public record PeerSurvey(Directory own, SortedMap<String, Heartbeat> others, boo
 
     private long members(long cluster) {
         return others.values().stream()
-                .filter(beat -> beat.getDirectoryVersion() > 0 && beat.getCluster() == cluster)
+                .filter(beat -> beat.getDirectoryVersion() > 0 && ClusterIds.areKin(beat.getCluster(), cluster))
                 .count();
     }
 }

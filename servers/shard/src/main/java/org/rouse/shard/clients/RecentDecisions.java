@@ -21,7 +21,7 @@ import org.rouse.shard.state.Allowance;
  * replica. They are in no snapshot: a replica has only those that it has applied itself.
  */
 public final class RecentDecisions {
-    private static final int KEPT = 4_096;
+    public static final int KEPT = 4_096;
     private static final int PAGE_BYTES = 4 << 20;
     private static final long WAIT_US = 1_000_000;
 
@@ -88,7 +88,7 @@ public final class RecentDecisions {
 
     /** A page ends before it passes {@code mostBytes}, if that is not zero, but has at least one decision. */
     public void watch(Watch watch, int mostBytes, Consumer<ShardReply> reply) {
-        int pageBytes = mostBytes == 0 ? PAGE_BYTES : Math.min(PAGE_BYTES, mostBytes);
+        int pageBytes = pageBytes(mostBytes);
         if (hasNewsFor(watch)) {
             reply.accept(answer(watch, pageBytes));
             return;
@@ -128,9 +128,17 @@ public final class RecentDecisions {
         return ShardReply.newBuilder().setDecisions(page.setEpoch(epoch)).build();
     }
 
-    /** The oldest that fit in one reply. The watcher comes back for the rest. */
     private Decisions.Builder pageAfter(long from, int pageBytes) {
-        Decisions all = decisionsAfter(from);
+        return firstPage(decisionsAfter(from), pageBytes);
+    }
+
+    private static int pageBytes(int mostBytes) {
+        return mostBytes == 0 ? PAGE_BYTES : Math.min(PAGE_BYTES, mostBytes);
+    }
+
+    /** The oldest that fit in one reply. The watcher comes back for the rest. */
+    public static Decisions.Builder firstPage(Decisions all, int mostBytes) {
+        int pageBytes = pageBytes(mostBytes);
         Decisions.Builder page = Decisions.newBuilder().setMissed(all.getMissed());
         long bytes = Figures.PAGE_FRAME_BYTES;
         for (Decision next : all.getDecisionsList()) {

@@ -2,15 +2,18 @@ package org.rouse.cli.nodes;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.api.ApiServer;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
+import org.rouse.coordinator.CoordinatorNode;
 import org.rouse.network.NodeCredentials;
 import org.rouse.node.Addresses;
 import org.rouse.node.ClusterWatch;
@@ -90,7 +93,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
                         credentials,
                         data,
                         coordinators,
-                        replicas != null ? replicas : coordinators.size() >= 5 ? 5 : 3,
+                        replicas != null ? replicas : defaultReplicas(coordinators.size()),
                         own,
                         Addresses.parse(api),
                         CoordinatorShell.Rigging.NONE),
@@ -106,5 +109,17 @@ public final class CoordinatorCommand implements Callable<Integer> {
         }
         ClusterWatch.follow(cluster, coordinators, shell.transport()::setCoordinators);
         return Exit.FINE;
+    }
+
+    /** A lone node is founded only if that is asked for. One that has its cluster ignores the number. */
+    private int defaultReplicas(int listed) throws IOException {
+        if (listed < 3 && Files.isDirectory(data)) {
+            try (Stream<Path> files = Files.list(data)) {
+                if (files.map(file -> String.valueOf(file.getFileName())).anyMatch(CoordinatorNode::showsCluster)) {
+                    return 1;
+                }
+            }
+        }
+        return listed >= 5 ? 5 : 3;
     }
 }

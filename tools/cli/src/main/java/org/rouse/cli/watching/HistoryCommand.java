@@ -14,7 +14,6 @@ import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.Actions;
 import org.rouse.client.RouseClient;
-import org.rouse.client.Status;
 import org.rouse.rules.Names;
 import org.rouse.site.WrittenDurations;
 import picocli.CommandLine.Command;
@@ -72,7 +71,7 @@ public final class HistoryCommand implements Callable<Integer> {
         Instant to = until == null ? null : instant(until);
         RouseClient client = cluster.client();
         Recollection recalled = new Recollection(
-                client.status().buildings().stream().map(Status.Building::name).toList(),
+                client.status().buildingsWithHistory(),
                 limit,
                 (building, most, before) -> client.history(building, name, from, to, most, before));
         Actions actions = client.actions(name, from, to, limit);
