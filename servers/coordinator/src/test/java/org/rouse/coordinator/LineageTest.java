@@ -264,6 +264,8 @@ class LineageTest {
         site.waitS(10);
 
         assertThat(site.cluster.status(1).margin().failuresToSpare()).isOne();
+        assertThat(site.cluster.status(1).buildings())
+                .allSatisfy(building -> assertThat(building.members()).hasSize(3).doesNotContain(name(2)));
     }
 
     @Test

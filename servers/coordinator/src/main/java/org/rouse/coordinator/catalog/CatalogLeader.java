@@ -378,7 +378,7 @@ final class CatalogLeader {
 
     private Directory tidied(Directory directory) {
         Directory seats = Directories.withoutLeavers(directory, node -> isInformed(node, directory.getVersion()));
-        return Directories.withMovesDone(seats, this::hasMoved);
+        return Balancer.keepingTheLiving(Directories.withMovesDone(seats, this::hasMoved), this::isUp);
     }
 
     private boolean hasMoved(Placement group) {

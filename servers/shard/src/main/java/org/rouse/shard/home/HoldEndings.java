@@ -37,7 +37,7 @@ public final class HoldEndings {
     private final Tenure tenure;
     private final Home home;
     private final Map<Op, Ending> endings = new HashMap<>();
-    private long lookedUs;
+    private long nextLookUs;
     private boolean timing;
 
     public HoldEndings(Tenure tenure, Home home) {
@@ -50,18 +50,20 @@ public final class HoldEndings {
         if (timing) {
             tenure.log().endSilenceOf(LONGEST_SILENCE_US);
         }
-        if (nowUs - lookedUs < LOOK_EVERY_US || tenure.halted() != null) {
+        if (nowUs < nextLookUs || tenure.halted() != null) {
             return;
         }
-        lookedUs = nowUs;
+        nextLookUs = nowUs + LOOK_EVERY_US;
         timing = false;
         Set<Op> due = new HashSet<>();
         for (DeviceState device : tenure.state().roll()) {
             for (Holding hold : device.holds()) {
                 timing |= !ActuatorHolds.isBrief(hold) && ActuatorHolds.isTimed(hold);
+                long endsUs = ActuatorHolds.endsUs(hold, nowUs);
+                nextLookUs = endsUs > nowUs ? Math.min(nextLookUs, endsUs) : nextLookUs;
                 if (hold.getUndated() && device.hasTaken(hold)) {
                     tenure.log().recordLazily(ActuatorHolds.start(hold, nowUs));
-                } else if (!ActuatorHolds.isBrief(hold) && ActuatorHolds.endsUs(hold, nowUs) <= nowUs) {
+                } else if (!ActuatorHolds.isBrief(hold) && endsUs <= nowUs) {
                     due.add(hold.getOp());
                     endings.computeIfAbsent(hold.getOp(), op -> new Ending(op, ActuatorHolds.point(hold)))
                             .tryIfDue(device);
