@@ -265,7 +265,8 @@ class LineageTest {
 
         assertThat(site.cluster.status(1).margin().failuresToSpare()).isOne();
         assertThat(site.cluster.status(1).buildings())
-                .allSatisfy(building -> assertThat(building.members()).hasSize(3).doesNotContain(name(2)));
+                .allSatisfy(
+                        building -> assertThat(building.members()).hasSize(3).doesNotContain(name(2)));
     }
 
     @Test

@@ -1,12 +1,12 @@
 package org.rouse.coordinator.catalog;
 
-import java.util.function.LongConsumer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;

@@ -1,0 +1,11 @@
+# Fewer replicas kept a dead node
+
+**Showed.** `member replicas 3` dropped live members, and ran on two of three.
+
+**Cause.** The balancer did not know who was up. Telling it was not enough: a node that has just died still counts as up, and the change then never finished.
+
+**Fix.** The dead are dropped first, no working member is given up for one that does not work, and a shrinking group swaps a dead choice for a live holder.
+
+**Cost.** None known.
+
+**Tests.** `LineageTest`.

@@ -1,0 +1,11 @@
+# An old disk split a grown cluster, and a wiped node never rejoined
+
+**Showed.** A founder with a disk from when it was alone served beside the grown cluster. With a directory that listed none of the present members, a node never caught up.
+
+**Cause.** A stale directory decided who might deliver the next one.
+
+**Fix.** A node that is out of touch with the catalog takes a newer directory from any coordinator that it does not know to be removed. A group of one leads only after word from most of the coordinators that its node knows of.
+
+**Cost.** With one replica and two coordinators, a shard that restarts waits for the other node, or for `--force-recovery`.
+
+**Tests.** `LineageTest`.
