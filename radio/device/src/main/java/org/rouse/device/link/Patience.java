@@ -38,7 +38,7 @@ final class Patience {
 
     private static final int QUICK_REPORTS = 12;
 
-    /** So many reports after the quick ones go in as many copies as the first. */
+    /** So many reports after the quick ones go in as many copies as the first, and at least two. */
     private static final int INSISTENT_REPORTS = 5;
 
     /** A gateway that cannot read a short frame, being new, is sent the long one from this try on. */
@@ -312,7 +312,10 @@ final class Patience {
                 && !waits.isCongested()
                 && hasSamples()
                 && !memory.backlog().hasOnlyAHeartbeat();
-        return insists || pressesForOutcome() ? brief().reportCopies() : 1;
+        if (insists) {
+            return Math.max(2, brief().reportCopies());
+        }
+        return pressesForOutcome() ? brief().reportCopies() : 1;
     }
 
     /** Few locks grow old, so these add little to a channel on which everybody else backs off. */
