@@ -12,11 +12,12 @@ then spaces them out. `safety` does not wait. While the loop lags, no try counts
 |---|---|---|
 | 0.1 | 37, 64, 80, 40, 40 | 10 s |
 | 0.08 | 27, 56, 57, 63, 58 | 10 s |
-| 0.06 | 8, 34, 36, 30, 34 | 15 s |
+| 0.06 | 70, 70, 40, 40, 40 | 9 s |
+| 0.06, on crowded cores | 8, 34, 36, 30, 34 | 15 s |
 
-Each is one run of the bug's script, and the three shared six cores with a fourth cluster.
+Each is one run of the bug's script, which only the last failed. That one and the first two shared six cores with a fourth cluster.
 
-**Still open.** At 0.06 the work levels off below the 40 a second that are offered, so the backlog stays. A firing that has waited has probably lost the vote in its report, and so costs more than a fresh one.
+**Still open.** In that last run the work levels off below the 40 a second that are offered, so the backlog stays. A firing that has waited has probably lost the vote in its report, and so costs more than a fresh one.
 The runs at the peak with blackouts, on 16 and 32 cores, have not been repeated.
 
 **Cost.** One field in a gateway's batches. A gateway or leader of 0.2.0 neither sends nor heeds it. Work that waits too long for a strained gateway is shed, with a result that says so.

@@ -11,7 +11,8 @@ A commit's refund was lost when firings overlapped, and each refusal started the
 has been over for 2 to 7 s. So little is wasted that there is nothing to pay off. `Ration` keeps waste for each cause and each transaction, and paces a rule only by its own.
 In the bugs' scripts the rules are back at once, and the last of twelve `safety` rules that share a counter within 0.3 minutes.
 
-`no-match-forgotten` no longer allows for pacing, and the soak's probes excuse `budget` only by the device's meter.
+`no-match-forgotten` no longer allows for pacing, and the soak's probes excuse `budget` only by the device's meter. In `battery-bound` a commit
+now accounts only for its own cost, where one used to lift the limit on waste.
 
 **Still open.** A failure whose end the shard cannot see, such as heavy loss on a path that still answers, is paced by its cost, for minutes. Only a try could show that it is over, and tries are what the
 battery table rations. A new leader still starts with no waste on its books.

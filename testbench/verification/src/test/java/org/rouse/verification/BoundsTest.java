@@ -140,8 +140,14 @@ class BoundsTest {
 
     @Test
     void commandsMayCostThreeDaysInAnHour() {
-        command(1000, 1010).line(energy(600, 2.99 * DAY_UC)).passes(Check.BATTERY_BOUND);
+        sixtyCommands(1000).line(energy(600, 2.99 * DAY_UC)).passes(Check.BATTERY_BOUND);
         story.line(energy(3_600, 3.01 * DAY_UC)).breaks(Check.BATTERY_BOUND, FAN);
+    }
+
+    @Test
+    void oneCommitDoesNotLiftTheLimitOnWaste() {
+        command(1000, 1010).line(energy(600, 0.3 * DAY_UC)).passes(Check.BATTERY_BOUND);
+        story.line(energy(1_200, 0.4 * DAY_UC)).breaks(Check.BATTERY_BOUND, FAN);
     }
 
     @Test
@@ -157,10 +163,17 @@ class BoundsTest {
     @Test
     void nothingMayCostMoreThanAWeekInADay() {
         for (int hour = 1; hour <= 3; hour++) {
-            command(hour * 3_000_000.0, hour * 3_000_000.0 + 10).line(energy(hour * 3_600L, hour * 2.3 * DAY_UC));
+            sixtyCommands(hour * 3_000_000.0).line(energy(hour * 3_600L, hour * 2.3 * DAY_UC));
         }
         story.passes(Check.BATTERY_BOUND);
         story.line(energy(86_400, 7.1 * DAY_UC)).breaks(Check.BATTERY_BOUND, FAN);
+    }
+
+    private Story sixtyCommands(double fromMs) {
+        for (int index = 0; index < 60; index++) {
+            command(fromMs + 100 * index, fromMs + 100 * index + 10);
+        }
+        return story;
     }
 
     private Story command(double decidedMs, double appliedMs) {

@@ -15,6 +15,7 @@ import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
+import org.rouse.verification.history.LockSpan;
 import org.rouse.verification.history.Times;
 
 /**
@@ -26,6 +27,7 @@ import org.rouse.verification.history.Times;
  * any                                  three in an hour, and seven in a day
  * </pre>
  *
+ * Beyond the quarter, a commit accounts for no more than being awake from its beginning until it was acknowledged.
  * What a device spends on its own samples is its room's doing, and is left out of a stretch in which it took any.
  */
 final class BatteryBound {
@@ -39,6 +41,9 @@ final class BatteryBound {
     private static final double UNDER_WAY_UC = 24_000;
     /** One second awake: the exchange that reaches a limit is still finished. */
     private static final double LAST_EXCHANGE_UC = 6_000;
+
+    private static final double AWAKE_UC_A_US = 0.006;
+    private static final long ACKNOWLEDGED_US = 5 * Times.SECOND_US;
 
     private static final double USUAL_DAY_UC = SiteDevice.DEFAULT_ALLOWANCE_UA * 86_400;
 
@@ -141,7 +146,26 @@ final class BatteryBound {
                 ? wasteUc
                 : occurs(commandsUs, sinceUs, untilUs) ? allUc : 2 * hours * dayUc + wasteUc;
         // The level is in flash, so a wipe starts it afresh.
-        return (1 + device.wipes().size()) * Math.min(mostUc, allUc);
+        return (1 + device.wipes().size()) * Math.min(Math.min(mostUc, allUc), wasteUc + workUc(sinceUs, untilUs));
+    }
+
+    /** One without a wake-up receiver is also kept attentive for a minute. */
+    private double workUc(long fromUs, long toUs) {
+        long afterUs = ACKNOWLEDGED_US + (device.spec().onDemand() ? 0 : MINUTE_US);
+        double awakeUs = 0;
+        for (CommittedPart part : device.parts()) {
+            long decidedUs = part.commit().decidedUs();
+            if (decidedUs > fromUs && decidedUs <= toUs) {
+                LockSpan lock = part.lock();
+                long endUs = lock == null ? decidedUs : Math.max(decidedUs, lock.endUs(toUs));
+                // A step of the leader's clock can put the beginning after the lock.
+                long begunUs = Math.min(
+                        part.commit().attempt().begunUs(),
+                        lock == null ? decidedUs : lock.taken().atUs());
+                awakeUs += (double) (endUs - begunUs + afterUs);
+            }
+        }
+        return AWAKE_UC_A_US * awakeUs;
     }
 
     private boolean tookSamples(long fromUs, long toUs) {
