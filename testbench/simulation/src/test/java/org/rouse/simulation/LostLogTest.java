@@ -57,6 +57,7 @@ class LostLogTest {
 
         shop.apply(shop.files());
         shop.sample("b1/co2", "ppm", 500);
+        shop.wipe("b1/fan");
 
         assertThat(shop.alarms("b1")).contains("halted");
         mend(shop);
