@@ -73,7 +73,11 @@ class Cluster:
 
     def gateway(self, name, gateways, *radios):
         folders = (f"--credentials={self.credentials / 'gateways' / quote(gateway, safe='')}" for gateway in gateways)
-        return self.node(name, "gateway", self._table(name), f"--data={self._folder / name}", *folders, *radios)
+        data = [] if self.is_on_first_release() else [self._data_of(name)]  # Its gateways kept nothing on disk.
+        return self.node(name, "gateway", self._table(name), *data, *folders, *radios)
+
+    def _data_of(self, name):
+        return f"--data={self._folder / name}"
 
     def _rack(self, n):
         cells = ",".join(self._campus.gateways[c] for c in self.cells_of(n))
@@ -121,6 +125,8 @@ class Cluster:
         self._program = ROUSE
         for node in nodes:
             node.program = ROUSE
+            if self._data_of(node.name) not in node.arguments and node.arguments[0] == "gateway":
+                node.arguments.append(self._data_of(node.name))
 
     def apply_site_again(self):
         self._run("check", self._folder / "site")
