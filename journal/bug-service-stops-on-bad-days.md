@@ -17,7 +17,7 @@ though it now also counts rules with `then` on far links. The first of the two l
 
 - Under `far`, 23 and 14 presses waited over 5 s, where one in ten may. All belonged to rules with two stages after `then`, whose presses queued up.
 - In the second run a rule was held back for 447 s, to spare a device in another building, after five attempts that starved gateways had spoilt.
-  That is *rule-rests-after-outage*, whose fix that build lacked.
+  That build lacked the pacing that ends with its cause.
 - Five coordinators under this load left 4 cores under 4% idle during the brief faults. The hardware lag does not show that: its p99 was 13 ms.
 
 **Fix.** None of its own. The seed does not fix the timing, so no test shows the failure.
