@@ -6,6 +6,7 @@ from .lines import LINE
 PRIORITIES = ("base", "comfort", "normal", "manual", "safety")
 BASE = ("base", None)
 ENDED_WITHIN_S = 12  # The shard's own transaction, and the bound on its part.
+WRITTEN_DOWN_EVERY = 1 / 20  # Of a hold's time. A power cut takes what the device has counted since.
 
 
 def highest_hold_wins(history):
@@ -21,12 +22,27 @@ def long_hold_lasts(history):
     for commit in history.commits:
         for item in (item for item in commit.items("hold") if history.role(item) == "held long"):
             ends = commit.decided + int(LINE.fullmatch(commit.lines[0])[5]) / 1000
-            due = history.due(ends, ENDED_WITHIN_S, item[0])
+            due = history.due(ends + _uncounted_s(history, item[0], commit.decided, ends), ENDED_WITHIN_S, item[0])
             acts = history.device_items(item[0], "act")
             first = next((n for n, (_, acted) in enumerate(acts) if acted == item), len(acts))
             ended = next((line["t"] for line, acted in acts[first:] if acted != item), None)
             if first == len(acts) or ended and ended < ends - CLOCK_SLACK_S or (ended or _last_line(history)) > due:
                 yield f"{commit} was to last until {ends:.3f}; the output moved at {[(line['t'], to[2]) for line, to in acts]}"
+
+
+def _uncounted_s(history, device, start, end):
+    """The device and its shard each count a hold while they run, so it is as late as the one that has missed less."""
+    cell = history.site["devices"][device]["cell"]
+    boots = [line["t"] for line in history.device_lines[device] if line["event"] == "boot"]
+    by_shard = by_device = 0
+    for outage in history.all("outage"):
+        if outage["start"] < end and outage["t"] > start:
+            off_s = outage["t"] - max(outage["start"], start)
+            if outage["of"] == "coordinators":
+                by_shard += off_s
+            elif cell in (outage["cells"] or ()) and any(outage["start"] <= t <= outage["t"] for t in boots):
+                by_device += off_s + (end - start) * WRITTEN_DOWN_EVERY
+    return min(by_shard, by_device)
 
 
 def _last_line(history):

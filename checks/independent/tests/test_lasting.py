@@ -136,6 +136,29 @@ class LongHolds(Case):
         self.story.device(30.1, PUMP, "act", "speed", 0)
         self.breaks("long-hold-lasts")
 
+    def ends_after(self, t, shard_off_s, device_off_s):
+        if shard_off_s:
+            self.story.note("outage", 20 + shard_off_s, of="coordinators", cells=None, start=20)
+        if device_off_s:
+            self.story.note("outage", 29 + device_off_s, of="radio", cells=[0], start=29)
+        self.story.device(t, PUMP, "act", "speed", 0)
+
+    def test_one_that_neither_its_device_nor_its_shard_could_count_may_be_that_much_late(self):
+        self.ends_after(90, shard_off_s=18, device_off_s=20)
+        self.breaks()
+
+    def test_one_that_is_later_than_its_shard_s_outage_explains_fails(self):
+        self.ends_after(90, shard_off_s=2, device_off_s=20)
+        self.breaks("long-hold-lasts")
+
+    def test_one_that_is_later_than_its_device_s_outage_explains_fails(self):
+        self.ends_after(90, shard_off_s=18, device_off_s=2)
+        self.breaks("long-hold-lasts")
+
+    def test_an_outage_of_the_shard_alone_explains_nothing(self):
+        self.ends_after(90, shard_off_s=18, device_off_s=0)
+        self.breaks("long-hold-lasts")
+
     def test_one_that_never_ends_fails(self):
         self.story.device(100, PUMP, "boot")
         self.breaks("long-hold-lasts")
