@@ -6,6 +6,10 @@
 
 **Fix.** The gateway says that its radio is lost when the driver has not answered for 3 s, or nothing has left on one channel for 3 s in six tries. The keeper prefers a gateway with a radio. Otherwise the alarm `radio` stands, and the radio's devices become `unreachable`. A dead radio is handed its last failure every 2 s, to see whether it is back.
 
-**Cost.** A cell that also has wired equipment goes to its backup too, which does not serve that. A gateway of 0.2.0 says nothing of its radio. A gateway that restarts with a dead radio takes its cell back for a few seconds.
+**Bugs of that fix.** A cell with Modbus equipment went to a backup that may not write to it, so a dead radio also stopped a fan that had worked. A gateway that runs such equipment now keeps its cell, and the alarm stands. A backup that had never served said nothing of its own absent radio, so it took the cell whenever a driver that both share stood still; it now says so. And a gateway whose driver had dated frames never greeted one written for 0.2.0 that took its place; it does once the radio is lost.
 
-**Tests.** `LostRadioTest`, `RemoteRadiosTest.aRadioThatStopsAnsweringIsGoneUntilItAnswersAgain`.
+**Open.** `wired-cell-keeps-a-dead-radio`: such a cell's radio devices are not served by its backup. That needs two gateways in session with a shard for one cell, which was not tried.
+
+**Cost.** A gateway of 0.2.0 says nothing of its radio. A gateway that restarts with a dead radio takes its cell back for a few seconds.
+
+**Tests.** `LostRadioTest`, `RemoteRadiosTest`, `AbsentRadioTest`, `WiredFanTest.aGatewayThatLosesItsRadioGoesOnServingTheFan`.

@@ -51,9 +51,10 @@ public final class RemoteRadio implements GatewayRadio {
         listener = newListener;
     }
 
-    /** A driver that dates no frames knows only the plain greeting. */
+    /** A driver that dates no frames knows only the plain greeting. One that has gone may come back as such a driver. */
     private void greet() {
         unanswered += isPresent() ? 1 : 0;
+        driverDatesFrames &= isPresent();
         if (!driverDatesFrames) {
             link.send(new Datagram.Attach(Datagram.UNDATED));
         }

@@ -119,6 +119,25 @@ class RemoteRadiosTest {
     }
 
     @Test
+    void aDriverThatDatedFramesCanBeReplacedByOneThatKnowsOnlyThePlainGreeting() {
+        List<byte[]> greetings = new ArrayList<>();
+        RemoteRadio served = new RemoteRadio(rig.clock, "gw", "gw", greetings::add);
+        served.listen(new Ear(rig.clock));
+        rig.probe(0).onCall = board -> board.send(frame(1));
+        served.wake(1, List.of(WakeAddress.CELL));
+        List.copyOf(greetings).forEach(bytes -> hub.receive(bytes, served::receive));
+        rig.clock.advance(100_000);
+        greetings.clear();
+        rig.clock.advance(SECOND_US);
+        int kind = 1 + 2 * Long.BYTES;
+        assertThat(greetings).isNotEmpty().noneMatch(bytes -> bytes[kind] <= 8);
+
+        rig.clock.advance(4 * SECOND_US);
+
+        assertThat(greetings).anyMatch(bytes -> bytes[kind] <= 8);
+    }
+
+    @Test
     void aContendedCellTellsItsPayloadLimitAndTakesNoLargerFrame() {
         ProbedCell contended = new ProbedCell(Settings.Radio.DEFAULT.contended(0), new Link(1, 0));
         hub.host(contended.cell, List.of("backup"));

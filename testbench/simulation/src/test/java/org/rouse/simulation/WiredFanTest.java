@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.mending.Repairs;
 import org.rouse.hardware.MemoryFlash;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
@@ -383,6 +384,35 @@ class WiredFanTest {
         assertThat(decide(BOTH).getReason()).isEqualTo(Reason.UNREACHABLE);
         assertThat(decide("put b1/damper (\"position\", 5)").getOutcome()).isEqualTo(Outcome.COMMITTED);
         assertThat(drive.writes).isEmpty();
+    }
+
+    @Test
+    void aGatewayThatLosesItsRadioGoesOnServingTheFan() {
+        loseTheRadio();
+
+        assertThat(decide("put b1/fan (\"speed\", 80)").getOutcome()).isEqualTo(Outcome.COMMITTED);
+        assertThat(drive.holding(1)).isEqualTo(800);
+        assertThat(site.ask("b1", ShardRequest.newBuilder().setStatus(true))
+                        .getStatus()
+                        .getAlarmsList())
+                .extracting(Alarm::getKind)
+                .contains("radio");
+    }
+
+    @Test
+    @KnownBug(name = "wired-cell-keeps-a-dead-radio", failsWith = "a command over the backup's radio")
+    void theBackupServesTheRadioThatAGatewayWithAFanHasLost() {
+        loseTheRadio();
+
+        assertThat(decide("put b1/damper (\"position\", 5)").getOutcome())
+                .as("a command over the backup's radio")
+                .isEqualTo(Outcome.COMMITTED);
+    }
+
+    private void loseTheRadio() {
+        site.campus.setRadioDead("b1/gw", "b1/gw", true);
+        var unused = site.send("b1", "first", Urgency.NORMAL, "put b1/damper (\"position\", 1)");
+        site.pass(30);
     }
 
     @Test

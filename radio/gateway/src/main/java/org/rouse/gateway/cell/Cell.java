@@ -128,9 +128,11 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         air.strain().measure();
     }
 
+    /** A backup that has never served knows of no device, and must not be taken for better off than it is. */
     @Override
-    public boolean hasLostRadio() {
-        return !byAddress.isEmpty() && air.isLost();
+    public boolean hasLostRadio(String gateway) {
+        boolean isIdleBackup = epoch == 0 && !gateway.equals(name);
+        return (isIdleBackup || !byAddress.isEmpty()) && air.isLost();
     }
 
     @Override

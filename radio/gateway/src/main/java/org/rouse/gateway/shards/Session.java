@@ -44,8 +44,8 @@ public final class Session {
 
         default void tick() {}
 
-        /** Whether it has devices on the radio, and cannot use that. */
-        default boolean hasLostRadio() {
+        /** Whether the gateway of this name needs its radio for the cell, and cannot use it. */
+        default boolean hasLostRadio(String gateway) {
             return false;
         }
 
@@ -74,6 +74,10 @@ public final class Session {
         }
 
         default void received(Session session, List<ShardItem> items) {}
+
+        default boolean runsAnyOf(String cell) {
+            return false;
+        }
     }
 
     private static final long TICK_US = 100_000;
@@ -296,7 +300,8 @@ public final class Session {
                 .setUnknownSession(unknownId)
                 .setShardsUnheard(cell.shardsUnheard())
                 .setStrain(cell.strain())
-                .setRadioLost(cell.hasLostRadio())
+                .setRadioLost(cell.hasLostRadio(transport.self()))
+                .setRunsWired(wired.runsAnyOf(cell.name()))
                 .setChannelPercent(cell.channelPercent());
         if (id == 0 || batchesSent == 0) {
             message.setRelease(Release.CURRENT.name()).setNewestVersion(Release.NEWEST_VERSION);

@@ -142,9 +142,10 @@ final class Serving {
         return true;
     }
 
-    /** To lose the radio is worse than to lose any number of shards. */
+    /** To lose the radio is worse than to lose any number of shards. But equipment that works is not given up for it. */
     private static long handicap(FromGateway message) {
-        return (message.getRadioLost() ? 1L << Integer.SIZE : 0) + message.getShardsUnheard();
+        return (message.getRadioLost() && !message.getRunsWired() ? 1L << Integer.SIZE : 0)
+                + message.getShardsUnheard();
     }
 
     private boolean keeps(CellSpec cell) {
