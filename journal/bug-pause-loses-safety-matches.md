@@ -8,6 +8,12 @@
 
 A `safety` rule that is due for a second in a pause raises `blocked` before it is `missed`, as at any other time. One on an event raises `missed` at once, since no event outlasts a pause.
 
-**Cost.** After a failover within the pause, a match on an earlier reading has its `blocked` alarm but no `missed` record. A device that is not heard at all during the pause still loses its events at `resume`.
+**A bug of that fix.** An acknowledged reading was only in the leader's memory. After a failover within the pause its match got no `missed` record, and no alarm at all if the failover came within its first second. The newest readings are now noted in the log (`HeardInPause`, cluster version 3) before they are acknowledged.
+
+**Events that were never heard.** A device that could not be heard in the pause, or that had an event just after `resume`, dropped it in silence when told to join again. The gateway passes on nothing of an old incarnation, so the firmware now reports an overflow as its second sample after the join, and the shard raises an alarm for it. The news is in RAM between the two incarnations, so a power cut just then loses it. Firmware of 0.2.0 does not tell.
+
+**Cost.** One fact for each sample in a pause.
+
+**Open.** `unheard-reading-lost-at-resume`: a reading that came and went while its sensor was unheard is dropped at the join, with no record. An alarm for every dropped reading would be raised by each thermometer that was unheard; only the rules know which matter, and they would need the samples of the old incarnation. That was not tried.
 
 **Tests.** `PausedMatchTest`.

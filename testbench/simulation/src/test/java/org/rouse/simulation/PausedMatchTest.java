@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
+import org.rouse.messages.proto.ShardRequest;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
 import org.rouse.scenario.Stimulus;
@@ -70,6 +75,90 @@ class PausedMatchTest {
         shop.pass(2);
 
         assertThat(shop.alarms("b1")).contains("missed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 5_000})
+    void aReadingThatOneLeaderAcknowledgedIsMissedUnderTheNext(int failoverAfterMs) throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.apply(shop.edited("rule purge\n", "rule purge\npriority safety\n"));
+        pause(shop);
+        shop.campus.cell("b1/gw").devices().stimulate(new Stimulus(1, 0, "b1/co2", "ppm", Value.of(1500), List.of()));
+        shop.passMs(failoverAfterMs);
+        shop.restartLeaderOf("b1");
+        shop.sample("b1/co2", "ppm", 400);
+        resume(shop);
+
+        assertThat(shop.alarms("b1")).containsExactly("blocked", "missed");
+    }
+
+    @Test
+    void aReadingFromOnePauseCountsForNothingInTheNext() throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.apply(shop.edited("rule purge\n", "rule purge\npriority safety\n"));
+        pause(shop);
+        shop.sample("b1/co2", "ppm", 500);
+        resume(shop);
+        shop.apply(shop.edited("rule purge\n", "rule purge\npriority safety\n", "> 1000", "500"));
+        shop.sample("b1/co2", "ppm", 400);
+        pause(shop);
+        shop.pass(5);
+
+        assertThat(shop.alarms("b1")).containsExactly("paused");
+    }
+
+    @Test
+    void eventsThatADeviceCouldNotTellOfInThePauseAreNotDroppedInSilence() throws IOException {
+        Workshop shop = withACallPoint("put b1/notes (?n)");
+        pause(shop);
+        shop.campus.fault(Target.DEVICE, "b1/lamp", Action.JAM, true);
+        shop.sample("b1/lamp", "call", 1);
+        resume(shop);
+        shop.campus.fault(Target.DEVICE, "b1/lamp", Action.JAM, false);
+        shop.pass(200);
+
+        assertThat(shop.tuples("b1/notes")).isEmpty();
+        assertThat(shop.ask("b1", ShardRequest.newBuilder().setStatus(true))
+                        .getStatus()
+                        .getAlarmsList())
+                .as("an alarm with an id, which a person can acknowledge")
+                .singleElement()
+                .matches(alarm -> alarm.getKind().equals("overflow")
+                        && alarm.getSubject().equals("b1/lamp")
+                        && alarm.getId() > 0);
+    }
+
+    @Test
+    @KnownBug(name = "unheard-reading-lost-at-resume", failsWith = "the alarms after the pause")
+    void aReadingThatCameAndWentUnheardInThePauseIsMissed() throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.apply(shop.edited("rule purge\n", "rule purge\npriority safety\n"));
+        pause(shop);
+        shop.campus.fault(Target.DEVICE, "b1/co2", Action.JAM, true);
+        shop.sample("b1/co2", "ppm", 1500);
+        shop.sample("b1/co2", "ppm", 400);
+        resume(shop);
+        shop.campus.fault(Target.DEVICE, "b1/co2", Action.JAM, false);
+        shop.pass(200);
+
+        assertThat(shop.alarms("b1")).as("the alarms after the pause").contains("missed");
+    }
+
+    @Test
+    void anotherBuildingsSafetyRuleOnThePausedOnesSensorCallsAPerson() throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.apply(
+                shop.edited(
+                        "rule purge\n",
+                        "rule far; priority safety; when; rd b2/valve (\"open\", 0); rd b1/co2 (\"ppm\", > 1000); do; put b2/notes (1); end\nrule purge\n"));
+        pause(shop);
+        shop.sample("b1/co2", "ppm", 1500);
+        shop.sample("b1/co2", "ppm", 400);
+        resume(shop);
+
+        assertThat(shop.tuples("b2/notes")).isEmpty();
+        assertThat(Stream.of("b1", "b2").flatMap(building -> shop.alarms(building).stream()))
+                .contains("missed");
     }
 
     private Workshop withACallPoint(String action) throws IOException {

@@ -348,6 +348,7 @@ public final class RadioLink {
     }
 
     private void forget() {
+        sampler.abandonBacklog();
         journal.write(Change.Joined.BLANK);
         board.setWakeGroups(List.of());
         outbox.reset();

@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.BoardCondition;
@@ -53,6 +54,9 @@ public final class Sampler {
     private final ArrayDeque<Sensed> earlyEvents = new ArrayDeque<>(0);
     private final OwedReadings owedReadings;
     private final TreeSet<Integer> owedOverflows = new TreeSet<>();
+    /** A point whose events were lost when the device became blank. */
+    private OptionalInt droppedAt = OptionalInt.empty();
+
     private boolean owesBoot;
     private long clockAtBootMs;
 
@@ -71,9 +75,12 @@ public final class Sampler {
         owedOverflows.clear();
         owesBoot = true;
         earlyEvents.removeIf(event -> board.uptimeUs() - event.atUptimeUs > EARLY_EVENT_US);
-        if (!earlyEvents.isEmpty()) {
+        if (!earlyEvents.isEmpty() || droppedAt.isPresent()) {
             // Sample times never go back, so the join is dated with the first event that waited for it.
-            owesBoot = !number(Kind.BOOT, 0, null, earlyEvents.element().atUptimeUs);
+            long joinedUs = earlyEvents.isEmpty() ? board.uptimeUs() : earlyEvents.element().atUptimeUs;
+            owesBoot = !number(Kind.BOOT, 0, null, joinedUs);
+            droppedAt.ifPresent(point -> lose(point, joinedUs));
+            droppedAt = OptionalInt.empty();
             earlyEvents.forEach(event -> numberEvent(event.reading, event.atUptimeUs));
             earlyEvents.clear();
         }
@@ -83,6 +90,15 @@ public final class Sampler {
                 board.sense(point).ifPresent(this::sampled);
             }
         }
+    }
+
+    /** Before the device becomes blank. If events go with its backlog, it reports an overflow once it has joined. */
+    public void abandonBacklog() {
+        droppedAt = memory.backlog().samples().stream()
+                .filter(sample -> sample.kind() == Kind.OVERFLOW
+                        || (sample.kind() == Kind.READING && roleOf(sample.point()) == DevicePoint.Role.EVENT))
+                .mapToInt(Change.Sampled::point)
+                .findFirst();
     }
 
     public void sampled(Reading sensed) {

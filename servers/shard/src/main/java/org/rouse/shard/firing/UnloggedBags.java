@@ -3,6 +3,7 @@ package org.rouse.shard.firing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -14,6 +15,8 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
 import org.rouse.rules.matching.Bags;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.HeardInPause;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
@@ -21,7 +24,10 @@ import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
-/** A paused shard's bags as they would be if it logged what its devices say. An event shows for an instant, as the new epoch drops it. */
+/**
+ * A paused shard's bags as they would be if it took in what its devices say. An event shows for an instant, as the new epoch drops it.
+ * The newest readings are noted in the log for the next leader, since a device does not repeat what has been acknowledged.
+ */
 final class UnloggedBags implements Bags {
     /** More than a device can keep. */
     private static final int MOST_SAMPLES = 512;
@@ -39,8 +45,7 @@ final class UnloggedBags implements Bags {
 
         int incarnation;
         long heardUpTo;
-        long shown;
-        final Map<Value, Shown> sensors = new HashMap<>();
+        final Map<String, Shown> sensors = new LinkedHashMap<>();
 
         @Nullable
         Entry event;
@@ -53,7 +58,7 @@ final class UnloggedBags implements Bags {
 
     /** Gives the number up to which it has had all the device's samples. */
     long heard(DeviceSpec device, int incarnation, Sample sample) {
-        Said said = devices.get(device.getName());
+        Said said = said(device.getName());
         long number = sample.getNumber();
         if (said == null || said.incarnation != incarnation) {
             // The device may be ahead of the log, after a restore or an earlier leader's part of the pause.
@@ -68,8 +73,48 @@ final class UnloggedBags implements Bags {
                 said.heardUpTo++;
             }
             show(device, said, sample);
+            note(device.getName(), said);
         }
         return said.heardUpTo;
+    }
+
+    private @Nullable Said said(String name) {
+        if (!devices.containsKey(name) && tenure.plan().devices().containsKey(name)) {
+            HeardInPause noted = tenure.state().device(name).heardInPause();
+            if (noted != null) {
+                devices.put(name, recalled(noted));
+            }
+        }
+        return devices.get(name);
+    }
+
+    private static Said recalled(HeardInPause noted) {
+        Said said = new Said();
+        said.incarnation = noted.getIncarnation();
+        said.heardUpTo = noted.getUpTo();
+        for (HeardInPause.Sensor sensor : noted.getSensorsList()) {
+            Entry entry = sensor.hasReading() ? Protos.entry(sensor.getReading()) : null;
+            said.sensors.put(sensor.getPoint(), new Shown(sensor.getSample(), entry));
+        }
+        return said;
+    }
+
+    private void note(String name, Said said) {
+        if (tenure.clusterVersion() < 3) {
+            return;
+        }
+        HeardInPause.Builder noted = HeardInPause.newBuilder()
+                .setDevice(name)
+                .setIncarnation(said.incarnation)
+                .setUpTo(said.heardUpTo);
+        said.sensors.forEach((point, shown) -> {
+            HeardInPause.Sensor.Builder sensor =
+                    noted.addSensorsBuilder().setPoint(point).setSample(shown.number);
+            if (shown.entry != null) {
+                sensor.setReading(Protos.data(shown.entry));
+            }
+        });
+        tenure.log().record(Fact.newBuilder().setHeardInPause(noted));
     }
 
     private void show(DeviceSpec device, Said said, Sample sample) {
@@ -83,7 +128,7 @@ final class UnloggedBags implements Bags {
         PointSpec point = device.getPoints(sample.getPoint());
         Entry entry = isReading
                 ? new Entry(
-                        DeviceTupleIds.sampled(state.incarnation(), state.loggedSample() + ++said.shown),
+                        DeviceTupleIds.sampled(state.incarnation(), state.loggedSample() + sample.getNumber()),
                         Tuple.point(point.getName(), Protos.value(sample.getValue())))
                 : null;
         if (point.getRole() == PointSpec.Role.EVENT) {
@@ -92,10 +137,10 @@ final class UnloggedBags implements Bags {
             said.event = null;
             onChange.accept(device.getName());
         } else if (point.getRole() == PointSpec.Role.SENSOR) {
-            Shown before = said.sensors.put(Value.of(point.getName()), new Shown(sample.getNumber(), entry));
+            Shown before = said.sensors.put(point.getName(), new Shown(sample.getNumber(), entry));
             onChange.accept(device.getName());
             if (before != null && before.number > sample.getNumber()) {
-                said.sensors.put(Value.of(point.getName()), before);
+                said.sensors.put(point.getName(), before);
                 onChange.accept(device.getName());
             }
         }
@@ -104,7 +149,7 @@ final class UnloggedBags implements Bags {
     @Override
     public Iterator<Entry> find(String bag, Pattern pattern) {
         Iterator<Entry> logged = tenure.state().shelves().find(bag, pattern);
-        Said said = devices.get(bag);
+        Said said = said(bag);
         if (said == null) {
             return logged;
         }
@@ -119,7 +164,9 @@ final class UnloggedBags implements Bags {
         }
         entries.removeIf(entry -> !pattern.fits(entry.tuple()));
         logged.forEachRemaining(entry -> {
-            if (!said.sensors.containsKey(entry.tuple().get(0))) {
+            if (said.sensors.keySet().stream()
+                    .map(Value::of)
+                    .noneMatch(entry.tuple().get(0)::equals)) {
                 entries.add(entry);
             }
         });

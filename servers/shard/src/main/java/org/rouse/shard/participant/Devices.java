@@ -242,15 +242,22 @@ public final class Devices implements Cells.Listener {
             drop(device.getName(), part, "the device lost its memory, and the command cannot be given again");
         }
         for (String point : Snapshots.outOfRange(tenure.state(), device)) {
-            tenure.log()
-                    .record(Fact.newBuilder()
-                            .setRaised(Alarm.newBuilder()
-                                    .setKind("range")
-                                    .setSubject(device.getName())
-                                    .setText("a command or hold of " + point
-                                            + " was outside its new range, and is now the nearest value within it")
-                                    .setSinceUs(tenure.loop().wallUs())));
+            raise(
+                    "range",
+                    device.getName(),
+                    "a command or hold of " + point
+                            + " was outside its new range, and is now the nearest value within it");
         }
+    }
+
+    private void raise(String kind, String device, String text) {
+        tenure.log()
+                .record(Fact.newBuilder()
+                        .setRaised(Alarm.newBuilder()
+                                .setKind(kind)
+                                .setSubject(device)
+                                .setText(text)
+                                .setSinceUs(tenure.loop().wallUs())));
     }
 
     /**
@@ -305,6 +312,9 @@ public final class Devices implements Cells.Listener {
                                 .setDevice(name)
                                 .setSample(sample)
                                 .setTakenSteadyUs(takenUs)));
+        if (DeviceState.tellsOfDroppedEvents(sample, tenure.clusterVersion())) {
+            raise("overflow", name, "it joined again, and lost events that it had not been able to report");
+        }
         if (sample.getNumber() == 1 && state.hasTakenItsSnapshot()) {
             tookSnapshot(device, state);
         }

@@ -108,7 +108,7 @@ final class DeviceFacts {
             case READING -> read(state, sampled.getDevice(), device, sample);
             case BOOT -> device.condition = Sample.Kind.FIT;
             case FIT, UNFIT, OVERRIDDEN, LOW_BATTERY -> device.condition = sample.getKind();
-            case OVERFLOW -> device.overflows++;
+            case OVERFLOW -> device.overflows += DeviceState.tellsOfDroppedEvents(sample, state.factVersion) ? 0 : 1;
             case NO_READING -> loseReading(state, sampled.getDevice(), device, sample);
             case UNRECOGNIZED -> {}
         }

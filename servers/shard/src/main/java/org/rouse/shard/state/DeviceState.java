@@ -15,6 +15,7 @@ import org.rouse.messages.proto.Sample;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.proto.DeviceImage;
 import org.rouse.shard.proto.Fitting;
+import org.rouse.shard.proto.HeardInPause;
 import org.rouse.shard.proto.Holding;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.tuples.Tuple;
@@ -31,6 +32,10 @@ public final class DeviceState {
     long diagnosedUs;
     long quietSinceUs;
     long overflows;
+
+    @Nullable
+    HeardInPause heardInPause;
+
     /** Above zero if the steady clock has missed some time that its events may not have been aged by. */
     long outageUs;
 
@@ -78,6 +83,7 @@ public final class DeviceState {
         diagnosedUs = other.diagnosedUs;
         quietSinceUs = other.quietSinceUs;
         overflows = other.overflows;
+        heardInPause = other.heardInPause;
         outageUs = other.outageUs;
         nextNumber = other.nextNumber;
         shown = other.shown;
@@ -102,6 +108,7 @@ public final class DeviceState {
         diagnosedUs = image.getDiagnosedSteadyUs();
         quietSinceUs = image.getQuietSinceSteadyUs();
         overflows = image.getOverflows();
+        heardInPause = image.hasHeardInPause() ? image.getHeardInPause() : null;
         outageUs = image.getOutageUs();
         nextNumber = image.getNextNumber();
         holds = new ActuatorHolds(image.getHoldingsList());
@@ -134,6 +141,9 @@ public final class DeviceState {
                 .setFitting(fitting)
                 .addAllUnreadable(unreadable)
                 .addAllPending(pending.values());
+        if (heardInPause != null) {
+            image.setHeardInPause(heardInPause);
+        }
         leftStanding.forEach(tuple -> image.addLeftStanding(Protos.data(tuple)));
         expiries.forEach((id, atUs) ->
                 image.addEvents(DeviceImage.Event.newBuilder().setId(id).setExpiresSteadyUs(atUs)));
@@ -237,6 +247,16 @@ public final class DeviceState {
 
     public int pendingCount() {
         return pending.size();
+    }
+
+    /** Null unless its shard is paused and has had a sample from it since. */
+    public @Nullable HeardInPause heardInPause() {
+        return heardInPause;
+    }
+
+    /** An overflow that follows the boot of a join tells of events which the device dropped when it became blank. */
+    public static boolean tellsOfDroppedEvents(Sample sample, int clusterVersion) {
+        return clusterVersion >= 3 && sample.getKind() == Sample.Kind.OVERFLOW && sample.getNumber() == 2;
     }
 
     public long overflows() {

@@ -51,6 +51,7 @@ final class MendingFacts {
             }
         } else {
             epoch = new Epoch(epoch.number(), epoch.termOffset(), null);
+            state.devices.values().forEach(device -> device.heardInPause = null);
             for (String device : state.plan.devices().keySet()) {
                 fence(state, device, epoch.leastIncarnation());
             }

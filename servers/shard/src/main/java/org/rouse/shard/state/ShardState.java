@@ -105,6 +105,7 @@ public final class ShardState {
             case QUIET ->
                 device(fact.getQuiet().getDevice()).quietSinceUs =
                         fact.getQuiet().getSinceSteadyUs();
+            case HEARD_IN_PAUSE -> device(fact.getHeardInPause().getDevice()).heardInPause = fact.getHeardInPause();
             case MARKED -> mark(fact.getMarked());
             case RESTED ->
                 rests.replace(fact.getRested().getRule(), fact.getRested().getSinceSteadyUs());
