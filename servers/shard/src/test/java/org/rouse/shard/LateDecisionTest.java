@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
 
@@ -36,7 +35,6 @@ class LateDecisionTest {
     }
 
     @Test
-    @KnownBug(name = "commit-outlives-its-sensor-lock", failsWith = "unlocked before the commit")
     void aDecisionThatWaitsForItsLogFindsAnotherBuildingsSensorStillLocked() {
         TestCampus slow = new TestCampus();
         slow.gateway("b").sample("b/co2", 5);

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.proto.Advance;
@@ -52,27 +53,45 @@ class LateMessagesTest {
     }
 
     @Test
-    void aSensorThatAPreparedBranchOnlyReadIsLetGoOnceItsVoteIsTooOldThoughItsHomeStaysAway() {
-        TestGateway gateway = campus.gateway("a");
-        gateway.sample("a/co2", 5);
-        campus.pass(20);
-        String lines = "rd a/co2 (\"v\", < 10); put a/fan (\"v\", 1)";
-        say(request(1, 1, Advance.Goal.BIND).setLines(lines).setLeftUs(5_000_000));
-        say(request(1, 2, Advance.Goal.PREPARE)
-                .setToken(heard.get(0).getToken())
-                .setOldestVoteUs(2_000_000));
-        campus.pass(2_500);
-        assertThat(gateway.told).contains("prepare a/co2").doesNotContain("release a/co2");
+    @KnownBug(name = "reader-in-doubt-blinds-a-sensor", failsWith = "the sensor is still locked")
+    void aSensorThatAPreparedBranchOnlyReadIsLetGoInThirtySecondsThoughItsHomeStaysAway() {
+        prepareAReaderAndGoQuiet();
+        campus.pass(30_000);
 
-        campus.pass(7_500);
-        assertThat(gateway.told).contains("release a/co2").doesNotContain("release a/fan");
+        assertThat(campus.gateway("a").told).as("the sensor is still locked").contains("release a/co2");
+    }
+
+    @Test
+    void anAlarmNamesEachBagOfABranchInDoubtUntilItsHomeTellsTheOutcome() {
+        prepareAReaderAndGoQuiet();
+        campus.pass(9_000);
+        assertThat(campus.alarms("a")).isEmpty();
+        campus.pass(2_000);
+        assertThat(campus.alarms("a")).containsExactlyInAnyOrder("in-doubt a/co2", "in-doubt a/fan");
+
+        campus.log("a").electAnother();
+        campus.pass(11_000);
+        assertThat(campus.alarms("a")).containsExactlyInAnyOrder("in-doubt a/co2", "in-doubt a/fan");
 
         send(PeerMessage.newBuilder()
                 .setConclusion(Conclusion.newBuilder()
                         .setTxn(id(1))
                         .setToken(heard.get(0).getToken())
                         .setCommit(true)));
-        assertThat(gateway.told).contains("commit a/fan");
+        assertThat(campus.gateway("a").told).contains("commit a/fan");
+        assertThat(campus.alarms("a")).isEmpty();
+    }
+
+    private void prepareAReaderAndGoQuiet() {
+        campus.gateway("a").sample("a/co2", 5);
+        campus.pass(20);
+        String lines = "rd a/co2 (\"v\", < 10); put a/fan (\"v\", 1)";
+        say(request(1, 1, Advance.Goal.BIND).setLines(lines).setLeftUs(5_000_000));
+        say(request(1, 2, Advance.Goal.PREPARE)
+                .setToken(heard.get(0).getToken())
+                .setOldestVoteUs(2_000_000));
+        campus.pass(100);
+        assertThat(campus.gateway("a").told).contains("prepare a/co2");
     }
 
     @Test

@@ -14,6 +14,7 @@ import org.rouse.shard.cells.Cells;
 import org.rouse.shard.firing.Firings;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.participant.Sweeps;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.StagedPart;
@@ -30,9 +31,11 @@ public final class LeaderHealth {
     private final RadioAlarms radioAlarms;
     private final Firings firings;
     private final Home home;
+    private final Sweeps sweeps;
     private final LongSupplier lastCommittedAlarmId;
 
-    public LeaderHealth(Tenure tenure, Cells cells, Firings firings, Home home, LongSupplier lastCommittedAlarmId) {
+    public LeaderHealth(
+            Tenure tenure, Cells cells, Firings firings, Home home, Sweeps sweeps, LongSupplier lastCommittedAlarmId) {
         this.lastCommittedAlarmId = lastCommittedAlarmId;
         this.tenure = tenure;
         this.cells = cells;
@@ -40,6 +43,7 @@ public final class LeaderHealth {
         radioAlarms = new RadioAlarms(tenure, cells, home.turns());
         this.firings = firings;
         this.home = home;
+        this.sweeps = sweeps;
     }
 
     public void tick() {
@@ -88,6 +92,14 @@ public final class LeaderHealth {
         firings.throttled()
                 .forEach((rule, sinceUs) -> status.addAlarms(
                         deviceAlarms.alarm("throttled", rule, "the rule keeps setting itself off", sinceUs)));
+        sweeps.inDoubt()
+                .forEach((bag, held) -> status.addAlarms(deviceAlarms.alarm(
+                        "in-doubt",
+                        bag,
+                        "it is locked for " + Protos.text(held.txn()) + " until the shard of "
+                                + held.txn().getHome()
+                                + " tells the outcome, and rules may not see it change; bring that shard's coordinators back",
+                        held.sinceUs())));
         for (Disabled order : tenure.state().notes().disabled(nowUs)) {
             if (tenure.plan().rules().values().stream().anyMatch(rule -> Notes.names(order.getRule(), rule.name()))) {
                 status.addAlarms(deviceAlarms.alarm(

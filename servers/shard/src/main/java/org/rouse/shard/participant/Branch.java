@@ -95,9 +95,6 @@ final class Branch {
 
     WideRounds.@Nullable Doubt doubt;
 
-    /** When it was first seen to be prepared and of no more use. */
-    long inDoubtSinceUs = Long.MAX_VALUE;
-
     long heardUs;
     /** How many younger holders it was last seen to wait for, and since when there have been so many. */
     int youngerHolders;

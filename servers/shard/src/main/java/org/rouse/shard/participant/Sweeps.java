@@ -1,7 +1,9 @@
 package org.rouse.shard.participant;
 
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -22,9 +24,10 @@ public final class Sweeps {
     static final long INQUIRE_AFTER_US = 200_000;
     private static final long CROWDED_OUT_AFTER_US = 800_000;
     private static final long ABANDON_AFTER_US = 1_500_000;
+    private static final long LONG_IN_DOUBT_US = 10_000_000;
 
-    /** Half as long again as a sensor's vote counts, for clocks that run at different rates. */
-    private static final long VOTES_SERVE_US = 3_000_000;
+    /** A transaction whose outcome only its home can tell. */
+    public record InDoubt(TxnId txn, long sinceUs) {}
 
     private final Tenure tenure;
     private final ShardSender peers;
@@ -68,12 +71,6 @@ public final class Sweeps {
                     makeRoomFor(claim);
                 }
             }
-            if (branch.prepared && branch.end != null) {
-                branch.inDoubtSinceUs = Math.min(branch.inDoubtSinceUs, nowUs);
-                if (nowUs - branch.inDoubtSinceUs >= VOTES_SERVE_US) {
-                    releaseSensors(branch);
-                }
-            }
             if (!branch.txn.getHome().equals(tenure.building()) && nowUs - branch.heardUs >= INQUIRE_AFTER_US) {
                 peers.sendAgain(
                         branch.txn.getHome(),
@@ -106,6 +103,17 @@ public final class Sweeps {
         bags.forEach(tenure.wakeups()::signal);
     }
 
+    /** The bags of the promised branches whose homes have long been quiet, each with the transaction that holds it. */
+    public Map<String, InDoubt> inDoubt() {
+        Map<String, InDoubt> held = new LinkedHashMap<>();
+        for (Branch branch : branches) {
+            if (branch.prepared && branch.end != null && tenure.steadyUs() - branch.heardUs >= LONG_IN_DOUBT_US) {
+                branch.claims.keySet().forEach(bag -> held.putIfAbsent(bag, new InDoubt(branch.txn, branch.heardUs)));
+            }
+        }
+        return held;
+    }
+
     /** The transactions that hold any of these bags. */
     public Set<TxnId> holders(Set<String> bags) {
         return bags.stream()
@@ -136,21 +144,6 @@ public final class Sweeps {
                         : DeviceLines.entry(effect).tuple().get(0).equals(tuple.get(0))) {
                     stop.accept(claim.branch, claim.branch.lost(bag, "what it shows has changed"));
                 }
-            }
-        }
-    }
-
-    /**
-     * A stopped branch renews no vote, so by now its home has either proposed the commit or never will. A sensor that was only
-     * read is told the same in both cases, and while it is locked it holds back the readings that other rules need.
-     */
-    private void releaseSensors(Branch branch) {
-        for (BagClaim claim : List.copyOf(branch.claims.values())) {
-            if (claim.reader && claim.part != null) {
-                branch.claims.remove(claim.bag);
-                claims.remove(claim);
-                sharing.leave(claim, false);
-                tenure.wakeups().signal(claim.bag);
             }
         }
     }
