@@ -8,6 +8,7 @@ from collections import defaultdict
 from .history import CLOCK_SLACK_S
 
 STALE_BOUND_S = 2
+FINAL = ("applied", "superseded", "dropped")
 
 
 def parts(history):
@@ -57,7 +58,10 @@ def fell_in_a_kill(history, commit, device, unprinted):
 
 
 def pending_until_applied(history):
-    """Each device that a commit changes has a part, which shows `applied` only once it is, and in the end does."""
+    """Each device that a commit changes has a part, which shows `applied` only once it is, and in the end does.
+
+    Only a later stage that was never carried out ends as `superseded`. No device here leaves or is wiped, so none is `dropped`.
+    """
     wanted = defaultdict(list)
     for commit, event, item in parts(history):
         wanted[commit.follows or commit.name].append((event, item))
@@ -65,10 +69,16 @@ def pending_until_applied(history):
         if report["kind"] != "answer":
             continue
         states = {part["device"]: part["state"] for part in report["body"]["parts"]}
+        commit, done_items = history.by_name.get(report["body"]["txn"]), {item for _, item in wanted[report["body"]["txn"]]}
+        passed_over = {item[0] for _, _, item in (commit.later if commit else ()) if item not in done_items}
+        for device, state in states.items():
+            is_wrong = state == "dropped" or state == "superseded" and device not in passed_over
+            if is_wrong or report["how"] == "last look" and device in passed_over and state not in FINAL:
+                yield f"{report['key']} showed {device} as {state} at {report['t']:.3f}"
         for event, item in wanted[report["body"]["txn"]]:
             state, done = states.get(item[0]), [line["t"] for line in history.changes.get((event, item), ())]
             is_early = state == "applied" and done and done[0] > report["t"]
-            if state is None or is_early or report["how"] == "last look" and state != "applied":
+            if state is None or is_early or report["how"] == "last look" and state not in FINAL:
                 yield f"{report['key']} showed {item[0]} as {state} at {report['t']:.3f}; its {event} was at {done}"
 
 

@@ -71,6 +71,28 @@ class Stages(Case):
         self.story.answer("k", 12.5, {**self.story.body_of("k"), "parts": parts}, how="look")
         self.breaks("pending-until-applied")
 
+    def look_last(self, vent):
+        parts = [{"device": FAN, "state": "applied"}, {"device": VENT, "state": vent}]
+        self.story.answer("k", 50, {**self.story.body_of("k"), "parts": parts}, how="last look")
+
+    def test_a_superseded_part_is_final_and_a_pending_one_is_not(self):
+        self.command(11.5, "safety")
+        self.supersede(11.6)
+        self.look_last("superseded")
+        self.breaks()
+        self.look_last("pending")
+        self.breaks("pending-until-applied")
+
+    def test_a_part_that_was_carried_out_is_not_superseded(self):
+        self.carry_out(13)
+        self.look_last("superseded")
+        self.breaks("pending-until-applied")
+
+    def test_a_part_of_a_device_that_stayed_whole_is_not_dropped(self):
+        self.carry_out(13)
+        self.look_last("dropped")
+        self.breaks("pending-until-applied")
+
     def test_a_commit_that_ignores_its_then_fails(self):
         self.carry_out(13)
         self.story.commit("flat", 20, 21, ("put", "a/log", "x", 1), lines=["then", 'put a/log ("x", 1)'])
