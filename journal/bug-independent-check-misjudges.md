@@ -15,8 +15,9 @@ that the shard had rightly forgotten: in one run 1,188 of them, all over 745 s o
 The judges are unchanged.
 
 On a slow machine `enough-commits` failed with 122 of 154 `consult` requests committed. It counted them among those that nothing can stop, but they read a sensor
-that changes about once a second, and most of the others had rightly aborted for that. Such an abort is now left out only if the sensor's own log has a new sample between the request and its answer.
-Four in five of the rest must commit, and half of all.
+that changes about once a second, and most of the others had rightly aborted for that. Such an abort is now left out only if it came within a second, and the sensor's own log has a new sample between the request and its answer.
+Four in five of the rest must commit, and two in three of all. That still accepts more than the old check did. A first version left out slow aborts too and asked for half of all,
+so a cluster that took seconds over each read would have passed; an independent review narrowed it. In nine runs of CI's command, 79 to 99% of all committed, and 89 to 100% of the rest.
 
 **Cost.** `conservation` passes over a token that still moved during or after the listing; `committed-survives` still checks each of its tuples.
 In a run that settles, no such commit exists.

@@ -5,16 +5,19 @@ from collections import Counter
 # Nothing in the bags can make these fail, but for a `consult` whose sensor changes under it.
 UNCONDITIONAL = {"count", "device_count", "command", "audit", "staged", "override", "hold", "consult"}
 MAY_NEVER_COMMIT = {"doomed", "hurried", "shut_out"}
+OUTRUN_WITHIN_S = 1  # A read that takes longer loses its reading by its own slowness.
 LONG_OUTAGE_S = 75  # Devices that are off for so long sense nothing, however large the machine.
 
 
 def enough_commits(history):
     """Rules fire, each kind of request commits, and so do four in five of those that nothing stood in the way of."""
     committed = {commit.key for commit in history.commits}
-    asked, served = Counter(), Counter()
+    asked, served, consults = Counter(), Counter(), []
     for key, request in history.requests.items():
         ends = request["t"] + request["deadline_ms"] / 1000
         met_outage = any(o["start"] <= ends and request["t"] <= o["t"] for o in history.all("outage"))
+        if request["shape"] == "consult" and not met_outage:
+            consults.append(key in committed)
         is_hindered = request["shape"] in UNCONDITIONAL and met_outage or _lost_its_reading(history, request)
         if request["shape"] not in MAY_NEVER_COMMIT and not is_hindered:
             asked[request["shape"]] += 1
@@ -22,8 +25,7 @@ def enough_commits(history):
     for shape, count in asked.items():
         if served[shape] < (0.8 * count if shape in UNCONDITIONAL else 1):
             yield f"only {served[shape]} of {count} `{shape}` requests committed"
-    consults = [key in committed for key, request in history.requests.items() if request["shape"] == "consult"]
-    if sum(consults) < len(consults) / 2:
+    if 3 * sum(consults) < 2 * len(consults):
         yield f"only {sum(consults)} of all {len(consults)} `consult` requests committed"
     if not asked.keys() & UNCONDITIONAL:
         yield "no request ran outside an outage"
@@ -40,11 +42,12 @@ def enough_commits(history):
 
 
 def _lost_its_reading(history, request):
-    """Whether it had to abort, since its sensor's own log shows a new sample while it ran."""
+    """Whether it was quick and yet had to abort, since its sensor's own log shows a new sample while it ran."""
     if request["shape"] != "consult" or not (reports := history.reports_by_key.get(request["key"])):
         return False
     sensor, body = request["lines"].split()[1], reports[0]["body"]
-    return (body["reason"], body["bag"]) == ("nok", sensor) and any(
+    is_quick = reports[0]["t"] - request["t"] <= OUTRUN_WITHIN_S
+    return is_quick and (body["reason"], body["bag"]) == ("nok", sensor) and any(
         request["t"] <= line["t"] and line["since"] <= reports[0]["t"] for line, _ in history.device_items(sensor, "sample")
     )
 

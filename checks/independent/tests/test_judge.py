@@ -270,7 +270,14 @@ class RulesAndProgress(Case):
         self.breaks("enough-commits")
 
     def test_most_reads_must_commit_however_the_sensor_changes(self):
-        self.consult(commits=1, aborts=2)
+        self.consult(commits=3, aborts=2)
+        self.story.device(20.5, CO2, "sample", "ppm", 6)
+        self.breaks("enough-commits")
+
+    def test_a_slow_read_has_no_excuse(self):
+        self.consult(commits=2, aborts=0)
+        self.story.abort("slow", 20, f'rd {CO2} ("ppm", ?p)', shape="consult", bag=CO2)
+        next(entry for entry in self.story.entries if entry["kind"] == "request" and entry["key"] == "slow")["t"] = 19
         self.story.device(20.5, CO2, "sample", "ppm", 6)
         self.breaks("enough-commits")
 
