@@ -9,7 +9,7 @@ from drive.node import Stuck
 from .annex import GATEWAY, STACK, STACKS
 from .plant import BOUND_S
 
-MOST_FAILED_ATTEMPTS = 120  # 115 at once, and a few for the length of the drill.
+MOST_FAILED_ATTEMPTS = 110  # A hundred at once, and a few for the length of the drill.
 EVENTS_KEPT = 64
 MOST_FLOOD_REQUESTS = 2000  # Eight times what the heap's share holds.
 
