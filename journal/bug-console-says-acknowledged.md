@@ -9,3 +9,5 @@
 **Test.** Three tests in `test_console_states`, each seen to fail on the old files.
 
 **Cost.** None.
+
+A tab also remembered for ever which ids it had acknowledged. Now that a restore opens an alarm again under its id, its button did nothing there. The tab forgets after 5 s.

@@ -9,3 +9,5 @@
 **Cost.** While a building has no leader, each status is asked of every server.
 
 **Tests.** `ClientFailoverTest`, `RevocationTest.aNodeKnowsWhenItIsCutOff`.
+
+The console shows `cut_off` too, with links to the other coordinators (`test_console_states`).

@@ -162,7 +162,7 @@ class ConsoleStatesTest(unittest.TestCase):
     def test_a_timeline_says_which_buildings_new_leaders_have_forgotten_their_share(self):
         self.server.answers["timelines/b1.1.1"] = {
             "now_us": 9, "missing": [], "new_leaders": ["b2"], "txn": "b1.1.1", "rule": "vent", "outcome": "committed",
-            "begun_us": 1, "decided_us": 2, "set_off_us": None, "parts": []}
+            "begun_us": 1, "decided_us": 2, "set_off_us": None, "parts": [], "dropped": [], "superseded": []}
         self.show("timeline/b1.1.1", "began at")
 
         self.assertIn("The leader of b2 took over", self.browser.texts("#page")[0])
@@ -176,3 +176,30 @@ class ConsoleStatesTest(unittest.TestCase):
         self.browser.await_text("#trouble", "Go on at")
 
         self.assertEqual(self.browser.texts("#trouble a"), ["coordinator-3"])
+
+    def test_a_coordinator_that_is_cut_off_says_so_and_offers_the_others_until_it_is_back(self):
+        self.server.answers["status"] = status([], [], second_leader=None) | {"cut_off": True, "coordinators": [
+            {"name": f"coordinator-{number}", "up": number == 1, "url": f"http://127.0.0.1:{self.server.server_port}"}
+            for number in (1, 2, 3)]}
+        self.show("holds", "in force")
+        self.browser.await_text("#trouble", "cut off.* coordinator-2 coordinator-3")
+
+        self.server.answers["status"] = status([], [])
+        until("the warning to go", lambda: self.browser.evaluate("document.querySelector('#trouble').hidden"))
+
+    def test_a_search_finds_the_history_of_a_building_that_the_site_no_longer_has(self):
+        self.server.answers["status"]["former_buildings"] = ["old"]
+        self.server.answers["timelines"] = page([]) | {"new_leaders": []}
+        self.server.answers["history"] = {"before": 0, "decisions": [
+            {"txn": "old.1.1", "decided": "2030-01-02T03:04:05Z", "rule": "vent", "outcome": "committed"}]}
+
+        self.show("transactions?search=old/fan", "old.1.1")
+
+    def test_an_alarm_that_a_restore_opens_again_can_be_acknowledged_again(self):
+        self.server.posts_end.set()
+        self.show("alarms", "bed two")
+
+        def press():
+            self.browser.evaluate("document.querySelector('[data-building=b2]').click()")
+            return len(self.server.posts) >= 2
+        until("a second post", press)

@@ -5,9 +5,10 @@ import {acknowledged} from './recalled.js';
 import {steady, table} from './table.js';
 
 const MOST_ROWS = 200;
-/** The alarms that this tab has acknowledged, or is acknowledging. An id is never used again. */
+const TO_LEAVE_THE_PAGE_MS = 5000;
+/** The alarms that this tab is acknowledging, or just has. A restore can open one again under its id. */
 const taken = new Set();
-/** Those of them for which the cluster has said that it is done. */
+/** Those for which the cluster has said that it is done. */
 const confirmed = new Set();
 
 const keyOf = ({building, id, kind, subject}) => id ? `${building}:${id}` : `${kind} ${subject}`;
@@ -29,11 +30,13 @@ export async function acknowledge({building, id}) {
   const key = keyOf({building, id});
   if (!taken.has(key)) {
     taken.add(key);
+    confirmed.delete(key);
     await post('alarms/acknowledge', {building, id}).catch(failure => {
       taken.delete(key);
       throw failure;
     });
     confirmed.add(key);
+    setTimeout(() => taken.delete(key), TO_LEAVE_THE_PAGE_MS);
   }
 }
 

@@ -8,9 +8,10 @@ export const consoleLink = (name, url) => /^https?:\/\//.test(url ?? '')
   ? tag('a', {href: `${url}/console/${location.hash}`, rel: 'noreferrer'}, name)
   : name;
 
+/** One that is cut off takes all the others for down. */
 export function remember(status) {
   urls.clear();
-  status.coordinators.filter(node => node.name !== status.node && node.up)
+  status.coordinators.filter(node => node.name !== status.node && (node.up || status.cut_off))
     .forEach(node => urls.set(node.name, node.url));
 }
 

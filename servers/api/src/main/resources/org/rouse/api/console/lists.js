@@ -12,7 +12,7 @@ export const transactions = list({
   hint: 'Device, zone, id, rule, key or outcome',
   key: row => row.txn,
   more: async (memory, search, status) =>
-    search.includes('/') && pastDecisions(memory, search, (await status).buildings.map(building => building.name)),
+    search.includes('/') && pastDecisions(memory, search, await status),
   columns: () => [
     ['Transaction', row => link('timeline', row.txn)],
     ['Begun', row => clock(row.begun_us)],

@@ -16,6 +16,7 @@ const REFRESH_MS = 1000;
 const LATE_MS = 3000;
 const TYPING_MS = 120;
 const TROUBLE_STAYS_MS = 6000;
+const CUT_OFF = 'This coordinator is cut off from the others or removed, so it cannot tell what is happening.';
 
 const the = selector => document.querySelector(selector);
 let view;
@@ -26,11 +27,13 @@ let lateTimer = null;
 let turn = 0;
 let troubleStaysUntilMs = 0;
 let zoneName = null;
+let isCutOff = false;
 
 function say(trouble, stayMs = 0) {
   if (trouble || performance.now() > troubleStaysUntilMs) {
-    update(the('#trouble'), tag('p', {}, trouble));
-    the('#trouble').hidden = !trouble;
+    const words = trouble || (isCutOff && [CUT_OFF, otherConsoles()]);
+    update(the('#trouble'), tag('p', {}, words));
+    the('#trouble').hidden = !words;
     troubleStaysUntilMs = performance.now() + stayMs;
   }
 }
@@ -103,7 +106,7 @@ async function refresh() {
 
 function showTrouble(failure) {
   the('#page').classList.add('old');
-  say([failure.message, failure instanceof Unanswered && otherConsoles()]);
+  say([failure.message, (failure instanceof Unanswered || isCutOff) && otherConsoles()]);
 }
 
 function showStatus(status) {
@@ -111,6 +114,7 @@ function showStatus(status) {
   the('#alarm-count').textContent = open > 0 ? count(open) : '';
   zoneName = useZone(status.buildings.find(building => building.time_zone)?.time_zone ?? zoneName ?? 'UTC');
   the('#node').textContent = `${status.node} · site version ${status.site_version} · times in ${zoneName}`;
+  isCutOff = status.cut_off;
   remember(status);
 }
 

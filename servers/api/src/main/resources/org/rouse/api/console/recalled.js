@@ -46,7 +46,8 @@ async function decisionsOf(name) {
 }
 
 /** Timelines last only seconds at a peak, so a search for a device or zone also looks in its building's history. */
-export function pastDecisions(memory, search, buildings) {
+export function pastDecisions(memory, search, status) {
+  const buildings = [...status.buildings.map(building => building.name), ...status.former_buildings ?? []];
   if (!/^\S+\/\S*[^\s/]$/.test(search) || !buildings.includes(search.split('/')[0])) {
     return null;
   }
