@@ -9,3 +9,5 @@
 **Cost.** Batches between shards carry the backup's tickets for two round trips. A leader copies its devices' state once for each backup. A failover between the first step and the last page still makes the command start again.
 
 **Tests.** `MendingTest.everyBackupSucceedsAndIsWholeWhileTuplesMoveBetweenBuildings`, with two planted bugs. It has not been run at the peak load since.
+
+`BackupCutTest` takes backups while coordinators are paused or isolated and messages are lost. Each must fail, or be whole and agree with its keys' answers. A harsher run of it (12 seeds, 8% loss) gave 394 whole backups of 480, and none that was torn.
