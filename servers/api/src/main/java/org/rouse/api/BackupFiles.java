@@ -96,13 +96,9 @@ final class BackupFiles {
                 .thenComposeAsync(done -> {
                     Backup backup = whole.checkWhole();
                     checkAgreement(aheadOfClient);
-                    Backups.checkClock(backup, wallUs());
                     lacks.addAll(Backups.lacks(backup));
                     return backups.restore(
-                            backup,
-                            () -> CompletableFuture.supplyAsync(pages::next),
-                            token.name(),
-                            Math.max(backup.getTakenWallUs(), wallUs()));
+                            backup, () -> CompletableFuture.supplyAsync(pages::next), token.name(), wallUs());
                 })
                 .whenComplete((done, failure) -> {
                     whole.close();

@@ -6,8 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -122,18 +123,64 @@ class BackupContentsTest {
     }
 
     @Test
-    void aClockThatIsBehindTheBackupRestoresNothing() {
-        byte[] file = shop.backUp();
-        Backup backup = read(file).checkWhole();
-        Backup fromAnHourOn = backup.toBuilder()
-                .setTakenWallUs(backup.getTakenWallUs() + 3_600_000_000L)
-                .build();
-        BackupReader pieces = read(file);
+    void aBackupThatWasTakenWhileTheClocksWereAheadRestoresAgainAndAgainOnceTheyAreRight() {
+        shop.stepClocks(Duration.ofDays(40));
+        byte[] backup = shop.backUp();
+        shop.stepClocks(Duration.ofDays(-40));
 
-        assertThatThrownBy(() -> shop.await(new Backups(shop.node())
-                        .restore(fromAnHourOn, () -> CompletableFuture.completedFuture(pieces.next()), "ann")))
-                .hasMessageContaining("clock");
-        assertThat(shop.alarms("b1")).doesNotContain("paused");
+        for (int lost = 0; lost < 2; lost++) {
+            shop.loseCoordinators(Action.WIPE);
+            assertServesAfterRestoring(backup);
+        }
+    }
+
+    @Test
+    void clocksThatAreBehindTheBackupsEpochRepeatNothing() {
+        beginAnEpoch();
+        byte[] backup = shop.backUp();
+        shop.assertServes();
+        shop.loseCoordinators(Action.WIPE);
+        shop.stepClocks(Duration.ofHours(-1));
+
+        assertServesAfterRestoring(backup);
+    }
+
+    @Test
+    void clocksThatAreJustPastTheBackupsEpochRepeatNoTerm() {
+        long begunUs = shop.clock.wallUs();
+        beginAnEpoch();
+        for (int failover = 0; failover < 4; failover++) {
+            shop.restartLeaderOf("b1");
+        }
+        long term = termOfACommit();
+        byte[] backup = shop.backUp();
+        shop.loseCoordinators(Action.WIPE);
+        shop.stepClocks(
+                Duration.of(begunUs - shop.clock.wallUs(), ChronoUnit.MICROS).plusSeconds(8));
+        shop.restore(backup);
+        shop.resume();
+
+        assertThat(termOfACommit()).isGreaterThan(term);
+    }
+
+    private void beginAnEpoch() {
+        shop.await(shop.repairs().pause(List.of("b1", "b2"), "ann", "a drill"));
+        shop.resume();
+    }
+
+    private long termOfACommit() {
+        return shop.submit("put b1/notes (1)")
+                .getAnswer()
+                .getDecision()
+                .getTxn()
+                .getTerm();
+    }
+
+    private void assertServesAfterRestoring(byte[] backup) {
+        shop.restore(backup);
+        shop.resume();
+        shop.assertServes();
+        shop.assertNothingRepeated();
     }
 
     @Test

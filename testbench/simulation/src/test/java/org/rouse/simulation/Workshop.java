@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -67,6 +68,7 @@ final class Workshop {
     private final List<String> downlinkNonces = new ArrayList<>();
     private final List<String> transactions = new ArrayList<>();
     private int keys;
+    private long clocksAheadUs;
 
     Workshop(Path folder) throws IOException {
         Files.createDirectories(folder.resolve("site/rules"));
@@ -204,6 +206,17 @@ final class Workshop {
         clock.advance(ms * 1000);
     }
 
+    /** Sets the date and time of every coordinator on, or back, until it restarts. */
+    void stepClocks(Duration by) {
+        long byUs = by.toSeconds() * 1_000_000;
+        clocksAheadUs += byUs;
+        COORDINATORS.forEach(name -> campus.jumpWallClock(name, byUs));
+    }
+
+    private long wallUs() {
+        return clock.wallUs() + clocksAheadUs;
+    }
+
     <T> T await(CompletableFuture<T> answer) {
         for (int ms = 0; ms < 60_000 && !answer.isDone(); ms++) {
             passMs(1);
@@ -268,7 +281,7 @@ final class Workshop {
     byte[] backUp(Coordinator via) {
         ByteArrayOutputStream file = new ByteArrayOutputStream();
         try (BackupWriter writer = new BackupWriter(file)) {
-            writer.finish(await(new Backups(via).take(clock.wallUs(), page -> {
+            writer.finish(await(new Backups(via).take(wallUs(), page -> {
                 writer.add(page);
                 return CompletableFuture.completedFuture(null);
             })));
@@ -288,7 +301,7 @@ final class Workshop {
             return CompletableFuture.completedFuture(piece);
         };
         await(new Backups(node())
-                .restore(new BackupReader(new ByteArrayInputStream(file)).checkWhole(), pieces, "ann"));
+                .restore(new BackupReader(new ByteArrayInputStream(file)).checkWhole(), pieces, "ann", wallUs()));
         pass(3);
     }
 

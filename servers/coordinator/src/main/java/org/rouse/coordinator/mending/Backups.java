@@ -3,8 +3,6 @@ package org.rouse.coordinator.mending;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -79,9 +77,9 @@ public final class Backups {
         return restore(backup, pieces, who, backup.getTakenWallUs());
     }
 
-    /** The same, given a time that has passed. The new epoch is later, whatever the leaders' clocks say. */
+    /** The same, given the present time. The new epoch is later, whatever the leaders' clocks say. */
     public CompletableFuture<Map<String, Mended>> restore(
-            Backup backup, Supplier<CompletableFuture<BackupPiece>> pieces, String who, long pastWallUs) {
+            Backup backup, Supplier<CompletableFuture<BackupPiece>> pieces, String who, long wallUs) {
         Map<String, BuildingImage> images = new HashMap<>();
         backup.getBuildingsList().forEach(image -> images.put(image.getBuilding(), image));
         List<String> buildings = backup.getBuildingsList().stream()
@@ -92,14 +90,10 @@ public final class Backups {
                 .map(BuildingImage.Device::getUnit)
                 .toList();
         String why = "restoring a backup of version " + backup.getSiteVersion();
-        int epoch = backup.getBuildingsList().stream()
-                .mapToInt(image -> image.getOversight().getEpoch())
-                .reduce(Epoch.at(pastWallUs), Math::max);
         Pause pause = Pause.newBuilder()
                 .setBy(who)
                 .setWhy(why)
-                .setEpoch(epoch + 1)
-                .setSinceWallUs(backup.getTakenWallUs())
+                .setEpoch(epochToPass(backup, wallUs) + 1)
                 .build();
         return checkVersion(backup)
                 .thenCompose(fits -> revokeAgain(backup.getRevocations(), who))
@@ -125,13 +119,16 @@ public final class Backups {
                 : failure;
     }
 
-    /** A new epoch is a time, so a clock that is behind the backup would give out the lost cluster's numbers again. */
-    public static void checkClock(Backup backup, long wallUs) {
-        if (Epoch.isBehind(wallUs, backup.getTakenWallUs())) {
-            throw new MistakeException(
-                    "the backup was taken at " + Instant.EPOCH.plus(backup.getTakenWallUs(), ChronoUnit.MICROS)
-                            + ", which this coordinator's clock has yet to reach; set the coordinators' clocks, and restore again");
-        }
+    /**
+     * A clock that is past all that the backup has used is believed, even if the backup bears a later date: an epoch from the
+     * future would be given out again by the next restore. Any other clock may be slow, so the backup's date is passed too.
+     */
+    private static int epochToPass(Backup backup, long wallUs) {
+        int taken = Epoch.at(backup.getTakenWallUs());
+        int used = backup.getBuildingsList().stream()
+                .mapToInt(image -> image.hasOversight() ? image.getOversight().getEpoch() : taken)
+                .reduce(0, Math::max);
+        return Epoch.at(wallUs) > used ? Epoch.at(wallUs) : Math.max(used, taken);
     }
 
     /** What a backup of an earlier release, or from the middle of an upgrade, does not hold. */

@@ -41,10 +41,7 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply) {
     static @Nullable ShardReply refusal(Mend order, String building, ShardState state, long wallUs) {
         Epoch epoch = state.epoch();
         if (order.hasPause()) {
-            return Epoch.at(wallUs) == 0
-                            || Epoch.isBehind(wallUs, order.getPause().getSinceWallUs())
-                    ? mistake("the clock of " + building + "'s leader is wrong; set it")
-                    : null;
+            return Epoch.at(wallUs) == 0 ? mistake("the clock of " + building + "'s leader is wrong; set it") : null;
         }
         if (order.getEpoch() != epoch.number()) {
             return mistake(building + " has been paused again meanwhile; compare it afresh");

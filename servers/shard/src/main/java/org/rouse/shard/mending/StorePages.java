@@ -110,7 +110,9 @@ public final class StorePages {
         // A backup from the middle of an upgrade must be one that the same cluster can load.
         boolean isWhole = tenure.log().latestVersion() >= 3;
         return new Taken(
-                new BuildingMoment(tenure.state(), tenure.steadyUs()), isWhole, isWhole ? answers.get() : List.of());
+                new BuildingMoment(tenure.state(), tenure.term(), tenure.steadyUs()),
+                isWhole,
+                isWhole ? answers.get() : List.of());
     }
 
     /** Gives the building's image, and keeps its store bags in place of any earlier backup's. */

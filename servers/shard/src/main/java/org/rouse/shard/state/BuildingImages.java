@@ -18,11 +18,14 @@ final class BuildingImages {
     private BuildingImages() {}
 
     /** What its operators have ordered or have yet to see, and a floor for its epoch. */
-    static BuildingImage.Oversight oversight(ShardState state, long steadyUs) {
+    static BuildingImage.Oversight oversight(ShardState state, long term, long steadyUs) {
+        long partNumber = state.devices.values().stream()
+                .mapToLong(DeviceState::nextNumber)
+                .reduce(0, Math::max);
         BuildingImage.Oversight.Builder oversight = BuildingImage.Oversight.newBuilder()
                 .setEpoch(state.cells.values().stream()
                         .mapToInt(Served::getEpoch)
-                        .reduce(state.epoch.number(), Math::max));
+                        .reduce(Math.max(state.epoch.number(), Epoch.above(term, partNumber)), Math::max));
         for (Disabled order : state.notes.disabled(steadyUs)) {
             oversight
                     .addDisabledBuilder()

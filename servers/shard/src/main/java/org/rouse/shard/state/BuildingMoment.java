@@ -32,10 +32,10 @@ public final class BuildingMoment {
 
     public record Saved(BuildingImage image, Map<String, List<Entry>> stores) {}
 
-    public BuildingMoment(ShardState state, long steadyUs) {
+    public BuildingMoment(ShardState state, long term, long steadyUs) {
         this.steadyUs = steadyUs;
         capture = new Capture(state, state.plan.devices()::containsKey);
-        oversight = BuildingImages.oversight(state, steadyUs);
+        oversight = BuildingImages.oversight(state, term, steadyUs);
         state.deliveries.values().forEach(deliveries::addAll);
         state.plan
                 .source()

@@ -20,7 +20,9 @@ import org.rouse.messages.proto.Pause;
  */
 public record Epoch(int number, long termOffset, @Nullable Pause pause) {
     static final Epoch FIRST = new Epoch(0, 0, null);
-    private static final long CLOCKS_DIFFER_US = 5_000_000;
+
+    private static final long SECONDS_A_TERM = 4;
+    private static final long PARTS_A_SECOND = 64;
 
     private static final long ORIGIN_WALL_S = 1_577_836_800;
     /** Leaves room for a cell's epochs to go on growing. */
@@ -32,9 +34,9 @@ public record Epoch(int number, long termOffset, @Nullable Pause pause) {
         return seconds > 0 && seconds < LATEST ? (int) seconds : 0;
     }
 
-    /** Whether a clock has yet to reach a time that has passed, by more than two right clocks may differ. */
-    public static boolean isBehind(long wallUs, long pastWallUs) {
-        return wallUs < pastWallUs - CLOCKS_DIFFER_US;
+    /** An epoch whose floors are above this term and this part number. */
+    static int above(long term, long partNumber) {
+        return (int) Math.min(LATEST, Math.max((term + 1) * SECONDS_A_TERM, partNumber / PARTS_A_SECOND + 1));
     }
 
     /** Of a restore that has begun and not ended. */
@@ -70,11 +72,11 @@ public record Epoch(int number, long termOffset, @Nullable Pause pause) {
     }
 
     long leastTerm() {
-        return number / 4;
+        return number / SECONDS_A_TERM;
     }
 
     long leastPartNumber() {
-        return number * 64L;
+        return number * PARTS_A_SECOND;
     }
 
     int leastIncarnation() {
