@@ -167,6 +167,14 @@ class ConsoleStatesTest(unittest.TestCase):
 
         self.assertIn("The leader of b2 took over", self.browser.texts("#page")[0])
 
+    def test_a_timeline_names_the_parts_that_were_not_applied(self):
+        self.server.answers["timelines/b1.1.1"] = {
+            "now_us": 9, "missing": [], "new_leaders": [], "txn": "b1.1.1", "rule": "vent", "outcome": "committed", "begun_us": 1,
+            "decided_us": 2, "set_off_us": None, "parts": [], "dropped": ["b1/bolt"], "superseded": ["b1/fan"]}
+        self.show("timeline/b1.1.1", "began at")
+
+        self.assertRegex(self.browser.texts("#page")[0], r"b1/bolt was\s+dropped\s*\. Its part on b1/fan was\s+superseded")
+
     def test_a_coordinator_that_was_down_is_not_offered_in_place_of_a_silent_one(self):
         self.server.answers["status"]["coordinators"] = [
             {"name": f"coordinator-{number}", "up": number != 2, "url": f"http://127.0.0.1:{self.server.server_port}"}
