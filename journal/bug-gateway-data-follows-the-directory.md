@@ -6,6 +6,9 @@
 
 **Fix.** A gateway may lose everything, so the roster now says that the equipment was last overridden. A gateway without files then notes the snapshot and writes nothing. The default of `--data` is unchanged, so that existing folders are found.
 
-**Cost.** One field in the roster. An override that began while the gateway was away and had lost its files is known to nobody, and is written over.
+**Cost.** One field in the roster. An override that began while the gateway was away and had lost its files is known to nobody, and [is written over](bug-unseen-override-is-written-over.md).
 
 **Test.** `OverrideTest.aGatewayWithoutItsFilesTakesItsShardsWordForIt`.
+
+**A second look.** The shard's word was taken only if no point at all was known. An edit of the stopped point's own mapping, such as its scale, left the other points
+known, and started the fan. The word is now taken unless a known point accounts for the override: `OverrideTest.anEditOfItsOwnMappingTakesTheShardsWordForIt`.

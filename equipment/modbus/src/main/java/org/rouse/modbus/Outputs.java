@@ -142,9 +142,9 @@ final class Outputs {
         save();
     }
 
-    /** The shard knows of an override. If nothing here does, the files have been lost, and it must not be written over. */
+    /** The shard knows of an override. If nothing here does, it is at a point that a lost file or an edit has left unknown. */
     void adoptIfUnknown() {
-        if (written.getByPointCount() == 0) {
+        if (written.getByPointMap().values().stream().noneMatch(Output::getOverridden)) {
             written.setAdopting(true);
             save();
         }

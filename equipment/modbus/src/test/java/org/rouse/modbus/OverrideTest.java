@@ -9,6 +9,7 @@ import static org.rouse.modbus.WiredRig.put;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.WrittenOutputs;
 
 /** A fan that runs at 80 is stopped at its panel, and nothing starts it again. */
@@ -77,6 +78,28 @@ class OverrideTest {
     }
 
     @Test
+    void anEditOfItsOwnMappingTakesTheShardsWordForIt() {
+        stopAtThePanel();
+        rig.pass(2_000);
+        rig.scale = 10;
+        rig.restartWithBlankFlash();
+        rig.pass(5_000);
+
+        assertStopped();
+    }
+
+    @Test
+    @KnownBug(name = "unseen-override-is-written-over", failsWith = "the writes to a stopped fan")
+    void aGatewayThatWasDownAndHasLostItsFilesLeavesItToo() {
+        stopAtThePanel();
+        rig.outputs = WrittenOutputs.getDefaultInstance();
+        rig.restartWithBlankFlash();
+        rig.pass(5_000);
+
+        assertStopped();
+    }
+
+    @Test
     void aNewEpochDoesSoToo() {
         stopAtThePanel();
         rig.member.setIncarnation(5);
@@ -115,7 +138,7 @@ class OverrideTest {
     }
 
     private void assertStopped() {
-        assertThat(rig.writes).isEmpty();
+        assertThat(rig.writes).as("the writes to a stopped fan").isEmpty();
         assertThat(rig.member.getOverridden()).isTrue();
     }
 }

@@ -222,7 +222,7 @@ final class WiredRig {
                     .addRegistersBuilder()
                     .setPoint(nameOf(point))
                     .setAddress(point)
-                    .setScale(Protos.data(Value.of(scale)));
+                    .setScale(Protos.data(Value.of(point == SPEED ? scale : 1)));
         }
         return spec.build();
     }
