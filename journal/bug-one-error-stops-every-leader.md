@@ -18,8 +18,13 @@ replace an operator's.
 A 0.2.0 leader sets nothing aside. If the word to a home is lost, its transaction costs another change of leader.
 
 **Not contained.** An error in a tick or in a gateway's message has no input to set aside: no node stops, but if it repeats the building has no
-lasting leader. An error in applying an entry, or on the thread that reads the history's files, still halts the node.
+lasting leader ([open](bug-unblamed-error-leaves-no-leader.md)). An error in applying an entry still halts the node, so that replicas cannot differ.
 
 **Test.** `InternalErrorTest` plants an exception at each of these places in a cluster with real logs. Only `rouse coordinator` goes on after one; every other host rethrows it.
 On three real processes, a rule that had stopped two 0.2.0 nodes ran after the upgrade. An exception planted in another building's `Binder` then cost one
 error for a rule and one for a client's lines, stopped no node, and a mended site was applied.
+
+**A second look.** An error on the thread that searches the history's files still halted the node, and the request went on to the next. It now makes a gap of
+the rest of that file (`HistoryTest`). `ErrorAtEachStepTest` plants one error at each of a leader's 161 uses of its clock in two transactions between buildings,
+at cluster versions 2 and 3. No answer was contradicted, no tuple lost or doubled, and no other rule set aside. It has no devices.
+Each instance of a template, and each variant of a client's lines, is set aside on its own and costs its own change of leader.

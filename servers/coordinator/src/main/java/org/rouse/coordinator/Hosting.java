@@ -285,7 +285,13 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
                 () -> new ShardService(
                         new Shard(name, own, leaders, transport, this, seeds.split()),
                         new SharedHistory(
-                                new DecisionHistory(name, own, resources.disk(), resources.background(), HISTORY_FILES),
+                                new DecisionHistory(
+                                        name,
+                                        own,
+                                        resources.disk(),
+                                        resources.background(),
+                                        HISTORY_FILES,
+                                        error -> contained(name, error)),
                                 new OtherHistories(name, own, transport, () -> historians(name)),
                                 own),
                         own,
@@ -438,7 +444,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
 
     @Override
     public void contained(String group, Throwable error) {
-        LOG.error("{}: the leader on {} has met an internal error. Keep this log for a report.", group, self(), error);
+        LOG.error("{}: its member on {} has met an internal error. Keep this log for a report.", group, self(), error);
         listener.contained(group, error);
     }
 

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.catalog.Directories;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingImage;
@@ -230,6 +231,20 @@ class InternalErrorTest {
         cluster.plantedError = null;
         assertCommits("k1", "put b1/notes (1)");
         assertThat(errors("b1")).hasSize(1);
+    }
+
+    @Test
+    @KnownBug(name = "unblamed-error-leaves-no-leader", failsWith = "answered while the error lasts")
+    void norDoesItKeepItsBuildingFromServing() {
+        apply("");
+        cluster.plantedError = stack -> stack.contains("HoldEndings.tick");
+        cluster.clock.advance(SECOND_US);
+        CompletableFuture<ShardReply> reply = cluster.submit(1, "b1", "k1", "put b1/notes (1)");
+        cluster.clock.advance(20 * SECOND_US);
+
+        assertThat(reply.getNow(ShardReply.getDefaultInstance()).hasAnswer())
+                .as("answered while the error lasts")
+                .isTrue();
     }
 
     @Test

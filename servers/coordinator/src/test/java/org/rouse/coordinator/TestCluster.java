@@ -73,11 +73,17 @@ final class TestCluster {
 
     /** With spare loops, the leader of a site's only building has one to itself. */
     TestCluster(int founders, int replicas, boolean hasSpareLoops) {
+        this(founders, replicas, hasSpareLoops, Release.CURRENT);
+    }
+
+    /** The last founder runs the given release. */
+    TestCluster(int founders, int replicas, boolean hasSpareLoops, Release last) {
         this.hasSpareLoops = hasSpareLoops;
         List<String> names =
                 IntStream.rangeClosed(1, founders).mapToObj(TestCluster::name).toList();
         settings = new NodeSettings(names, replicas, TokenGrant.hash(ADMIN_SECRET));
-        IntStream.rangeClosed(1, founders).forEach(this::start);
+        IntStream.range(1, founders).forEach(this::start);
+        start(founders, last);
         clock.advance(2 * SECOND_US);
     }
 

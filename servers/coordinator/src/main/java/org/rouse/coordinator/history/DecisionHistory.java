@@ -43,6 +43,7 @@ public final class DecisionHistory {
     private final Disk disk;
     private final Executor background;
     private final int mostFiles;
+    private final Consumer<Throwable> onError;
     private final TreeSet<Long> files = new TreeSet<>();
     /** The blocks that the disk has yet to confirm. */
     private final ArrayDeque<Decisions> writing = new ArrayDeque<>();
@@ -61,7 +62,10 @@ public final class DecisionHistory {
     private long file;
     private int fileBytes = FILE_BYTES;
 
-    public DecisionHistory(String building, Loop loop, Disk disk, Executor background, int mostFiles) {
+    /** {@code onError} is told, on the background's thread, of an internal error in searching a file. */
+    public DecisionHistory(
+            String building, Loop loop, Disk disk, Executor background, int mostFiles, Consumer<Throwable> onError) {
+        this.onError = onError;
         this.prefix = "history-" + HexFormat.of().toHexDigits(Hashes.of(building)) + "-";
         this.loop = loop;
         this.disk = disk;
@@ -180,9 +184,7 @@ public final class DecisionHistory {
                     search.through(outline);
                 } else {
                     read++;
-                    Collection<HistoryBlock> blocks = blocks(first);
-                    blocks.forEach(search::through);
-                    outline(blocks).ifPresent(whole -> known.put(first, whole));
+                    walk(first, search, known);
                 }
             }
             if (passed == older.size()) {
@@ -297,6 +299,17 @@ public final class DecisionHistory {
                 LOG.warn("{} could not be deleted: {}", name(first), failure.toString());
             }
         });
+    }
+
+    /** A search changes nothing, so an internal error only makes a gap of the rest of the file. */
+    private void walk(long first, HistoryWalk search, Map<Long, HistoryBlock> known) {
+        try {
+            Collection<HistoryBlock> blocks = blocks(first);
+            blocks.forEach(search::through);
+            outline(blocks).ifPresent(whole -> known.put(first, whole));
+        } catch (RuntimeException | StackOverflowError error) {
+            onError.accept(error);
+        }
     }
 
     /** Newest first. What cannot be read is a gap. */

@@ -2,10 +2,13 @@ package org.rouse.coordinator.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.rouse.coordinator.peers.GuardedTransport;
 import org.rouse.messages.proto.Decision;
@@ -15,6 +18,7 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 import org.rouse.platform.VirtualClock;
+import org.rouse.replication.disk.Disk;
 import org.rouse.replication.disk.simulated.SimulatedDisk;
 import org.rouse.shard.state.Hashes;
 
@@ -79,8 +83,28 @@ class HistoryTest {
     }
 
     @Test
+    void anInternalErrorInOneFileIsReportedAndItsDecisionsAreMissed() {
+        add(open(100), 1, 100_000);
+        String oldest = disk.list().get(0);
+        InvocationHandler faulty = (proxy, method, arguments) -> {
+            if (method.getName().equals("read") && arguments[0].equals(oldest)) {
+                throw new IllegalStateException("planted");
+            }
+            return method.invoke(disk, arguments);
+        };
+        Disk through = (Disk) Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, faulty);
+        List<Throwable> errors = new ArrayList<>();
+        DecisionHistory history = new DecisionHistory("b1", clock, through, clock::execute, 100, errors::add);
+        add(history, 99_001, 100_000);
+
+        int found = recall(history, Recall.newBuilder()).size();
+        assertThat(missed).isPositive().isEqualTo(100_000L - found);
+        assertThat(errors).extracting(Throwable::getMessage).containsOnly("planted");
+    }
+
+    @Test
     void whatIsWrittenBeforeASnapshotDoesNotWaitForTheThreadThatPacks() {
-        DecisionHistory history = new DecisionHistory("b1", clock, disk, neverRun -> {}, 100);
+        DecisionHistory history = new DecisionHistory("b1", clock, disk, neverRun -> {}, 100, Assertions::fail);
         add(history, 1, 10_000);
         history.write();
         clock.advance(1_000_000);
@@ -104,7 +128,7 @@ class HistoryTest {
     @Test
     void soItDoesIfTheProcessEndedBeforeItHeardOfTheFailure() {
         Loop dead = new VirtualClock(0);
-        DecisionHistory history = new DecisionHistory("b1", dead, disk, neverRun -> {}, 100);
+        DecisionHistory history = new DecisionHistory("b1", dead, disk, neverRun -> {}, 100, Assertions::fail);
         add(history, 1, 100);
         disk.failNextSync();
         history.write();
@@ -124,7 +148,7 @@ class HistoryTest {
     }
 
     private DecisionHistory open(int files) {
-        return new DecisionHistory("b1", clock, disk, clock::execute, files);
+        return new DecisionHistory("b1", clock, disk, clock::execute, files, Assertions::fail);
     }
 
     private void add(DecisionHistory history, long first, long last) {
