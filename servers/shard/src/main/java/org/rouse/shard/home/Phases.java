@@ -1,10 +1,13 @@
 package org.rouse.shard.home;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.rouse.rules.Line;
@@ -88,15 +91,33 @@ final class Phases {
     /** Grows the bags and variables until no line that {@code joins} shares one with them, the given variables aside. */
     private static void spread(
             List<Line> lines, Set<String> bags, Set<String> variables, Set<String> given, Predicate<Line> joins) {
-        for (boolean grew = !bags.isEmpty(); grew; ) {
-            grew = false;
-            for (Line line : lines) {
-                List<String> own = line.variables().stream()
-                        .filter(name -> !given.contains(name))
-                        .toList();
-                if (bags.contains(line.bag()) || (joins.test(line) && !Collections.disjoint(own, variables))) {
-                    grew |= variables.addAll(own);
-                    grew |= line.bag() != null && bags.add(line.bag());
+        if (bags.isEmpty()) {
+            return;
+        }
+        Map<String, List<Line>> byBag = new HashMap<>();
+        Map<String, List<Line>> byVariable = new HashMap<>();
+        for (Line line : lines) {
+            String bag = line.bag();
+            if (bag != null) {
+                byBag.computeIfAbsent(bag, any -> new ArrayList<>()).add(line);
+            }
+            for (String name : joins.test(line) ? line.variables() : Set.<String>of()) {
+                if (!given.contains(name)) {
+                    byVariable.computeIfAbsent(name, any -> new ArrayList<>()).add(line);
+                }
+            }
+        }
+        ArrayDeque<Line> reached = new ArrayDeque<>();
+        bags.forEach(bag -> reached.addAll(byBag.getOrDefault(bag, List.of())));
+        while (!reached.isEmpty()) {
+            Line line = reached.remove();
+            String bag = line.bag();
+            if (bag != null && bags.add(bag)) {
+                reached.addAll(byBag.getOrDefault(bag, List.of()));
+            }
+            for (String name : line.variables()) {
+                if (!given.contains(name) && variables.add(name)) {
+                    reached.addAll(byVariable.getOrDefault(name, List.of()));
                 }
             }
         }

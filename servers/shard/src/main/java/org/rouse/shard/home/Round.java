@@ -234,11 +234,9 @@ final class Round {
     }
 
     private void stop(Progress why, int step) {
-        List<Integer> earlier = stepsDone.stream()
-                .filter(choice ->
-                        choice < step && script.steps().get(choice).hasChoice() && script.mayHelp(choice, step))
-                .sorted()
-                .toList();
+        List<Integer> earlier = step <= 0
+                ? List.of()
+                : script.helpersOf(step).stream().filter(stepsDone::contains).toList();
         transaction.stopped(script, why, step, earlier);
     }
 

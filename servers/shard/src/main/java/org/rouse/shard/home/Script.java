@@ -5,10 +5,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.rouse.messages.proto.Op;
@@ -75,12 +77,12 @@ record Script(
         List<String> homeBags = new ArrayList<>();
         List<String> otherBuildings = new ArrayList<>(0);
         Set<String> seen = new HashSet<>();
-        List<String> exact = new ArrayList<>();
+        Set<String> exact = new LinkedHashSet<>();
         boolean staged = false;
         for (Line line : lines) {
             staged |= line.stage() > 0;
             for (String variable : line.variables()) {
-                if ((!seen.add(variable) || when.isEmpty()) && !exact.contains(variable)) {
+                if (!seen.add(variable) || when.isEmpty()) {
                     exact.add(variable);
                 }
             }
@@ -114,7 +116,7 @@ record Script(
                 steps,
                 early,
                 !atHome.isEmpty(),
-                exact,
+                List.copyOf(exact),
                 SentValues.of(when, actions, devices::contains, sensorsOf),
                 devices.size(),
                 staged,
@@ -146,22 +148,31 @@ record Script(
     }
 
     /**
-     * Whether another solution of one step could let a later one pass. That takes a chain of shared bags or variables,
-     * and a {@code when} is never bound again to suit the actions.
+     * The earlier steps of which another solution could let this one pass, in order. That takes a chain of shared bags or
+     * variables, and a {@code when} is never bound again to suit the actions.
      */
-    boolean mayHelp(int choice, int stuck) {
-        if (steps.get(choice).when != steps.get(stuck).when) {
-            return false;
-        }
-        Set<String> linked = steps.get(stuck).names();
-        for (boolean grew = true; grew; ) {
-            grew = false;
-            for (Step step : steps) {
-                Set<String> names = step.names();
-                grew |= !Collections.disjoint(linked, names) && linked.addAll(names);
+    List<Integer> helpersOf(int stuck) {
+        Map<String, List<Integer>> byName = new HashMap<>();
+        for (int index = 0; index < steps.size(); index++) {
+            for (String name : steps.get(index).names()) {
+                byName.computeIfAbsent(name, any -> new ArrayList<>()).add(index);
             }
         }
-        return !Collections.disjoint(linked, steps.get(choice).names());
+        Set<Integer> linked = new TreeSet<>();
+        ArrayDeque<Integer> reached = new ArrayDeque<>(List.of(stuck));
+        while (!reached.isEmpty()) {
+            int index = reached.remove();
+            if (linked.add(index)) {
+                for (String name : steps.get(index).names()) {
+                    reached.addAll(Objects.requireNonNullElse(byName.remove(name), List.of()));
+                }
+            }
+        }
+        return linked.stream()
+                .filter(index -> index < stuck
+                        && steps.get(index).when == steps.get(stuck).when
+                        && steps.get(index).hasChoice())
+                .toList();
     }
 
     /** Whether a step from this index on lies in the building. */

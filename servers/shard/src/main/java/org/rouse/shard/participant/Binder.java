@@ -3,6 +3,7 @@ package org.rouse.shard.participant;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -316,7 +317,7 @@ final class Binder {
 
     /** A field whose variable is used by another line has to keep its very value, not merely go on fitting. A sensor's value that only goes to actuators is pinned by its vote instead. */
     private List<Effect> narrowed(Branch branch, List<Effect> effects) {
-        List<String> exact = branch.request.getExactList();
+        Set<String> exact = new HashSet<>(branch.request.getExactList());
         List<Effect> narrowed = new ArrayList<>(effects);
         int index = 0;
         for (Line line : branch.unbound) {
