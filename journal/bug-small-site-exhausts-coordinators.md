@@ -9,3 +9,7 @@
 **Cost.** The estimate errs on the safe side, so a very large site may need more heap than it uses.
 
 **Test.** `SiteLoaderTest.aShortSiteThatStandsForTooManyBytesIsAMistake` and `aCoordinatorRefusesWhatItsHeapCouldNotHold`.
+
+**A second look.** A site was weighed only after the API had read it. On a heap of 512 MiB, a body of 2.4 million empty files ended the node with `OutOfMemoryError`,
+and so did one with a comment of 58 MB. A site's body may now take 1/32 of the heap, up to 60 MiB as before, and any body about 200,000 names and values (`AccessTest`).
+`test_stopping` had used this very bug to fill a heap. It now stores the site under a large heap, and reads it back under a small one.

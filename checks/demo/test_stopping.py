@@ -52,9 +52,15 @@ class StoppingTest(ClusterCase):
         self.assertEqual(self.tuples("h/notes"), [[1], [2]])
 
     def test_out_of_memory_it_ends_and_does_not_linger(self):
-        node = self.start_alone(ROUSE_JAVA_OPTS="-Xmx64m")
+        """A site that a heap cannot hold is refused, so the heap is cut down after the site is stored."""
+        node = self.start_alone(ROUSE_JAVA_OPTS="-Xmx5g")
         self.write_site({"rules/notes.rules": "bag h/notes\n" + "# padding\n" * 4_000_000})
-        self.run_rouse("apply", "site")
+        self.assertEqual(self.rouse("apply", "site")["version"], 2)
+        kill(node)
+        with mock.patch.dict(os.environ, ROUSE_JAVA_OPTS="-Xmx64m"):
+            node = self.start_coordinator(1)
+        self.assertEqual(self.tuples("h/notes"), [[1]])
+        self.run_rouse("plan", "site")
 
         self.assertNotEqual(node.process.wait(PATIENCE_S), 0)
         self.assertIn("OutOfMemoryError", node.text())

@@ -20,10 +20,10 @@ final class Administration {
         this.coordinator = coordinator;
     }
 
-    void apply(Call call, TokenGrant token) {
+    void apply(Call call, TokenGrant token, int mostBytes) {
         // Reading megabytes of JSON would hold up the transactions that share this thread.
         call.readBody(
-                ApiLimits.SITE_BYTES,
+                mostBytes,
                 body -> call.await(
                         CompletableFuture.completedFuture(body).thenComposeAsync(whole -> apply(whole, token)),
                         applied -> call.reply(200, json -> {

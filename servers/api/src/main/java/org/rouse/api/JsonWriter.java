@@ -13,6 +13,7 @@ final class JsonWriter {
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(8)
+                    .maxTokenCount(ApiLimits.JSON_TOKENS)
                     .maxStringLength(ApiLimits.SITE_BYTES)
                     .build())
             .build();

@@ -1,6 +1,7 @@
 package org.rouse.api;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -48,7 +49,8 @@ final class RequestFields {
             String cause = unreadable instanceof JsonProcessingException json
                     ? json.getOriginalMessage()
                     : unreadable.getMessage();
-            throw Rejection.invalid("the body is not JSON: " + cause);
+            throw Rejection.invalid("the body is not JSON"
+                    + (unreadable instanceof StreamConstraintsException ? " within the limits: " : ": ") + cause);
         }
     }
 

@@ -30,6 +30,7 @@ final class Routes {
     private final HealthRoutes health;
     private final RequestRoom requests;
     private final Semaphore streams;
+    private final int siteBytes;
 
     private final byte[] description;
 
@@ -41,6 +42,7 @@ final class Routes {
         health = new HealthRoutes(coordinator, metrics);
         requests = new RequestRoom(limits.waitingRequests());
         streams = new Semaphore(limits.streams());
+        siteBytes = limits.siteBytes();
         try (InputStream text = Objects.requireNonNull(Routes.class.getResourceAsStream("openapi.yaml"))) {
             description = text.readAllBytes();
         }
@@ -116,7 +118,7 @@ final class Routes {
                 .handler(forRole(
                         OPERATOR, (call, token) -> explanations.apply(call).acknowledge(call, token)));
         router.put("/v1/site")
-                .handler(forRole(ADMIN, (call, token) -> admin.apply(call).apply(call, token)));
+                .handler(forRole(ADMIN, (call, token) -> admin.apply(call).apply(call, token, siteBytes)));
         router.get("/v1/site/versions")
                 .handler(forRole(VIEWER, (call, token) -> admin.apply(call).versions(call)));
         router.get("/v1/site/versions/:version")

@@ -105,8 +105,28 @@ class AccessTest extends ApiFixture {
     }
 
     @Test
+    void aSiteThatTheHeapCouldNotReadIsRefusedUnread() throws Exception {
+        server = start(cluster, false, new ApiLimits(1_000, 100, 1, 100, 1 << 26, 100));
+        var response = send("admin", "PUT", "/v1/site", "{\"why\": \"" + "x".repeat(100) + "\"}")
+                .get();
+
+        assertThat(response.statusCode()).isEqualTo(413);
+        assertThat(ApiLimits.DEFAULT.siteBytes())
+                .isLessThanOrEqualTo((int) (Runtime.getRuntime().maxMemory() / 32));
+    }
+
+    @Test
+    void aBodyOfVeryManyValuesIsRefusedBeforeItFillsTheHeap() throws Exception {
+        var response = send("admin", "PUT", "/v1/site", "{\"files\": [" + "{},".repeat(200_000) + "{}]}")
+                .get();
+
+        assertThat(response.statusCode()).isEqualTo(400);
+        assertThat(response.body()).contains("within the limits");
+    }
+
+    @Test
     void aTokenPastItsRateIsRefusedAndOthersAreNot() throws Exception {
-        server = start(cluster, false, new ApiLimits(2, 100, 1, 100, 1 << 26));
+        server = start(cluster, false, new ApiLimits(2, 100, 1, 100, 1 << 26, 1 << 20));
         List<Integer> statuses = new ArrayList<>();
         while (!statuses.contains(429)) {
             statuses.add(get("/v1/status").get().statusCode());
@@ -117,7 +137,7 @@ class AccessTest extends ApiFixture {
 
     @Test
     void aFullNodeSaysToAskAgainUntilThereIsRoom() throws Exception {
-        server = start(cluster, false, new ApiLimits(1_000, 1, 1, 100, 1 << 26));
+        server = start(cluster, false, new ApiLimits(1_000, 1, 1, 100, 1 << 26, 1 << 20));
         var first = post(PUT);
         FakeCoordinator.Asked waiting = cluster.asked.take();
         assertThat(post(PUT).get().statusCode()).isEqualTo(503);
@@ -129,7 +149,7 @@ class AccessTest extends ApiFixture {
 
     @Test
     void aFullNodeStillTakesSafetyButNothingElseFromTheSameToken() throws Exception {
-        server = start(cluster, false, new ApiLimits(1_000, 1, 1, 100, 1 << 26));
+        server = start(cluster, false, new ApiLimits(1_000, 1, 1, 100, 1 << 26, 1 << 20));
         var unused = post(PUT);
         cluster.asked.take();
         assertThat(send("admin", "POST", "/v1/transactions", PUT).get().statusCode())

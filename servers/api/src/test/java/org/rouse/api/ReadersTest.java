@@ -67,7 +67,7 @@ class ReadersTest extends ApiFixture {
 
     @Test
     void aReaderThatTakesNothingIsCutOffBeforeAnotherLargeAnswerIsAskedFor() throws Exception {
-        server = start(cluster, false, new ApiLimits(1_000, 100, 1, 100, 40 << 20));
+        server = start(cluster, false, new ApiLimits(1_000, 100, 1, 100, 40 << 20, 1 << 20));
         try (Socket idle = new Socket()) {
             idle.setReceiveBufferSize(4_096);
             idle.connect(server.address());
