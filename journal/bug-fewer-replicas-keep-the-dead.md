@@ -9,3 +9,7 @@
 **Cost.** None known.
 
 **Tests.** `LineageTest`.
+
+**A second look.** Two replicas that moved at once to coordinators just added looked like such a change: two holders too many, and a wanted node that was not up yet.
+The moves were undone for good, and `ClusterTest.everyFounderCanBeReplacedWithNothingLost` failed. Only a node that the catalog's leader has heard
+since it started now counts as dead. If that leader has restarted since the death, the dead node has to be started or removed.

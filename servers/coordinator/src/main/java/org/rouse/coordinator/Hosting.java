@@ -391,6 +391,11 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     }
 
     @Override
+    public boolean wasEverUp(String node) {
+        return peers.wasEverUp(node);
+    }
+
+    @Override
     public void call(String building, Question question, Consumer<Result> answer) {
         Group group = group(building);
         Consumer<Result> back = result -> loop.execute(() -> answer.accept(result));

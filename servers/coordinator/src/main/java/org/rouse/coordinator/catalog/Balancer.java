@@ -62,27 +62,31 @@ final class Balancer {
         return measured ? LeadsByLoad.spread(next.build()) : next.build();
     }
 
-    /** A group that is shrinking may have chosen a node whose death had yet to show. It then keeps another in its place. */
-    static Directory keepingTheLiving(Directory directory, Predicate<String> isUp) {
+    /**
+     * A group that is shrinking may have chosen a node whose death had yet to show. It then keeps another in its place. A newcomer
+     * that has yet to be heard is not dead.
+     */
+    static Directory keepingTheLiving(Directory directory, Predicate<String> isUp, Predicate<String> wasEverUp) {
         List<String> living = directory.getCoordinatorsList().stream()
                 .filter(seat -> !seat.getLeaving() && isUp.test(seat.getNode()))
                 .map(Seat::getNode)
                 .toList();
-        Directory.Builder next = directory.toBuilder().setCatalog(keeping(directory.getCatalog(), living));
+        Directory.Builder next = directory.toBuilder().setCatalog(keeping(directory.getCatalog(), living, wasEverUp));
         for (int i = 0; i < directory.getShardsCount(); i++) {
-            next.setShards(i, keeping(directory.getShards(i), living));
+            next.setShards(i, keeping(directory.getShards(i), living, wasEverUp));
         }
         return next.build();
     }
 
-    private static Placement keeping(Placement group, List<String> living) {
+    private static Placement keeping(Placement group, List<String> living, Predicate<String> wasEverUp) {
         List<String> kept = group.getHoldersList().stream()
                 .sorted(Comparator.comparing(node -> !group.getWantedList().contains(node)))
                 .filter(living::contains)
                 .limit(group.getWantedCount())
                 .toList();
         // With one holder too many, a replica is moving, perhaps to a node that has yet to be started.
-        boolean shrinks = group.getHoldersCount() > group.getWantedCount() + 1;
+        boolean shrinks = group.getHoldersCount() > group.getWantedCount() + 1
+                && group.getWantedList().stream().allMatch(wasEverUp);
         return shrinks && kept.size() == group.getWantedCount() && !living.containsAll(group.getWantedList())
                 ? placed(group, kept)
                 : group;

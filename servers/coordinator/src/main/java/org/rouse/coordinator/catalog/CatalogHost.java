@@ -33,6 +33,9 @@ public interface CatalogHost {
     @Nullable
     Heartbeat heartbeat(String node);
 
+    /** Since this node started. */
+    boolean wasEverUp(String node);
+
     /** Asks a building's leader, and answers exactly once. */
     void call(String building, Question question, Consumer<Result> answer);
 }

@@ -378,7 +378,7 @@ final class CatalogLeader {
 
     private Directory tidied(Directory directory) {
         Directory seats = Directories.withoutLeavers(directory, node -> isInformed(node, directory.getVersion()));
-        return Balancer.keepingTheLiving(Directories.withMovesDone(seats, this::hasMoved), this::isUp);
+        return Balancer.keepingTheLiving(Directories.withMovesDone(seats, this::hasMoved), this::isUp, host::wasEverUp);
     }
 
     private boolean hasMoved(Placement group) {

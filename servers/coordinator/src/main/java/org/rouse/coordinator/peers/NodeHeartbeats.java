@@ -114,6 +114,11 @@ public final class NodeHeartbeats {
         return fresh(peer, heard.get(peer));
     }
 
+    /** Whether it was up at any time since this node started. Any thread may ask. */
+    public boolean wasEverUp(String peer) {
+        return heard.containsKey(peer);
+    }
+
     /** Any thread may ask. */
     public PeerSurvey census() {
         SortedMap<String, Heartbeat> others = new TreeMap<>();
