@@ -56,7 +56,7 @@ final class BackupFiles {
             delete(file);
         }
         CompletableFuture<Void> written = backups.take(
-                        wallUs(), page -> CompletableFuture.runAsync(() -> writer.add(page)))
+                        wallUs(), writer::useFormat, page -> CompletableFuture.runAsync(() -> writer.add(page)))
                 .thenAcceptAsync(writer::finish)
                 .whenComplete((done, failure) -> writer.close())
                 .whenComplete((done, failure) -> {

@@ -2,6 +2,7 @@ package org.rouse.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -18,12 +19,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.client.Maintenance;
 import org.rouse.client.Paused;
 import org.rouse.client.RouseClient;
 import org.rouse.messages.proto.Mended;
+import org.rouse.messages.proto.Revocations;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.network.Credentials;
 import org.rouse.site.SiteFiles;
@@ -88,6 +92,24 @@ class BackupFilesTest extends ApiFixture {
         assertThat(answer.statusCode()).isEqualTo(400);
         assertThat(answer.body()).contains(hours > 0 ? "s behind this machine's" : "s ahead of this machine's");
         assertThat(cluster.site.files()).isEmpty();
+    }
+
+    @Test
+    void aBackupFromTheMiddleOfAnUpgradeSuitsTheNodesThatAreStillOld() throws Exception {
+        cluster.buildings = List.of("b1");
+        cluster.site = SITE;
+        cluster.revocations = Revocations.newBuilder().setFirstToken("revoked").build();
+        Maintenance maintenance = client("admin").maintenance();
+        Path file = scratch.resolve("campus.backup");
+        try (SeekableByteChannel saved =
+                Files.newByteChannel(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            whileObeying(() -> maintenance.backUp(saved));
+        }
+
+        try (DataInputStream plain = new DataInputStream(new GZIPInputStream(Files.newInputStream(file)))) {
+            assertThat(plain.readInt()).as("the format").isEqualTo(2);
+        }
+        assertThat(whileObeying(() -> maintenance.restore(file))).hasSize(1);
     }
 
     /** Plays the shard, and at each order looks for a temporary file that this process has open under its name. */

@@ -46,6 +46,7 @@ final class FakeCoordinator implements Coordinator {
     volatile boolean losesAnswers;
     volatile boolean reachesB2;
     volatile SiteFiles site = SiteFiles.of(Map.of());
+    volatile Revocations revocations = Revocations.getDefaultInstance();
 
     record Asked(String building, ShardRequest request, Consumer<ShardReply> reply) {
         void answer(ShardReply.Builder answer) {
@@ -198,11 +199,11 @@ final class FakeCoordinator implements Coordinator {
 
     @Override
     public Revocations revocations() {
-        return Revocations.getDefaultInstance();
+        return revocations;
     }
 
     @Override
     public CompletableFuture<Void> restoreRevocations(Revocations revocations, String by) {
-        return completedFuture(null);
+        return CompletableFuture.failedFuture(new MistakeException("the catalog's leader does not know this request"));
     }
 }

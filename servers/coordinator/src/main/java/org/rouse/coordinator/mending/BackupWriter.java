@@ -20,15 +20,20 @@ public final class BackupWriter implements AutoCloseable {
     private final BackupCheck check = new BackupCheck();
     private final OutputStream file;
     private final DataOutputStream out;
+    private int format = FORMAT;
 
     public BackupWriter(OutputStream file) {
         this.file = file;
         try {
             out = new DataOutputStream(new GZIPOutputStream(file, BUFFER_BYTES));
-            out.writeInt(FORMAT);
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
+    }
+
+    /** Only before the first page. */
+    public synchronized void useFormat(int older) {
+        format = older;
     }
 
     public synchronized void add(StorePage page) {
@@ -53,6 +58,9 @@ public final class BackupWriter implements AutoCloseable {
 
     private void write(BackupPiece.Builder piece) {
         try {
+            if (out.size() == 0) {
+                out.writeInt(format);
+            }
             piece.build().writeDelimitedTo(out);
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.MistakeException;
@@ -24,6 +26,7 @@ import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.Revocations;
 import org.rouse.messages.proto.StorePage;
 import org.rouse.messages.proto.Unit;
+import org.rouse.shard.clients.Warrants;
 import org.rouse.shard.state.Epoch;
 import org.rouse.site.SiteFiles;
 
@@ -43,6 +46,12 @@ public final class Backups {
      * then worth asking for again.
      */
     public CompletableFuture<Backup> take(long wallUs, Function<StorePage, CompletableFuture<Void>> pages) {
+        return take(wallUs, format -> {}, pages);
+    }
+
+    /** The same, and first says which format it needs. One from the middle of an upgrade must suit the old release too. */
+    public CompletableFuture<Backup> take(
+            long wallUs, IntConsumer format, Function<StorePage, CompletableFuture<Void>> pages) {
         return version().thenCompose(version -> {
             if (version == 0) {
                 throw new MistakeException("the cluster has no site, so there is nothing to back up");
@@ -58,6 +67,7 @@ public final class Backups {
                         if (!after.equals(version)) {
                             throw new UnavailableException("the site changed during the backup; ask again");
                         }
+                        format.accept(formatOf(images.values()));
                         return Shards.all(
                                 images.keySet(), building -> fetch(requireNonNull(images.get(building)), 0, pages));
                     }))
@@ -65,6 +75,12 @@ public final class Backups {
                             .setRevocations(coordinator.revocations())
                             .build());
         });
+    }
+
+    private static int formatOf(Collection<Mended> images) {
+        return images.stream().anyMatch(saved -> saved.getImage().hasOversight())
+                ? BackupWriter.FORMAT
+                : Release.FIRST_ROLLING_VERSION;
     }
 
     /**
@@ -96,7 +112,7 @@ public final class Backups {
                 .setEpoch(epochToPass(backup, wallUs) + 1)
                 .build();
         return checkVersion(backup)
-                .thenCompose(fits -> revokeAgain(backup.getRevocations(), who))
+                .thenCompose(clusterVersion -> revokeAgain(backup.getRevocations(), clusterVersion, who))
                 .thenCompose(revoked -> makeShards(buildings, who))
                 .thenCompose(made -> new Repairs(coordinator).pause(buildings, pause))
                 .thenCompose(paused -> coordinator
@@ -144,18 +160,22 @@ public final class Backups {
     }
 
     /** A new cluster too has an older version until it has heard from all of its coordinators. */
-    private CompletableFuture<Void> checkVersion(Backup backup) {
-        return coordinator.status().thenAccept(status -> {
+    private CompletableFuture<Integer> checkVersion(Backup backup) {
+        return coordinator.status().thenApply(status -> {
             if (!backup.getBuildingsList().stream()
                     .allMatch(image -> Release.CURRENT.isReadableAt(status.clusterVersion(), image))) {
                 throw new UnavailableException(
                         "not every coordinator is known to read this backup; start or upgrade them all, or remove those that are gone");
             }
+            return status.clusterVersion();
         });
     }
 
-    private CompletableFuture<Void> revokeAgain(Revocations revocations, String who) {
+    /** A catalog's leader of release 0.2.0 refuses the request, so one that would change nothing is not made of it. */
+    private CompletableFuture<Void> revokeAgain(Revocations revocations, int clusterVersion, String who) {
         return revocations.equals(Revocations.getDefaultInstance())
+                        || (clusterVersion < Warrants.LOGGED_FROM_VERSION
+                                && revocations.equals(coordinator.revocations()))
                 ? CompletableFuture.completedFuture(null)
                 : coordinator.restoreRevocations(revocations, who);
     }
