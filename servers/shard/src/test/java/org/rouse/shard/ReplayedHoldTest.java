@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.Protos;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.BuildingPlan;
@@ -51,7 +52,39 @@ class ReplayedHoldTest {
         assertThat(endsUs(Release.NEWEST_VERSION)).isEqualTo(130 * MINUTE_US);
     }
 
+    @Test
+    void aNewLeaderWhoseDateIsAheadTakesNothingFromIt() {
+        assertTakeOverOnAFastClockKeepsTheEnd(Release.NEWEST_VERSION);
+    }
+
+    @Test
+    @KnownBug(name = "hold-ends-early-in-an-upgrade", failsWith = "the end after the take-over")
+    void norDoesOneInTheMiddleOfAnUpgrade() {
+        assertTakeOverOnAFastClockKeepsTheEnd(2);
+    }
+
+    private static void assertTakeOverOnAFastClockKeepsTheEnd(int format) {
+        Ledger ledger = replay(format);
+        long endsUs = endsUs(ledger);
+
+        ledger.apply(LogEntry.newBuilder()
+                .setFormat(format)
+                .addFacts(Fact.newBuilder().setTookOver(ledger.clock().takeOver(format)))
+                .build());
+
+        assertThat(endsUs(ledger)).as("the end after the take-over").isEqualTo(endsUs);
+    }
+
     private static long endsUs(int format, Fact... later) {
+        return endsUs(replay(format, later));
+    }
+
+    private static long endsUs(Ledger ledger) {
+        return ActuatorHolds.endsUs(ledger.state().device("a/fan").holds().get(0), 100 * MINUTE_US);
+    }
+
+    /** The replica's date is a day ahead of the log's. */
+    private static Ledger replay(int format, Fact... later) {
         BuildingPlan.Builder plan = BuildingPlan.newBuilder()
                 .setBuilding("a")
                 .setVersion(1)
@@ -71,12 +104,12 @@ class ReplayedHoldTest {
 
         ledger.apply(LogEntry.newBuilder()
                 .setFormat(format)
+                .setWallUs(host.clock.wallUs() - 24 * 60 * MINUTE_US)
                 .addFacts(Fact.newBuilder().setInstalled(plan))
                 .addFacts(Fact.newBuilder()
                         .setDecided(Decided.newBuilder().setDecision(held).setSteadyUs(5 * MINUTE_US)))
                 .addAllFacts(List.of(later))
                 .build());
-
-        return ActuatorHolds.endsUs(ledger.state().device("a/fan").holds().get(0), 100 * MINUTE_US);
+        return ledger;
     }
 }
