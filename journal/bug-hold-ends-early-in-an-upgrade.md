@@ -7,7 +7,7 @@ One coordinator was still on 0.2.0. After a power cut of all three, one on 0.3.0
 
 **Cause.** At version 2 a new leader logs the gap between its date and the last entry's as an outage (`SteadyClock.takeOver`), and every replica ages holds by it, as 0.2.0 does.
 
-**Why it stays.** Version 2 cannot say that an outage's length is unknown. A leader that logged no outage would keep the hold, but also events that have expired,
-and a leader on 0.2.0 would end the hold anyway. No fix was tried. It ends when the last coordinator is upgraded.
+**Why it stays.** Version 2 cannot say that an outage's length is unknown. A new leader could log less than the gap, but the same figure ages the events of a device that has restarted,
+and a leader on 0.2.0 would end the hold anyway. There was no time to try a fix. It ends when the last coordinator is upgraded.
 
 **Test.** `ReplayedHoldTest.norDoesOneInTheMiddleOfAnUpgrade`, an expected failure.
