@@ -22,4 +22,4 @@ though it now also counts rules with `then` on far links. The first of the two l
 
 **Fix.** None of its own. The seed does not fix the timing, so no test shows the failure.
 
-**Also found.** Both long runs broke the bound on actions while the gateways were starved, and in both `member replicas 3` did not finish within 120 s when a coordinator had died just before it.
+**Also found.** Both long runs broke the bound on actions while the gateways were [starved](bug-frozen-gateway-keeps-locks.md), and in both `member replicas 3` did not finish within 120 s when a coordinator had died just before it.

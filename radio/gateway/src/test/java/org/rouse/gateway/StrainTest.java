@@ -5,7 +5,12 @@ import static org.rouse.gateway.TestCell.SECOND;
 
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.rouse.gateway.ToyShard.Transaction;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.platform.Loop;
+import org.rouse.record.DeviceLine;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Link;
 
@@ -48,6 +53,35 @@ class StrainTest {
         cell.command(0, 1, 1);
         cell.clock.advance(4 * SECOND);
         assertThat(cell.shard.devices.values()).allMatch(device -> device.silentAtUs.isEmpty());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, true", "100, false", "250, true", "250, false", "350, true"})
+    void anOutcomeReachesASleeperThoughTheGatewayFreezesDuringEachCall(long periodMs, boolean commits) {
+        for (int value = 1; value <= 5; value++) {
+            Transaction earlier = cell.command(0, 1, value);
+            cell.runUntil(earlier::isApplied, 5 * SECOND);
+        }
+        Transaction command = cell.command(0, 1, 6);
+        command.held = true;
+        cell.clock.advance(2 * SECOND);
+        int unlocks = cell.lines(DeviceLine.Event.UNLOCK).size();
+
+        long periodUs = periodMs * 1_000;
+        runsUs = dueUs -> dueUs % periodUs < 10_000 ? dueUs : dueUs - dueUs % periodUs + periodUs;
+        cell.fromRadio = task -> new LateLoop().after(0, task);
+        cell.shard.decide(command, commits);
+        cell.clock.advance(10 * SECOND);
+
+        assertThat(cell.lines(DeviceLine.Event.UNLOCK))
+                .as("the locks that have ended")
+                .hasSizeGreaterThan(unlocks);
+    }
+
+    @Test
+    @KnownBug(name = "frozen-gateway-keeps-locks", failsWith = "the locks that have ended")
+    void andThoughEachFreezeLastsHalfASecond() {
+        anOutcomeReachesASleeperThoughTheGatewayFreezesDuringEachCall(510, true);
     }
 
     private final class LateLoop implements Loop {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.rouse.gateway.scheduler.Tuning;
@@ -67,6 +68,9 @@ final class TestCell {
 
     /** The line to the radio is down: nothing is sent, and nothing is reported. */
     boolean unplugged;
+
+    /** Runs each thing that the radio tells a gateway. */
+    Executor fromRadio = Runnable::run;
 
     private final List<GatewayRadio.Listener> listeners = new ArrayList<>();
     private final MemoryRecorder recorder = new MemoryRecorder();
@@ -199,7 +203,7 @@ final class TestCell {
                     public void received(Frame frame, int hops) {
                         if (!unheard.contains(frame.source())) {
                             echoes.add(() -> listener.received(frame, hops));
-                            listener.received(frame, hops);
+                            fromRadio.execute(() -> listener.received(frame, hops));
                         } else {
                             withheld.add(() -> listener.received(frame, hops));
                         }
@@ -207,12 +211,12 @@ final class TestCell {
 
                     @Override
                     public void frameSent(long ticket, boolean left, long tookUs) {
-                        listener.frameSent(ticket, left, tookUs);
+                        fromRadio.execute(() -> listener.frameSent(ticket, left, tookUs));
                     }
 
                     @Override
                     public void callSent(long ticket, boolean left, long tookUs) {
-                        listener.callSent(ticket, left, tookUs);
+                        fromRadio.execute(() -> listener.callSent(ticket, left, tookUs));
                     }
                 });
             }

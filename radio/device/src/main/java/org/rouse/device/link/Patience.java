@@ -56,6 +56,11 @@ final class Patience {
 
     private static final long LOCK_BOUND_US = 30 * SECOND;
 
+    /** The outcome of a lock this old may be with a gateway that is slow to follow its own call, so the device waits longer for it. */
+    private static final long LATE_LOCK_US = 2 * SECOND;
+
+    private static final long LATE_CALLED_US = 500 * MS;
+
     /** A quiet device sends only its oldest samples. */
     private static final int QUIET_SAMPLES = 8;
 
@@ -200,7 +205,8 @@ final class Patience {
             sayAll(brief().voteCopies());
         }
         listenFromUs = nowUs;
-        listenUntilUs = Math.max(listenUntilUs, nowUs + brief().calledMs() * MS);
+        long leastUs = nowUs - oldestLockUs >= LATE_LOCK_US ? LATE_CALLED_US : 0;
+        listenUntilUs = Math.max(listenUntilUs, nowUs + Math.max(leastUs, brief().calledMs() * MS));
         retryUs = retryUs == NEVER ? NEVER : nowUs + Math.min(listenUntilUs - nowUs, ASKS_AFTER_CALL_US);
         return true;
     }

@@ -39,6 +39,9 @@ final class Telling {
     /** A device that still asks for the outcome of a lock this old is sent to sleep. */
     private static final long RESTS_AFTER_US = 700_000;
 
+    /** So often it may go back to sleep between calls, untold, before a frame follows the very next call. */
+    private static final int MOST_LAPSES = 2;
+
     private final Contact contact;
     private final Peer peer;
     private final OwedOutcomes owed;
@@ -53,6 +56,7 @@ final class Telling {
     private boolean lacksFloor;
     private boolean repeatsReport;
     private long toldUs = LONG_AGO;
+    private int lapses;
 
     Telling(Contact contact) {
         this.contact = contact;
@@ -77,6 +81,7 @@ final class Telling {
         if (missed > 0 && nowUs + contact.leadUs() > contact.listensUntilUs()) {
             // Only a first copy is worth waking it for. Otherwise it has almost surely heard, and will ask if not.
             sleeps += toldUs == LONG_AGO || !peer.hearsCalls() ? missed : 0;
+            lapses += toldUs == LONG_AGO ? 1 : 0;
             missed = 0;
         }
         owed.survey();
@@ -162,7 +167,8 @@ final class Telling {
         if (!peer.hearsCalls() && missed == 0) {
             return peer.nextListensUs(Math.max(nowUs, toldUs + peer.windows().spacingUs(toldUs)));
         }
-        if (peer.hearsCalls() && sleeps > (mustCallFirst() ? callsUntil() : 0.4)) {
+        boolean callsAreTooSlow = lapses >= MOST_LAPSES && missed > 0 && !owed.inCrowd;
+        if (peer.hearsCalls() && !callsAreTooSlow && sleeps > (mustCallFirst() ? callsUntil() : 0.4)) {
             return callableUs(nowUs) > nowUs ? callableUs(nowUs) : NEVER;
         }
         Tuning.Values knobs = contact.knobs();
@@ -246,6 +252,7 @@ final class Telling {
                 ? nowUs + contact.channel.timing().hopUs(0)
                 : toldUs;
         repeatsReport = false;
+        lapses = 0;
     }
 
     void heard(List<Uplink> items, boolean reportsOffer, long nowUs) {
