@@ -36,9 +36,12 @@ final class Ration {
     /** What an attempt costs a device that is woken, locks, votes and is let go at once. */
     private static final double FAILED_PART_UC = 450;
 
+    /** However soon an attempt ends here, its device listens until the release has come. */
+    private static final double LEAST_FAILED_UC = 520;
+
     private static final double AWAKE_UC_A_MS = 6;
 
-    /** Parts that fail this close to each other have shared their frames. */
+    /** Parts that were under way together, and fail this soon after the first of them, have shared their frames. */
     private static final long TOGETHER_US = 100_000;
 
     private static final int KEEPS_FAILING = 4;
@@ -65,6 +68,7 @@ final class Ration {
 
         double lastWasted;
         long failedUs = LONG_AGO;
+        long countedUs = LONG_AGO;
         long wantedUs = LONG_AGO;
 
         /** Until then it is taken to be waiting for a try. */
@@ -101,6 +105,7 @@ final class Ration {
     private double waste;
     private long settledUs;
     private long failedUs = LONG_AGO;
+    private long firstTogetherUs = LONG_AGO;
     /** When the firings of rules on readings so far will have been paid for, and when the urgent ones alone will. */
     private long paidUpUs = LONG_AGO;
 
@@ -128,12 +133,15 @@ final class Ration {
 
     /** Gives what it has booked. Parts that fail together have shared their listening. */
     double failed(Spender spender, TxnId txn, long tookUs, Listening listening, boolean counts) {
-        boolean together = settledUs - failedUs < TOGETHER_US;
+        boolean together = settledUs - firstTogetherUs < TOGETHER_US && tookUs > settledUs - failedUs;
+        firstTogetherUs = together ? firstTogetherUs : settledUs;
         double tookMs = Math.min(tookUs, settledUs - failedUs) / 1000.0;
         failedUs = settledUs;
-        double cost = ((together ? 0 : FAILED_PART_UC) + AWAKE_UC_A_MS * listening.awakeMs(tookMs)) / dayUc;
+        double listeningUc = AWAKE_UC_A_MS * listening.awakeMs(tookMs);
+        double cost = (together ? listeningUc : Math.max(FAILED_PART_UC + listeningUc, LEAST_FAILED_UC)) / dayUc;
         Cause cause = reached(spender);
-        if (!together || cause.failures == 0) {
+        if (settledUs - cause.countedUs >= TOGETHER_US || cause.failures == 0) {
+            cause.countedUs = settledUs;
             cause.failures++;
             cause.counted += counts ? 1 : 0;
         }

@@ -40,6 +40,30 @@ class RationTest {
     }
 
     @Test
+    void failuresInQuickSuccessionArePacedToo() {
+        int attempts = 0;
+        while (nowUs < 10 * SECOND_US) {
+            pass(20);
+            TxnId txn = next();
+            if (ration.rule(RULE, txn).waitUs() == 0) {
+                ration.failed(RULE, txn, 5_000, Listening.USUAL, true);
+                attempts++;
+            }
+        }
+        assertThat(attempts).isEqualTo(100);
+    }
+
+    @Test
+    void aRuleThatAlwaysFailsJustAfterAnotherIsPacedToo() {
+        for (int attempt = 0; attempt < 50; attempt++) {
+            fail(new Spender(attempt, false, false), 5_000);
+            pass(50);
+            ration.failed(RULE, next(), 50_000, Listening.USUAL, true);
+        }
+        assertThat(ration.rule(RULE, null).waitUs()).isPositive();
+    }
+
+    @Test
     void theRoundsOfFiringsThatOverlapAreWorkOnceTheyCommit() {
         for (int pair = 0; pair < 20; pair++) {
             TxnId first = next();
