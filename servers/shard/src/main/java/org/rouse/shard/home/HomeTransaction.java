@@ -39,6 +39,7 @@ public final class HomeTransaction {
     private static final long POLL_DEVICE_US = 1_000_000;
     private static final long POLL_LARGE_BAG_US = 100_000;
     private static final int MOST_BACKTRACKS = 1_024;
+    private static final int MOST_HOPEFUL_LOOKS = 3;
 
     final TxnId id;
     final Work work;
@@ -47,7 +48,10 @@ public final class HomeTransaction {
     private final AttemptFacts facts;
     // It is a field because Wakeups removes a task by its identity.
     @SuppressWarnings("UnnecessaryLambda")
-    private final Runnable wake = () -> wake(true);
+    private final Runnable wake = () -> wake(true, false);
+
+    @SuppressWarnings("UnnecessaryLambda") // It is taken off the wake-ups by its identity.
+    private final Runnable wakeByObstacle = () -> wake(true, true);
 
     /** How many solutions each step passes over, while the search runs through another shard's choices. */
     private final Map<Integer, Integer> skips = new HashMap<>();
@@ -62,6 +66,7 @@ public final class HomeTransaction {
 
     private List<String> sent = List.of();
     private Rank rank;
+    private int hopefulLooks;
     private @Nullable Round round;
     private int rounds;
     private int backtracks;
@@ -396,19 +401,20 @@ public final class HomeTransaction {
         skips.clear();
         backtracks = 0;
         watched = names;
-        names.forEach(name -> tenure.wakeups().add(name, wake));
-        poll = tenure.agenda().after(pollUs, () -> wake(false));
+        names.forEach(name -> tenure.wakeups().add(name, name.equals(obstacle.getBag()) ? wakeByObstacle : wake));
+        poll = tenure.agenda().after(pollUs, () -> wake(false, false));
     }
 
     /**
      * It gave up its place when it began to wait. Most looks find it as stuck as before, so it also does without its
      * head start: with that, each look would push aside those that can commit, even the one that brings its tuple. Only
-     * news of the device that it waits for is worth more.
+     * news of the device that it waits for is worth more, and for {@code safety} the first news of the bag that stopped it.
      */
-    private void wake(boolean onNews) {
+    private void wake(boolean onNews, boolean ofObstacle) {
         if (poll != null) {
             stopWaiting();
-            boolean hopeful = onNews && obstacle.getReason() == Reason.UNREACHABLE;
+            boolean hopeful = (onNews && obstacle.getReason() == Reason.UNREACHABLE)
+                    || (ofObstacle && work.urgency() == Urgency.SAFETY && hopefulLooks++ < MOST_HOPEFUL_LOOKS);
             rank = Rank.of(tenure.loop().wallUs(), hopeful ? work.urgency() : Urgency.COMFORT, id);
             start();
         }
@@ -419,6 +425,7 @@ public final class HomeTransaction {
             poll.cancel();
             poll = null;
             watched.forEach(name -> tenure.wakeups().remove(name, wake));
+            watched.forEach(name -> tenure.wakeups().remove(name, wakeByObstacle));
         }
     }
 

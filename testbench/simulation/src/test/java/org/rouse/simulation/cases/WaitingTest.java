@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -13,7 +15,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.DeviceLine;
+import org.rouse.rules.Priority;
 
 /** A transaction that waits for a missing tuple must cost others nothing. Seeds of the soak showed each of these. */
 class WaitingTest {
@@ -45,6 +49,42 @@ class WaitingTest {
 
         assertThat(played.result("other").committed()).isTrue();
         assertThat(played.lines("a/damper", DeviceLine.Event.LOCK)).hasSize(1);
+    }
+
+    @Test
+    void aSafetyRequestGoesAheadOfOrdinaryWorkOnceItsTupleHasCome() {
+        awaitPermits("a/permits", 6);
+    }
+
+    @Test
+    @KnownBug(name = "safety-loses-its-head-start", failsWith = "the permits that are taken")
+    void soDoesOneWhoseTupleIsInAnotherBuilding() {
+        awaitPermits("b/permits", 12);
+    }
+
+    private void awaitPermits(String bag, int count) {
+        stage.rules("bag a/log\nbag " + bag)
+                .path(2, 0.1)
+                .actuators("a/fan")
+                .path(6, 0.2)
+                .actuators("a/far-1", "a/far-2", "a/far-3");
+        for (long atMs = 1_000; atMs < 2_000 + 5_000L * count; atMs += 40) {
+            stage.request(atMs, "k" + atMs, Priority.NORMAL, "put a/fan (\"v\", 0)");
+        }
+        List<Long> permitsMs = LongStream.range(0, count)
+                .mapToObj(turn -> 3_000 + 5_000 * turn)
+                .toList();
+        for (long atMs : permitsMs) {
+            String lines = "put a/log (1); get " + bag + " (1); put a/fan (\"v\", 1); put a/far-* (\"v\", 1)";
+            stage.request(atMs - 500, "urgent" + atMs, Priority.SAFETY, lines);
+            stage.request(atMs, "permit" + atMs, Priority.NORMAL, "put " + bag + " (1)");
+        }
+        Played played = stage.play(8 + 5L * count);
+
+        assertThat(permitsMs)
+                .as("the permits that are taken within 1.5 s")
+                .allMatch(atMs -> played.result("urgent" + atMs).committed()
+                        && played.result("urgent" + atMs).decidedUs() < (atMs + 1_500) * 1_000);
     }
 
     @Test
