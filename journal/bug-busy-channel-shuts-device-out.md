@@ -17,4 +17,4 @@ last two refinements, a part showed `pending` for 3.9 to 4.0 s at most.
 
 **Test.** `BusyChannelTest`.
 
-The second of its tests failed before the change, but passes with only the bound for doubtful devices taken out. So that bound has no planted bug.
+The second of its tests failed before the change, but passes with only the bound for doubtful devices taken out. The third needs a vote, and fails without that bound.

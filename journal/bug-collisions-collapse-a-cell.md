@@ -8,10 +8,19 @@
 12 to 30 s old now asks every 1.5 s, in several copies. Few locks get so old, and it stops at the bound, where the gateway is more likely gone. The longest lock of 16 such runs was then 16 to 26 s,
 and of the eighty rules 9 to 19 s.
 
-**Still open.** With hidden pairs the bound is likely, and not certain.
+**Still open.** With hidden pairs the bound is likely, and not certain. In a cell of 26 rooms six hops out, with calls of 50 ms, a lock outlasted it in one run of six
+where three pairs in ten are hidden, and in five of six where six are. `WideRulesTest.locksEndInADeepCellWhereMostPairsAreHidden` is expected to fail.
 
 **Cost.** In an outage each locked device sends about 20 more frames, once.
 
 **Test.** `WideRulesTest.eightyRulesWhoseFramesCollideKeepEveryBound`, `JammedCellTest`, and `ListeningTest.aDeviceAsksInSeveralCopiesOnlyWhileItsLockNearsItsBound`.
 
-Of 160 rough seeds from 7000001, four still fail. Seed 7000086 has hidden pairs, and a lock of 32 s. In 7000041 a read of 66 far sensors on a colliding channel never commits. The other two were not looked at.
+Of 160 rough seeds from 7000001, four still fail. Seed 7000086 has hidden pairs, and a lock of 32 s. In 7000041 a read of 66 far sensors on a colliding channel never commits.
+Of 330 from 7000087, 18 fail:
+
+| check | seeds | what they are |
+|---|---|---|
+| `slow-recovery` | 10 | A read of 70 to 99 far sensors in a cell. In 7000162 its rounds run out of time or are turned away, as in [wide-read-never-commits](bug-wide-read-never-commits.md). |
+| `slow-recovery`, `starved`, `battery-bound` | 2, 1, 1 | One rule for 87 to 177 far actuators in a cell, whose frames collide. |
+| `slow-recovery` | 2 | Power comes back to far devices, with hidden pairs. |
+| `slow-recovery`, `lock-bound` | 1, 1 | Six hops, hidden pairs and slow calls. In 7000286 a sensor's lock was 29 s old when its rule's committing attempt began. |

@@ -15,7 +15,8 @@ In the bugs' scripts the rules are back at once, and the last of twelve `safety`
 now accounts only for its own cost, where one used to lift the limit on waste.
 
 **Still open.** A failure whose end the shard cannot see, such as heavy loss on a path that still answers, is paced by its cost, for minutes. Only a try could show that it is over, and tries are what the
-battery table rations. A new leader still starts with no waste on its books.
+battery table rations. A client whose deadline was too short is also still told `budget` after it has made it longer. And a more urgent rival that has eased to once in 2 s
+still counts as one: the rule was back after 29 s. `PacingLimitsTest` has those two as expected failures.
 
 **Cost.** A rule in trouble has more aborted attempts on record, which wake nobody.
 

@@ -15,7 +15,7 @@ others moves. Homes that never cross keep the old order, in which a slow shard c
 | 10 ms | all | 256 ms | none |
 | 50 ms | 653 | 6.1 s | 606 |
 
-**Still open.** At 50 ms the pair of counters serves about nine in ten of those badges, and slowly. A `safety` transaction that has waited for a tuple still looks again without its head start.
+**Still open.** At 50 ms the pair of counters serves about nine in ten of those badges, and slowly. `BatteryRationTest` has that as an expected failure. The rank of a `safety` transaction has [a file of its own](bug-safety-loses-its-head-start.md).
 
 **Cost.** A crossed counter is held while the other shard answers.
 

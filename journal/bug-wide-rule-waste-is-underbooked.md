@@ -8,7 +8,9 @@
 
 `no-bag-blocked` took a run of the immediate answers to such a rule for a blocked bag. It now passes over an abort within 50 ms of a rule of 16 bags or more.
 
-**Still open.** A new leader starts with no waste on its books.
+`BlockedBagsTest` shows that such an abort excuses no other, and that a wide request which has waited still counts.
+
+**Still open.** [A new leader](bug-new-leader-forgets-waste.md) starts with no waste on its books, and [a sensor's own votes](bug-sensor-offers-are-not-paced.md) are not booked.
 
 **Cost.** Such a rule is paced sooner.
 

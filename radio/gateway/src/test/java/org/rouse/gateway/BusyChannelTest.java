@@ -5,6 +5,7 @@ import static org.rouse.gateway.TestCell.SECOND;
 
 import org.junit.jupiter.api.Test;
 import org.rouse.gateway.ToyShard.Transaction;
+import org.rouse.scenario.Fault;
 import org.rouse.scenario.Link;
 import org.rouse.wire.HardwareId;
 
@@ -44,6 +45,18 @@ class BusyChannelTest {
         cell.clock.advance(4 * SECOND);
 
         assertThat(command.isApplied()).as("it shows applied").isTrue();
+    }
+
+    @Test
+    void oneThatWasTakenForGoneGetsToVoteAgain() {
+        cell.fault("a" + BUSY, Fault.Action.JAM, true);
+        Transaction command = cell.command(BUSY, BUSY + 1, 1);
+        cell.clock.advance(10 * SECOND);
+        fillTheChannel();
+        cell.fault("a" + BUSY, Fault.Action.JAM, false);
+        cell.clock.advance(8 * SECOND);
+
+        assertThat(command.committed).as("it has voted").isTrue();
     }
 
     private void fillTheChannel() {

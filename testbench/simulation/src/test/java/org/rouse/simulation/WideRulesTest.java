@@ -2,10 +2,12 @@ package org.rouse.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.gateway.Protocol;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.RunRecord;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Settings;
@@ -43,6 +45,30 @@ class WideRulesTest {
                 .filteredOn(attempt -> "all".equals(attempt.rule()) && attempt.begunUs() >= 0)
                 .isNotEmpty()
                 .noneMatch(attempt -> "unreachable".equals(attempt.reason()));
+    }
+
+    @Test
+    @KnownBug(name = "wide-read-never-commits", failsWith = "the commits of the read")
+    void aReadOfAHundredFarSensorsIsServed() {
+        RunRecord record = play(COLLIDING, new RoughRecipe(RoughWorkload.READ_ALL, 1, 100, 70, 0, 1));
+
+        assertThat(record.transactions())
+                .as("the commits of the read")
+                .anyMatch(attempt -> "all".equals(attempt.rule()) && attempt.committed());
+    }
+
+    @Test
+    @KnownBug(name = "collisions-collapse-a-cell", failsWith = "stayed locked")
+    void locksEndInADeepCellWhereMostPairsAreHidden() {
+        Settings.Radio radio = new Settings.Radio(Duration.ZERO, Duration.ofMillis(50), 0.2, 0).contended(0.6);
+        for (long seed = 1; seed <= 6; seed++) {
+            Scenario scenario = new Conditions(false, radio)
+                    .imposeOn(new RoughRecipe(RoughWorkload.DEEP, 1, 26, 60, 0, seed).generate());
+            assertThat(Verifier.verify(scenario, Simulation.run(scenario, Protocol.WAKE_AWARE))
+                            .violations())
+                    .filteredOn(violation -> violation.check().equals("lock-bound"))
+                    .isEmpty();
+        }
     }
 
     private static RunRecord play(Conditions conditions, RoughRecipe recipe) {

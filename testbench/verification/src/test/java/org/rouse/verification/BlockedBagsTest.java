@@ -1,14 +1,21 @@
 package org.rouse.verification;
 
+import static java.util.stream.Collectors.joining;
 import static org.rouse.verification.Story.TOKENS;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.rouse.record.Attempt;
 import org.rouse.record.Outcome;
 import org.rouse.verification.checks.Check;
 
 class BlockedBagsTest {
+    private static final String NARROW = "put a/tokens (1)";
+    private static final String WIDE = IntStream.range(0, 15)
+            .mapToObj(bag -> "; put a/other-" + bag + " (1)")
+            .collect(joining("", NARROW, ""));
+
     private final Story story = new Story("");
 
     @Test
@@ -45,16 +52,36 @@ class BlockedBagsTest {
         story.passes(Check.NO_BAG_BLOCKED);
     }
 
+    @Test
+    void aWideRequestThatIsTurnedAwayAtOnceHasWaitedForNobodyAndExcusesNobody() {
+        fail(WIDE, 5_000, "deadline", 11, 21, 31, 46).passes(Check.NO_BAG_BLOCKED);
+        fail("deadline", 10, 20, 30, 45).breaks(Check.NO_BAG_BLOCKED, "turned 4 attempts away");
+    }
+
+    @Test
+    void aWideRequestThatHasWaitedCounts() {
+        fail(WIDE, 50_000, "deadline", 10, 20, 30, 45).breaks(Check.NO_BAG_BLOCKED, "turned 4 attempts away");
+    }
+
+    @Test
+    void soDoesANarrowOneThatIsTurnedAwayAtOnce() {
+        fail(NARROW, 5_000, "deadline", 10, 20, 30, 45).breaks(Check.NO_BAG_BLOCKED, "turned 4 attempts away");
+    }
+
     private Story fail(String reason, int... atSeconds) {
+        return fail(NARROW, 5_000_000, reason, atSeconds);
+    }
+
+    private Story fail(String lines, long tookUs, String reason, int... atSeconds) {
         for (int second : atSeconds) {
             String key = "k" + second;
             long atUs = second * 1_000_000L;
-            story.request(second * 1_000 - 5_000, key, "put a/tokens (1)")
+            story.request(second * 1_000 - 5_000, key, lines)
                     .line(new Attempt(
                             "a.1." + second,
                             null,
                             key,
-                            atUs - 5_000_000,
+                            atUs - tookUs,
                             atUs,
                             Outcome.ABORTED,
                             reason,

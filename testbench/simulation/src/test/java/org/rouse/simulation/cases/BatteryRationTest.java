@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.Energy;
 import org.rouse.rules.Priority;
 
@@ -256,7 +257,17 @@ class BatteryRationTest {
 
     @Test
     void doorsInTwoBuildingsThatCountInBothDoNotWakeTheirDevicesOverAndOver() {
-        stage.wireDelayMs(10).path(1, 0.1).rules("bag a/tally holds (0)\nbag b/audit holds (0)");
+        countInBothBuildings(10);
+    }
+
+    @Test
+    @KnownBug(name = "two-counter-jam", failsWith = "each firing commits within a second")
+    void doorsThatCountInTwoBuildingsKeepUpAtARoundTripOfATenthOfASecond() {
+        countInBothBuildings(50);
+    }
+
+    private void countInBothBuildings(int wireDelayMs) {
+        stage.wireDelayMs(wireDelayMs).path(1, 0.1).rules("bag a/tally holds (0)\nbag b/audit holds (0)");
         Random random = new Random(1);
         for (int index = 0; index < 12; index++) {
             String door = (index % 2 == 0 ? "a" : "b") + "/door-" + index;
