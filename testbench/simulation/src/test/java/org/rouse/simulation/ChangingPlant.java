@@ -43,8 +43,12 @@ final class ChangingPlant extends OperatedCampus {
     private final List<String> shelved = new ArrayList<>();
     private final Map<Long, Flash> boards;
     private final SplittableRandom random;
+    private final Automation automation;
     private int driveMax = 60_000;
     private int labels = FIRST.size();
+
+    /** Each fan's outputs, and the site's rules. */
+    record Automation(List<String> outputs, String rules) {}
 
     enum Edit {
         RENAME,
@@ -60,16 +64,21 @@ final class ChangingPlant extends OperatedCampus {
     }
 
     ChangingPlant(SplittableRandom random) {
-        this(random, new HashMap<>());
+        this(random, new Automation(List.of("speed"), ""));
     }
 
-    private ChangingPlant(SplittableRandom random, Map<Long, Flash> boards) {
+    ChangingPlant(SplittableRandom random, Automation automation) {
+        this(random, automation, new HashMap<>());
+    }
+
+    private ChangingPlant(SplittableRandom random, Automation automation, Map<Long, Flash> boards) {
         super(
-                files(first(), Map.of(), 60_000),
+                files(automation, first(), Map.of(), 60_000),
                 Instant.parse("2027-01-04T12:00:00Z"),
                 Map.of(CELL, SECRET),
                 id -> boards.computeIfAbsent(id, any -> new MemoryFlash()));
         this.random = random;
+        this.automation = automation;
         this.boards = boards;
         SplittableRandom wired = random.split();
         campus.wire((gateway, loop) -> new EquipmentHost(gateway, loop, wired.split(), drive.wiredTo(gateway, loop)));
@@ -83,7 +92,7 @@ final class ChangingPlant extends OperatedCampus {
     }
 
     SiteFiles files() {
-        return files(units, ranges, driveMax);
+        return files(automation, units, ranges, driveMax);
     }
 
     <T> T anyOf(List<T> things) {
@@ -142,7 +151,8 @@ final class ChangingPlant extends OperatedCampus {
 
     private DeviceSetup setup(String label) {
         return DeviceSetup.of(
-                requireNonNull(SiteLoader.load(files(Map.of(label, label), ranges, driveMax))
+                requireNonNull(SiteLoader.load(
+                                files(new Automation(automation.outputs, ""), Map.of(label, label), ranges, driveMax))
                         .device(label)),
                 new Link(1, 0.1),
                 SECRET);
@@ -154,7 +164,8 @@ final class ChangingPlant extends OperatedCampus {
         return units;
     }
 
-    private static SiteFiles files(Map<String, String> units, Map<String, Integer> ranges, int driveMax) {
+    private static SiteFiles files(
+            Automation automation, Map<String, String> units, Map<String, Integer> ranges, int driveMax) {
         StringBuilder devices =
                 new StringBuilder("device,gateway,wake_period_s,on_demand,allowance_ua,hardware_id,modbus_host\n");
         StringBuilder points = new StringBuilder("device,point,role,type,max,initial,register\n");
@@ -162,7 +173,8 @@ final class ChangingPlant extends OperatedCampus {
         points.append(DRIVE + ",speed,actuator,number," + driveMax + ",0,holding 1\n");
         units.forEach((name, unit) -> {
             devices.append("%s,%s,5,yes,1000,%016x,\n".formatted(name, CELL, HardwareId.of(unit)));
-            points.append(name + ",speed,actuator,number," + ranges.getOrDefault(unit, WIDE) + ",0,\n");
+            automation.outputs.forEach(point -> points.append(
+                    "%s,%s,actuator,number,%d,0,\n".formatted(name, point, ranges.getOrDefault(unit, WIDE))));
         });
         return SiteFiles.of(Map.of(
                 "gateways.csv",
@@ -172,6 +184,6 @@ final class ChangingPlant extends OperatedCampus {
                 "points.csv",
                 points.toString(),
                 "rules/a.rules",
-                "bag b1/notes\nbag b2/notes\n"));
+                "bag b1/notes\nbag b2/notes\n" + automation.rules));
     }
 }
