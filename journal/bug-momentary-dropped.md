@@ -9,3 +9,7 @@
 **Cost.** Those stages need a person.
 
 **Tests.** `AppliedTest`, `BoundsTest`.
+
+**A second look.** `then-order` took a dropped part to be over whenever the next stage began, if its alarm was acknowledged at any time. The record now has the time of each
+acknowledgement, and a stage must follow it, and soon. `valid-at-decision` called a read of the resting tuple after a wipe a read of something that was gone; it now knows that tuple
+from the snapshot. Both are in `MomentaryWipeTest`. The checks of when a rule fires still play a momentary point's bag from its commits alone.

@@ -50,6 +50,7 @@ final class LineParser {
             case BAG -> bag(line);
             case ACKNOWLEDGED ->
                 new RecordLine.Acknowledged(
+                        line.has("t") ? time(line, "t") : 0,
                         name(line, "building"),
                         whole(line, "alarm"),
                         name(line, "kind"),

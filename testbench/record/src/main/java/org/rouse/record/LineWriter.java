@@ -191,6 +191,7 @@ public final class LineWriter implements Closeable {
     }
 
     private void acknowledged(RecordLine.Acknowledged line) throws IOException {
+        time("t", line.atUs());
         json.writeStringField("building", line.building());
         json.writeNumberField("alarm", line.alarm());
         json.writeStringField("kind", line.kind());

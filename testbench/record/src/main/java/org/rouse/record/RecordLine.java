@@ -45,9 +45,13 @@ public sealed interface RecordLine
     /** What a bag held at the end: a store bag as its shard tells it, a device's as its flash does. */
     record Bag(String bag, List<Tuple> tuples) implements RecordLine {}
 
-    /** A person closed this alarm, which had been raised {@code count} times by then. */
-    record Acknowledged(String building, long alarm, String kind, String subject, String text, long count)
-            implements RecordLine {}
+    /** A person closed this alarm, which had been raised {@code count} times by then. A record of release 0.2.0 has no time for it. */
+    record Acknowledged(long atUs, String building, long alarm, String kind, String subject, String text, long count)
+            implements RecordLine {
+        Acknowledged at(long otherUs) {
+            return new Acknowledged(otherUs, building, alarm, kind, subject, text, count);
+        }
+    }
 
     /** Optional: when a client could first see that this device's part was {@code applied}. */
     record ShownApplied(long atUs, String txn, String device) implements RecordLine {}

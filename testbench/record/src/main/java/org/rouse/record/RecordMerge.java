@@ -31,7 +31,7 @@ public final class RecordMerge {
     private final Map<ShownSample, Long> readable = new LinkedHashMap<>();
     private final Map<Long, Long> timerLags = new TreeMap<>();
     private final Set<Disagreement> disagreements = new LinkedHashSet<>();
-    private final Set<RecordLine.Acknowledged> acknowledgements = new LinkedHashSet<>();
+    private final Map<RecordLine.Acknowledged, Long> acknowledgements = new LinkedHashMap<>();
     private final List<RecordLine> others = new ArrayList<>();
     private RecordLine.@Nullable Run run;
     private long worstUncertaintyUs;
@@ -77,7 +77,7 @@ public final class RecordMerge {
         sharedLocks.repeatIn(devices);
         others.replaceAll(line -> shifted(line, shiftUs));
         List<RecordLine> extras = new ArrayList<>(disagreements);
-        extras.addAll(acknowledgements);
+        acknowledgements.forEach((line, atUs) -> extras.add(line.at(atUs + shiftUs)));
         applied.forEach((part, atUs) -> extras.add(new ShownApplied(atUs + shiftUs, part.txn(), part.device())));
         readable.forEach((sample, atUs) -> extras.add(new ShownSample(atUs + shiftUs, sample.device(), sample.id())));
         extras.addAll(sorted(RecordLine.WakeCalls.class, RecordLine.WakeCalls::atUs));
@@ -106,7 +106,7 @@ public final class RecordMerge {
         } else if (line instanceof RecordLine.Bag bag) {
             add(bag);
         } else if (line instanceof RecordLine.Acknowledged acknowledged) {
-            acknowledgements.add(acknowledged);
+            acknowledgements.merge(acknowledged.at(0), acknowledged.atUs() + offsetUs, Math::min);
         } else if (line instanceof ShownApplied shown) {
             applied.merge(new ShownApplied(0, shown.txn(), shown.device()), shown.atUs() + offsetUs, Math::min);
         } else if (line instanceof ShownSample shown) {

@@ -80,9 +80,9 @@ class SilentMissTest {
         Story story = new Story(Story.PURGE.replace("when", "priority safety\nwhen"));
         readings(story, 50_000, 600, 1500, 600);
         story.txn(50_000).rule("purge").abort("missed");
-        story.line(new RecordLine.Acknowledged("a", 1, "blocked", "purge", "cannot act", 1))
+        story.line(new RecordLine.Acknowledged(0, "a", 1, "blocked", "purge", "cannot act", 1))
                 .breaks(NO_SILENT_MISS, "no alarm");
-        story.line(new RecordLine.Acknowledged("a", 2, "missed", "purge", "did not act", 1))
+        story.line(new RecordLine.Acknowledged(0, "a", 2, "missed", "purge", "did not act", 1))
                 .passes(NO_SILENT_MISS);
     }
 

@@ -84,7 +84,13 @@ public final class RecordingListener implements NodeListener {
     @Override
     public void acknowledged(String building, Alarm alarm) {
         recorder.write(new RecordLine.Acknowledged(
-                building, alarm.getId(), alarm.getKind(), alarm.getSubject(), alarm.getText(), alarm.getCount()));
+                wallUs.getAsLong(),
+                building,
+                alarm.getId(),
+                alarm.getKind(),
+                alarm.getSubject(),
+                alarm.getText(),
+                alarm.getCount()));
     }
 
     @Override

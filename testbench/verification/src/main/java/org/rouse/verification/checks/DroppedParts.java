@@ -3,6 +3,7 @@ package org.rouse.verification.checks;
 import org.rouse.record.RecordLine;
 import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.History;
+import org.rouse.verification.history.Spans;
 
 /** The parts that a shard gave up because their device had lost its memory. An alarm names each. */
 final class DroppedParts {
@@ -24,9 +25,12 @@ final class DroppedParts {
                                 .anyMatch(alarm -> isAbout(part, alarm.subject(), alarm.text())));
     }
 
-    boolean isAcknowledged(CommittedPart part) {
+    long acknowledgedUs(CommittedPart part) {
         return history.record().extras(RecordLine.Acknowledged.class).stream()
-                .anyMatch(line -> line.kind().equals(KIND) && isAbout(part, line.subject(), line.text()));
+                .filter(line -> line.kind().equals(KIND) && isAbout(part, line.subject(), line.text()))
+                .mapToLong(RecordLine.Acknowledged::atUs)
+                .min()
+                .orElse(Spans.FOREVER_US);
     }
 
     private static boolean isAbout(CommittedPart part, String subject, String text) {

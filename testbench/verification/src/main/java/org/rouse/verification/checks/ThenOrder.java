@@ -220,21 +220,9 @@ final class ThenOrder {
 
     private long appliedUs(CommittedPart part) {
         if (dropped.has(part)) {
-            return dropped.isAcknowledged(part) ? nextStageUs(part.commit()) : Spans.FOREVER_US;
+            return dropped.acknowledgedUs(part);
         }
         return part.applied() ? part.appliedUs() : Spans.FOREVER_US;
-    }
-
-    /** The record does not say when an alarm was acknowledged, so that is taken to be when the next stage began. */
-    private long nextStageUs(Commit commit) {
-        Attempt.Stage follows = commit.attempt().follows();
-        Commit origin = follows == null ? commit : origins.getOrDefault(follows.txn(), commit);
-        return origin.followUps().stream()
-                .filter(later ->
-                        requireNonNull(later.attempt().follows()).number() > (follows == null ? 0 : follows.number()))
-                .mapToLong(Commit::decidedUs)
-                .min()
-                .orElse(Spans.FOREVER_US);
     }
 
     private static boolean carriesOut(Write write, RecordedOp promised) {

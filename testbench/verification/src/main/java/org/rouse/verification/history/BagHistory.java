@@ -12,6 +12,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.RecordedOp;
 import org.rouse.site.Point;
+import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 
 /** Every tuple that the site or a commit put in one bag. Readings and events are in {@link DeviceHistory} instead. */
@@ -72,6 +73,10 @@ public final class BagHistory {
                 byId.putIfAbsent(op.id(), life);
             }
         }
+        if (device != null) {
+            device.restores()
+                    .forEach(restore -> restore.held().forEach(entry -> nameIfAtRest(entry, restore.number())));
+        }
         for (Use use : uses) {
             RecordedOp op = use.op();
             if (op.verb() == RecordedOp.Verb.RD || op.verb() == RecordedOp.Verb.GET) {
@@ -85,6 +90,22 @@ public final class BagHistory {
         }
         if (device != null) {
             replaceCommands(device);
+        }
+    }
+
+    /** A snapshot has a new tuple in place of a momentary point's command. No commit put it, and the next command replaces it. */
+    private void nameIfAtRest(Entry entry, long floor) {
+        List<Life> commands = lives.stream()
+                .filter(life -> life.putter() != null)
+                .filter(life -> entry.tuple().equals(requireNonNull(device).restOf(life.tuple())))
+                .sorted(comparingLong(Life::putNumber))
+                .toList();
+        if (!commands.isEmpty() && commands.get(0).putNumber() < floor) {
+            Life rest = new Life(entry.tuple(), null, 0);
+            commands.stream()
+                    .filter(command -> command.putNumber() >= floor)
+                    .forEach(command -> rest.remove(requireNonNull(command.putter()), command.putNumber()));
+            byId.putIfAbsent(entry.id(), rest);
         }
     }
 
