@@ -7,9 +7,11 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.rouse.hardware.MemoryFlash;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.PartState;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.modbus.EquipmentHost;
@@ -64,6 +66,38 @@ class WiredEditTest {
         drive.refusesWrites = false;
         site.pass(30);
         site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), false));
+    }
+
+    @Test
+    void itGoesToAnotherGatewayOrLeavesOnlyOnceItsTimedHoldsHaveEnded() {
+        drive.refusesWrites = false;
+        site.pass(30);
+        site.submit("b1", Urgency.NORMAL, "hold b1/fan (\"speed\", 0) for 2m");
+        Map<String, String> without = new TreeMap<>(files("b1/gw", 100).files());
+        without.replaceAll((name, text) -> text.replaceAll("b1/fan,.*\n", ""));
+
+        for (SiteFiles edit : List.of(files("b1/gw-2", 100), SiteFiles.of(without))) {
+            assertThatThrownBy(() -> site.await(site.node().apply(edit, "ann", "an edit", 0, List.of(), false)))
+                    .hasMessageContaining("its present gateway times that hold");
+        }
+        site.pass(120);
+        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), false));
+    }
+
+    @Test
+    @KnownBug(name = "old-gateway-writes-after-a-forced-move", failsWith = "the last commit")
+    void aGatewayThatHungWritesNothingOnceItsEquipmentHasBeenTakenFromIt() {
+        site.campus.fault(Target.GATEWAY, "b1/gw", Action.PAUSE, true);
+        drive.refusesWrites = false;
+        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), true));
+        site.campus.fault(Target.GATEWAY, "b1/gw", Action.ISOLATE, true);
+        site.pass(30);
+        site.submit("b1", Urgency.NORMAL, "put b1/fan (\"speed\", 0)");
+        assertThat(drive.writes).endsWith("b1/gw-2 HOLDING 1 [0]");
+
+        site.campus.fault(Target.GATEWAY, "b1/gw", Action.PAUSE, false);
+        site.pass(10);
+        assertThat(drive.holding(1)).as("the last commit").isZero();
     }
 
     private static SiteFiles files(String gateway, int max) {

@@ -24,7 +24,7 @@ import org.rouse.shard.state.Succession;
 
 /**
  * What a change of the site would strand: the holds that it would lose or leave with no rule to end them, and the pending parts
- * that it would cut off. A timed hold ends by itself.
+ * that it would cut off. A timed hold ends by itself, but one of wired equipment only while its gateway keeps that.
  */
 public final class Strandings {
     private static final Set<String> PENDING = Set.of("pending", "overdue");
@@ -37,7 +37,11 @@ public final class Strandings {
     private boolean needsVersion3;
 
     /** {@code after} is null if the device's building no longer has it. */
-    private record Change(DeviceSpec before, @Nullable DeviceSpec after, boolean leavesItsNameToAnother) {}
+    private record Change(DeviceSpec before, @Nullable DeviceSpec after, boolean leavesItsNameToAnother) {
+        boolean leavesItsWire() {
+            return before.hasModbus() && (after == null || !after.getCell().equals(before.getCell()));
+        }
+    }
 
     public Strandings(List<StoredPlan> earlierPlans, List<StoredPlan> changedPlans) {
         Map<String, StoredPlan> earlier = new HashMap<>();
@@ -103,20 +107,21 @@ public final class Strandings {
         }
         for (DeviceSpec before : old.getDevicesList()) {
             DeviceSpec after = succession.heirOf(before.getName());
+            Change change = new Change(before, after, succession.leavesItsNameToAnother(before.getName()));
             if (after == null) {
                 cutOff.put(before.getName(), "the device would leave its building's site");
-            } else if (before.hasModbus() && !after.getCell().equals(before.getCell())) {
+            } else if (change.leavesItsWire()) {
                 cutOff.put(before.getName(), "its present gateway could still write that after the move");
             }
-            boolean leavesItsName = succession.leavesItsNameToAnother(before.getName());
             boolean hasOutputs =
                     before.getPointsList().stream().anyMatch(point -> point.getRole() == PointSpec.Role.ACTUATOR);
             if (hasOutputs
                     && (after == null
-                            || leavesItsName
+                            || change.leavesItsNameToAnother
+                            || change.leavesItsWire()
                             || !after.getPointsList().containsAll(before.getPointsList())
                             || !after.getClaimsList().containsAll(before.getClaimsList()))) {
-                changes.put(before.getName(), new Change(before, after, leavesItsName));
+                changes.put(before.getName(), change);
             }
         }
     }
@@ -132,7 +137,7 @@ public final class Strandings {
                     + " while other hardware takes the name; if that is meant, first rename it to a name that is new";
         }
         if (hold.getUntilUs() != 0) {
-            return null;
+            return change.leavesItsWire() ? "its present gateway times that hold" : null;
         }
         if (after == null) {
             return "the device would leave its building's site; to rename it there, give it its hardware_id";
