@@ -8,9 +8,12 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Urgency;
+import org.rouse.scenario.Fault.Action;
 import org.rouse.tuples.Value;
 
 /** A rule stays disabled whatever an edit makes of its name and its home, or the edit is refused. */
@@ -72,6 +75,32 @@ class DisabledThroughEditsTest {
         disable("purge:b1/a", 3_600_000);
         assertThatThrownBy(() -> site.apply(LAB.replace("b1/a", "b1/b"), RULES, Map.of()))
                 .hasMessageContaining("which may be the same place");
+    }
+
+    @Test
+    @KnownBug(name = "disable-during-a-rename-is-lost", failsWith = "the order was accepted")
+    void anOrderThatComesWhileItsZoneIsBeingRenamedFollowsItOrIsRefused() {
+        // The new site waits for this transaction of another building.
+        String lamp = "b2/lamp,on,actuator,number,,0,\n";
+        EditedCampus busy = new EditedCampus(LAB + lamp, RULES);
+        busy.device("b2/lamp", Action.JAM, true);
+        var unused = busy.send("b2", "k", Urgency.NORMAL, "put b2/lamp (\"on\", 1); put b1/a/fan (\"speed\", 0)");
+        busy.passMs(500);
+        busy.delayMessagesBetweenShards(600);
+        Map<String, String> units = Map.of("b1/b/co2", "b1/a/co2", "b1/b/fan", "b1/a/fan");
+        var renamed = busy.apply(EditedCampus.files(LAB.replace("b1/a", "b1/b") + lamp, RULES, units), false);
+        busy.passMs(300);
+        Disable.Builder order = Disable.newBuilder().setRule("purge:b1/a").setForMs(3_600_000);
+        boolean accepted =
+                busy.ask("b1", ShardRequest.newBuilder().setDisable(order)).hasExplanation();
+        busy.device("b2/lamp", Action.JAM, false);
+        busy.delayMessagesBetweenShards(0);
+        busy.await(renamed);
+        busy.pass(20);
+
+        assertThat(busy.tuples("b1/b/fan"))
+                .as(accepted ? "the order was accepted" : "the order was refused")
+                .containsExactly(accepted ? "(\"speed\", 0)" : "(\"speed\", 80)");
     }
 
     private void disable(String rule, long forMs) {
