@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.cli.CommandLineTest.Ran;
 
 /** What commands print and exit with, against a server whose answers each test lays out in order. */
@@ -58,6 +60,21 @@ class AnswersOnABadDayTest {
         assertThat(ran.code()).isEqualTo(1);
         assertThat(ran.out()).contains("b1.1.1", "pending").containsIgnoringCase("committed");
         assertThat(ran.out() + ran.err()).doesNotContain("safe to send again");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"dropped", "superseded"})
+    void aWaitEndsOnAPartThatWillNeverBeAppliedAndFails(String state) {
+        String answer = """
+                {"outcome": "committed", "txn": "b1.1.1", "building": "b1", "parts": [{"device": "b1/fan", "state": "pending"}]}""";
+        reply(200, answer);
+        reply(200, answer.replace("pending", state));
+
+        Ran ran = rouse("put", "b1/fan", "(\"speed\", 1)", "--wait");
+
+        assertThat(ran.code()).isEqualTo(1);
+        assertThat(ran.out()).contains("b1/fan is " + state);
+        assertThat(ran.err()).doesNotContain("the last that was heard");
     }
 
     @Test

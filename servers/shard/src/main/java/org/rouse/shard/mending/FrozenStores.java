@@ -7,6 +7,8 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.EntryData;
 import org.rouse.messages.proto.StorePage;
 import org.rouse.shard.proto.Decided;
+import org.rouse.shard.proto.Settled;
+import org.rouse.shard.state.UnappliedParts;
 import org.rouse.tuples.Entry;
 
 /** The store bags and the answers for keys as they were at one moment, which a backup fetches a page at a time while the shard goes on. */
@@ -17,11 +19,14 @@ final class FrozenStores {
     private final String building;
     private final List<Map.Entry<String, List<Entry>>> bags;
     private final List<Iterator<Decided>> answers;
+    private final UnappliedParts unapplied;
     private int bag;
     private int position;
     private StorePage latest;
 
-    FrozenStores(String building, Map<String, List<Entry>> bags, List<Iterator<Decided>> answers) {
+    FrozenStores(
+            String building, Map<String, List<Entry>> bags, List<Iterator<Decided>> answers, UnappliedParts unapplied) {
+        this.unapplied = unapplied;
         this.answers = answers;
         this.building = building;
         this.bags = List.copyOf(bags.entrySet());
@@ -58,8 +63,13 @@ final class FrozenStores {
         for (Iterator<Decided> some : answers) {
             while (bytes < PAGE_BYTES && some.hasNext()) {
                 Decided answer = some.next();
-                bytes += answer.getSerializedSize();
-                page.addAnswersBuilder().setDecision(answer.getDecision()).setLinesHash(answer.getLinesHash());
+                Settled parts = unapplied.of(answer.getDecision().getTxn());
+                bytes += answer.getSerializedSize() + parts.getSerializedSize();
+                page.addAnswersBuilder()
+                        .setDecision(answer.getDecision())
+                        .setLinesHash(answer.getLinesHash())
+                        .addAllDropped(parts.getDroppedList())
+                        .addAllSuperseded(parts.getSupersededList());
             }
         }
         return page.setLast(bag == bags.size() && answers.stream().noneMatch(Iterator::hasNext))

@@ -118,7 +118,8 @@ public final class StorePages {
     /** Gives the building's image, and keeps its store bags in place of any earlier backup's. */
     private void freeze(Taken then, Set<Long> committed, Mended.Builder answer) {
         BuildingMoment.Saved saved = then.moment.save(committed, tenure::uniqueId);
-        frozen = new FrozenStores(tenure.building(), saved.stores(), then.answers);
+        frozen = new FrozenStores(
+                tenure.building(), saved.stores(), then.answers, tenure.state().unapplied());
         ticket = tenure.uniqueId();
         askedUs = tenure.steadyUs();
         answer.setImage(saved.image()).setTicket(ticket);

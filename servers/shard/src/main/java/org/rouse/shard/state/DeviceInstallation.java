@@ -55,8 +55,7 @@ final class DeviceInstallation {
             device.awaitsHandover = spec.getFormerBuildingsCount() > 0;
         }
         if (before != null && state.factVersion >= 3 && !keepsItsOutputs(before)) {
-            device.pending.replaceAll(
-                    (number, part) -> part.toBuilder().setFleeting(true).build());
+            Snapshots.leaveOutPending(device);
         }
         if (before == null && !spec.getReturning()) {
             device.leftStanding = List.of();

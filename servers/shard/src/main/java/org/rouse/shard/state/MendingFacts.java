@@ -119,6 +119,7 @@ final class MendingFacts {
                 }
             }
         }
+        page.getAnswersList().forEach(state.unapplied::restore);
         state.epoch = state.epoch.withPagesLoaded(page.getNumber() + 1);
     }
 
@@ -131,6 +132,9 @@ final class MendingFacts {
         state.devices.values().forEach(device -> device.knowsShown = false);
         image.getOversight().getDisabledList().forEach(order -> state.notes.restore(order, steadyUs));
         state.alarms.restore(image.getOversight());
+        if (state.factVersion >= 3) {
+            state.staged.giveUpWhatWaits();
+        }
         state.staged.forgetAll();
         state.marks.clear();
         Map<Long, Long> newIds = state.factVersion >= 3 ? GainedOwners.idsByFormer(state.plan.source()) : Map.of();
@@ -153,6 +157,9 @@ final class MendingFacts {
         device.incarnation = Math.max(device.incarnation, image.getIncarnation());
         device.expiries.clear();
         device.holds = ActuatorHolds.NONE;
+        if (state.factVersion >= 3) {
+            Snapshots.leaveOutPending(device);
+        }
         if (image.hasNameplate() && !device.fitting.hasNameplate()) {
             Fittings.fit(
                     state,

@@ -69,6 +69,12 @@ public final class Snapshots {
                                 .equals(Protos.value(spec.getPoints(index).getInitial())));
     }
 
+    /** Its bag may no longer have what they wrote, so no snapshot counts as carrying them out. */
+    static void leaveOutPending(DeviceState device) {
+        device.pending.replaceAll(
+                (number, part) -> part.toBuilder().setFleeting(true).build());
+    }
+
     static void takeInPending(DeviceState device) {
         device.pending.replaceAll(
                 (number, part) -> part.toBuilder().setInSnapshot(true).build());

@@ -233,6 +233,15 @@ public final class StagedParts {
         }
     }
 
+    /** A backup takes the place of every op that has yet to be sent. */
+    void giveUpWhatWaits() {
+        for (StagedPart part : all()) {
+            if (part.getOpsCount() > 0 || !part.getSuperseded().isEmpty()) {
+                state.unapplied.superseded(part.getStage().getTxn(), nameInCommit(part));
+            }
+        }
+    }
+
     void forgetAll() {
         changed.addAll(bagsByTxn.keySet());
         byBag.clear();

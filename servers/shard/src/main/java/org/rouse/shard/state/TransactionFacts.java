@@ -142,6 +142,7 @@ final class TransactionFacts {
             Urgency urgency,
             long steadyUs,
             boolean supersedes) {
+        state.unapplied.forgetOld(steadyUs);
         for (Op op : ops) {
             if (!state.plan.owns(op.getBag())
                     || op.getBag().equals(Names.ALARMS)

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.KeyAnswer;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.proto.Dropped;
 import org.rouse.shard.proto.PendingPart;
@@ -17,9 +18,14 @@ public final class UnappliedParts {
     /** The kind of the alarm that a dropped part raises. */
     public static final String ALARM = "dropped";
 
-    private static final int MOST_COMMITS = 20_000;
+    /** The older ones go only when the answers for their keys have gone, or those would say "applied". */
+    private static final int KEPT_COMMITS = 20_000;
 
     private final Map<TxnId, Settled> byTxn = new LinkedHashMap<>();
+    /** This many of the oldest were here at {@link #surplusSinceUs}. */
+    private int surplus;
+
+    private long surplusSinceUs;
 
     /** It names each device as the commit did. */
     public Settled of(TxnId txn) {
@@ -54,6 +60,14 @@ public final class UnappliedParts {
         note(Settled.newBuilder().setTxn(txn).addSuperseded(bag).build());
     }
 
+    void restore(KeyAnswer saved) {
+        note(Settled.newBuilder()
+                .setTxn(saved.getDecision().getTxn())
+                .addAllDropped(saved.getDroppedList())
+                .addAllSuperseded(saved.getSupersededList())
+                .build());
+    }
+
     void note(Settled news) {
         if (news.getDroppedCount() + news.getSupersededCount() == 0) {
             return;
@@ -66,17 +80,28 @@ public final class UnappliedParts {
                         .addAllDropped(union(known.getDroppedList(), news.getDroppedList()))
                         .addAllSuperseded(union(known.getSupersededList(), news.getSupersededList()))
                         .build());
-        if (byTxn.size() > MOST_COMMITS) {
-            byTxn.remove(byTxn.keySet().iterator().next());
+    }
+
+    void forgetOld(long steadyUs) {
+        if (surplus > 0 && steadyUs - surplusSinceUs > KeyBook.KEPT_US) {
+            byTxn.keySet().stream().limit(surplus).toList().forEach(byTxn::remove);
+            surplus = 0;
+            surplusSinceUs = 0;
+        }
+        if (surplus == 0 && byTxn.size() > KEPT_COMMITS) {
+            surplus = byTxn.size() - KEPT_COMMITS;
+            surplusSinceUs = steadyUs;
         }
     }
 
     void writeTo(StateImage.Builder image) {
-        image.addAllUnapplied(byTxn.values());
+        image.addAllUnapplied(byTxn.values()).setUnappliedSurplus(surplus).setUnappliedSurplusSinceUs(surplusSinceUs);
     }
 
     void readFrom(StateImage image) {
         image.getUnappliedList().forEach(parts -> byTxn.put(parts.getTxn(), parts));
+        surplus = image.getUnappliedSurplus();
+        surplusSinceUs = image.getUnappliedSurplusSinceUs();
     }
 
     private static List<String> union(List<String> some, List<String> more) {

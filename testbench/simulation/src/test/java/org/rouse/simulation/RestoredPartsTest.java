@@ -1,0 +1,102 @@
+package org.rouse.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.messages.proto.PartState.State.APPLIED;
+import static org.rouse.messages.proto.PartState.State.DROPPED;
+import static org.rouse.messages.proto.PartState.State.SUPERSEDED;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
+import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.PartState;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Submit;
+import org.rouse.record.FaultLine.Target;
+import org.rouse.scenario.Fault.Action;
+
+/** A restore turns no part to applied that its device has not acted on. */
+@SuppressWarnings("NullAway.Init")
+class RestoredPartsTest {
+    private Workshop shop;
+
+    @BeforeEach
+    void open(@TempDir Path folder) throws IOException {
+        shop = new Workshop(folder);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b1/door (\"mode\", 3)", "b2/shelf (\"box\", 3)"})
+    void whatItTakesBackIsDroppedOrSuperseded(String later) {
+        byte[] backup = shop.backUp();
+        commitAsPowerFails("b1/fan", "put b1/fan (\"speed\", 80); then; put " + later);
+        shop.restore(backup);
+        shop.resume();
+        bringBackWiped("b1/fan");
+
+        assertThat(shop.moves()).doesNotContain("b1/fan 80", "b1/door 3");
+        assertThat(parts()).containsExactly(APPLIED, DROPPED, SUPERSEDED);
+    }
+
+    @Test
+    void aNewClusterKnowsWhichPartsOfAKeyWereNotApplied() {
+        commitAsPowerFails("b1/door", "put b1/door (\"release\", 1); then; put b1/fan (\"speed\", 80)");
+        bringBackWiped("b1/door");
+        shop.commit("put b1/fan (\"speed\", 5)");
+        assertThat(parts()).containsExactly(APPLIED, DROPPED, SUPERSEDED);
+        restoreInANewCluster();
+        shop.resume();
+
+        assertThat(parts()).containsExactly(APPLIED, DROPPED, SUPERSEDED);
+    }
+
+    @Test
+    @KnownBug(name = "restored-key-shows-applied", failsWith = "the fan has not acted")
+    void aPartThatWasPendingAtTheBackupIsNotAppliedInANewClusterBeforeItsDeviceHasJoined() {
+        commitAsPowerFails("b1/fan", "put b1/fan (\"speed\", 80)");
+        assertThat(parts()).containsOnlyOnce(APPLIED);
+        restoreInANewCluster();
+
+        assertThat(shop.moves()).doesNotContain("b1/fan 80");
+        assertThat(parts().get(1)).as("the fan has not acted").isNotEqualTo(APPLIED);
+    }
+
+    /** The device fails between its vote and the decision, which waits for the lamp. */
+    private void commitAsPowerFails(String device, String lines) {
+        shop.campus.fault(Target.DEVICE, "b1/lamp", Action.JAM, true);
+        Submit.Builder submit =
+                Submit.newBuilder().setKey("k").setDeadlineMs(20_000).setLines("put b1/lamp (\"on\", 1); " + lines);
+        var answer = shop.campus.request(
+                "b1", ShardRequest.newBuilder().setSubmit(submit).build());
+        shop.passMs(400);
+        shop.campus.fault(Target.DEVICE, device, Action.KILL, true);
+        shop.campus.fault(Target.DEVICE, "b1/lamp", Action.JAM, false);
+        assertThat(shop.await(answer).getAnswer().getDecision().getOutcome()).isEqualTo(Outcome.COMMITTED);
+        shop.pass(5);
+    }
+
+    private void bringBackWiped(String device) {
+        shop.wipe(device);
+        shop.campus.fault(Target.DEVICE, device, Action.KILL, false);
+        shop.pass(60);
+        assertThat(shop.snapshots(device)).hasSize(2);
+    }
+
+    private void restoreInANewCluster() {
+        byte[] backup = shop.backUp();
+        shop.loseCoordinators(Action.WIPE);
+        shop.restore(backup);
+    }
+
+    private List<PartState.State> parts() {
+        return shop.ask("b1", ShardRequest.newBuilder().setLookUp("k")).getAnswer().getPartsList().stream()
+                .map(PartState::getState)
+                .toList();
+    }
+}
