@@ -10,6 +10,6 @@
 
 **Tests.** `WiredEditTest`.
 
-**A second look.** A timed hold is no pending part, so the move went ahead, yet the gateway ends such a hold by itself, even when it is cut off. Removing the
-equipment left its register at the held value for good. `apply` now refuses both until the hold has ended or is released
+**A second look.** A timed hold is no pending part, so a move or a removal went ahead. By reading, the gateway ends such a hold by itself, even when it is cut off. Removing the
+equipment would leave its register at the held value for good. `apply` now refuses both until the hold has ended or is released
 (`WiredEditTest.itGoesToAnotherGatewayOrLeavesOnlyOnceItsTimedHoldsHaveEnded`). A forced move is [still open](bug-old-gateway-writes-after-a-forced-move.md).
