@@ -113,6 +113,69 @@ own log with the *readings* that the commits record, not with their commands.
 In a run of CI's size, 118 of 349 such firings committed a reading that was sensed after they began, so the path is well used. With firmware that
 was made to ignore the newer value, the judge found 74 violations in 118 firings. `exactly-its-part` and `act-only-after-commit` failed too.
 
+## The runs for 0.3.0
+
+Every run that was made to check the promises, in order, on a busy machine. CI stands for `--seconds 25 --cells 4 --firings 6 --clients 12`. Some of the commits have since been rebased.
+
+### While the fixes were being made
+
+| product | options | cores | result |
+|---|---|---|---|
+| c80cd836 | CI | 4 | 44 passed, 0 failed |
+| 433be432 | `--seed 9102 --coordinators 5 --upgrade-from 0.2.0/rouse` | 4 | 44 passed, 0 failed |
+| c4c197fd | `--seed 11 --seconds 40 --cells 4 --firings 6 --clients 12 --drills --clocks --lasting` | 4 | 76 passed, 6 failed: `drills-finish`, `dead-radio-shows`, `once-a-day`, `full-radio-sheds`, `waste-is-paced`, `lost-log-halts` |
+| c80cd836 | `--seed 9103 --coordinators 5 --long --every-fault` | 4 | stopped by mistake; its record gave 20 passed, 7 failed, 17 not judged |
+| bf09340b | `--seconds 3 --cells 4 --firings 2 --clients 2 --lasting --drills full-radio waste flood` | 2 | 48 passed, 1 failed: `waste-is-paced` |
+| bf09340b | CI | 2 | 44 passed, 0 failed |
+| bf09340b | CI | 2 | 44 passed, 0 failed |
+| bf09340b | CI | 2 | 44 passed, 0 failed |
+| bf09340b | CI | 2 | 44 passed, 0 failed |
+| 1a84005a | CI | 2 | 44 passed, 0 failed |
+| 1a84005a | `CI --seed 2` | 2 | 43 passed, 1 failed: `enough-commits` |
+| 1a84005a | `--seed 12 --cells 4 --firings 6 --clients 12 --seconds 40 --upgrade-from 0.2.0/rouse --mixed --clocks` | 2 | 42 passed, 1 failed, 1 not judged: `recovers` |
+| 88e5a7bb | CI | 4 | 44 passed, 0 failed |
+| 88e5a7bb | `--seconds 3 --cells 4 --firings 2 --clients 2 --lasting --clocks --drills dead-radio date-and-time waste lost-log pause wired renamed-and-wiped` | 4 | 52 passed, 2 failed: `waste-is-paced`, `lost-log-halts` |
+| 1a84005a | `--seed 9103 --coordinators 5 --long --every-fault` | 4 | 39 passed, 5 failed: `action-bound`, `locks-end`, `rejoins-in-time`, `rules-resume`, `recovers` |
+| 88e5a7bb | `--seed 9103 --coordinators 5 --seconds 3 --lasting starved-gateways --lasting-seconds 40` | 4 | 42 passed, 2 failed: `action-bound`, `locks-end` |
+| 05f5d082 | CI | 4 | 44 passed, 0 failed |
+| 05f5d082 | `--seed 9102 --coordinators 5 --upgrade-from 0.1.0/rouse` | 4 | 25 passed, 2 failed, 17 not judged: `enough-commits`, `recovers` |
+| 05f5d082 | CI | 4 | 44 passed, 0 failed |
+| 05f5d082 | `--seed 9103 --cells 4 --firings 6 --clients 12 --seconds 3 --lasting starved-gateways --lasting-seconds 40` | 2 | 41 passed, 3 failed: `action-bound`, `parts-told-in-time`, `locks-end` |
+| 05f5d082 | CI | 2 | 44 passed, 0 failed |
+| 8fa6cef2 | `--seconds 8 --cells 4 --firings 6 --clients 12 --lasting cut --upgrade-from 0.1.0/rouse` | 4 | 44 passed, 0 failed |
+| e775764c | CI | 4 | 44 passed, 0 failed |
+
+The failures of `full-radio-sheds` and `drills-finish`, the first of `waste-is-paced`, and the run from 0.1.0 that was cut short were mistakes of the check.
+
+### With the fixes merged
+
+| product | options | cores | result |
+|---|---|---|---|
+| f7974ce2 | CI | 2 | 44 passed, 0 failed |
+| 34216081 | CI | 2 | 44 passed, 0 failed |
+| f7974ce2 | `--seed 21 CI --drills --clocks --lasting` | 2 | 76 passed, 2 failed, 1 not judged: `recovers`, `loops-are-throttled` |
+| 34216081 | CI | 2 | 44 passed, 0 failed |
+| 34216081 | CI | 2 | 44 passed, 0 failed |
+| 7c5f7f8e | `--seed 12 --cells 4 --firings 6 --clients 12 --seconds 40 --upgrade-from 0.2.0/rouse --mixed --clocks` | 2 | 43 passed, 1 failed: `long-hold-lasts` |
+| f7974ce2 | `--seed 20271 --coordinators 5 --long --every-fault` | 4 | 25 passed, 2 failed, 17 not judged: `action-bound`, `recovers` |
+| 7c5f7f8e | `--seed 9102 --cells 4 --firings 6 --clients 12 --seconds 25 --upgrade-from 0.1.0/rouse` | 2 | 44 passed, 0 failed |
+| e115e5a0 | `--seed 20271 --coordinators 5 --seconds 3 --lasting leave leave-dead` | 4 | 26 passed, 1 failed, 17 not judged: `recovers` |
+| 10a9824a | CI | 2 | 43 passed, 1 failed: `keeps-serving` |
+| 44c3d9d8 | `--seed 9103 --coordinators 5 --seconds 3 --lasting starved-gateways leave-dead --lasting-seconds 40` | 4 | 44 passed, 0 failed |
+| 84499219 | `--seed 21 CI --drills --clocks --lasting` | 2 | 81 passed, 1 failed: `rejoins-in-time` |
+| 2137ae01 | `--seconds 3 --cells 4 --firings 2 --clients 2 --lasting --drills waste loops` | 4 | 48 passed, 0 failed |
+| c14569b8 | CI | 2 | 44 passed, 0 failed |
+
+| failure | cause |
+|---|---|
+| `recovers`, with `--clocks` | A backup from a clock that was ahead was refused. That is fixed, and the later runs with `--clocks` restored theirs. |
+| `loops-are-throttled` | A build shared the two cores, and the loop made only 28 turns in the drill's 5 s, too few to be throttled. The drill is unchanged. |
+| `long-hold-lasts` | [hold-ends-early-in-an-upgrade](bug-hold-ends-early-in-an-upgrade.md). |
+| `action-bound` | Starved gateways, before their fix. The run after that fix passed. |
+| `recovers`, with `leave` | [removed-node-is-never-told](bug-removed-node-is-never-told.md). It cut both runs short, so no `--long` run was judged whole on the merged code. |
+| `keeps-serving` | In the rolling restart, 207 of 249 presses were in time. All coordinators were short of processor time, and kept handing buildings over. Why that run was slower than the others on two cores is not established. |
+| `rejoins-in-time` | [rejoin-by-snapshots-is-slow](bug-rejoin-by-snapshots-is-slow.md). |
+
 ## The last runs for 0.2.0
 
 One run a row, on 32 virtual cores. Except in the last two rows, a soak and simulations ran beside them. No run was repeated on one commit.

@@ -1,0 +1,12 @@
+# A coordinator that needs snapshots can take over 5 s to rejoin
+
+**Open.** It misses P107.
+
+**Showed.** `rejoins-in-time` failed twice. One coordinator had been dead for two minutes, and had not rejoined 5.5 s after it began to serve. Another had been emptied in the
+drill `damaged-disk`, with the whole cluster on two cores, and had not rejoined after 6.2 s. Both needed snapshots.
+
+**Cause.** Not established. The second took up its three snapshots 2.5 to 6.2 s after it began to serve, and logged that it was short of processor time. The same drill passed in another run on two cores.
+
+**Fix.** There was no time to try one.
+
+**Test.** None. The virtual clock does not count processor time, and real processes do not miss the bound each time.
