@@ -10,7 +10,8 @@ at its next turn, when the device was asleep again. For a commit it also calls s
 
 **Still open.** Firmware of 0.2.0 listens as briefly as before. After a freeze of 400 ms or more the gateway takes the radio's report of the call for lost.
 
-**Cost.** Up to 3,000 µC for a call that finds an old lock and brings no outcome.
+**Cost.** Up to 3,000 µC for a call that finds an old lock and brings no outcome. That happens most where frames collide. In rough seeds 7000278 and 7000118, which failed before too, the mean
+device spent 3% and 25% more, and in the second a damper now breaks `battery-bound`. How much of that is luck is not known, since any change to the radio gives a seed other losses.
 
 **Test.** `StrainTest.anOutcomeReachesASleeperThoughTheGatewayFreezesDuringEachCall`. Each half of the fix has a planted bug, and `andThoughEachFreezeLastsHalfASecond` is expected to fail.
 On 4 cells the independent check then passed that fault, in one run.

@@ -17,7 +17,9 @@ then spaces them out. `safety` does not wait. While the loop lags, no try counts
 
 Each is one run of the bug's script, which only the last failed. That one and the first two shared six cores with a fourth cluster.
 
-**Still open.** In that last run the work levels off below the 40 a second that are offered, so the backlog stays. A firing that has waited has probably lost the vote in its report, and so costs more than a fresh one.
+Three later runs, one at each share, all passed: they were back at 40 a second within a minute, with no lock over 5 s.
+
+**Still open.** In the run on crowded cores the work levels off below the 40 a second that are offered, so the backlog stays. A firing that has waited has probably lost the vote in its report, and so costs more than a fresh one.
 The runs at the peak with blackouts, on 16 and 32 cores, have not been repeated.
 
 **Cost.** One field in a gateway's batches. A gateway or leader of 0.2.0 neither sends nor heeds it. Work that waits too long for a strained gateway is shed, with a result that says so.
