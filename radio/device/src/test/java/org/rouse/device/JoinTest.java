@@ -15,6 +15,7 @@ import static org.rouse.device.Rig.put;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.tuples.Value;
 import org.rouse.wire.CellSecret;
 import org.rouse.wire.Downlink;
@@ -59,8 +60,19 @@ class JoinTest {
     /** The rig fails on a counter that it has seen. */
     @Test
     void anIncarnationThatIsGivenTwiceRepeatsNoCounter() {
+        joinAsTheFirstIncarnation(20);
+    }
+
+    /** Among so many random first counts, some twenty pairs are equal. */
+    @Test
+    @KnownBug(name = "uplink-nonces-can-repeat", failsWith = "a fresh nonce")
+    void norDoesOneThatIsGivenAnyNumberOfTimes() {
+        joinAsTheFirstIncarnation(75_000);
+    }
+
+    private static void joinAsTheFirstIncarnation(int lives) {
         Rig rig = new Rig();
-        for (int life = 0; life < 20; life++) {
+        for (int life = 0; life < lives; life++) {
             rig.board.wipe();
             rig.forgetHistory();
             rig.link = new GatewayLink(SECRET);

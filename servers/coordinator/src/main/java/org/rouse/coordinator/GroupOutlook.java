@@ -57,7 +57,6 @@ record GroupOutlook(Group group, Group.Node node) implements Outlook {
 
     private String againstActingUnheard(PeerSurvey census, int overHalf, String act) {
         Set<String> known = new TreeSet<>(node.listed());
-        census.own().getCoordinatorsList().forEach(seat -> known.add(seat.getNode()));
         known.removeAll(census.own().getRemovedList());
         List<String> silent = known.stream()
                 .filter(peer ->

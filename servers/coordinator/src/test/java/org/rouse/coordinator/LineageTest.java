@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.proto.Gossip;
 import org.rouse.coordinator.proto.Heartbeat;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.BackupPiece;
 import org.rouse.messages.proto.GatewayDirectory;
@@ -290,6 +291,23 @@ class LineageTest {
         site.start(3);
         cluster.runUntil(() -> cluster.status(1).margin().failuresToSpare() == 1, 30);
         assertThat(site.notes(3, "b1")).isOne();
+    }
+
+    @Test
+    @KnownBug(name = "old-release-disk-names-no-cluster", failsWith = "the answer through the foreign disk")
+    void anotherClustersDiskFromBeforeTheUpgradeStandsApart() {
+        TestOperator site = new TestOperator(3, 3, 1);
+        SimulatedDisk foreign = foundOnVersion2AndUpgrade(site);
+        foundOnVersion2AndUpgrade(site);
+
+        site.kill(3);
+        site.cluster.swapDisk(3, foreign);
+        site.start(3);
+        site.waitS(10);
+
+        assertThat(site.put(3, "b1", "foreign").getUnavailable())
+                .as("the answer through the foreign disk")
+                .contains("another cluster");
     }
 
     /** Gives the third node's disk from before the upgrade. */

@@ -313,7 +313,8 @@ final class CatalogLeader {
         return mistakes(List.of("the catalog does not keep a version " + version + "; list the versions that it has"));
     }
 
-    private void whenSpread(Runnable task) {
+    /** Runs the task once each node has the present directory, or is seen to be down. */
+    void whenSpread(Runnable task) {
         long version = state.directory().getVersion();
         await(
                 () -> state.directory().getCoordinatorsList().stream()

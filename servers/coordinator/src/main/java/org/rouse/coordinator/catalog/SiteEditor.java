@@ -3,11 +3,14 @@ package org.rouse.coordinator.catalog;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.rouse.coordinator.peers.LeaderCaller;
 import org.rouse.coordinator.plans.CompiledSite;
 import org.rouse.coordinator.plans.Packing;
@@ -18,6 +21,7 @@ import org.rouse.coordinator.plans.Strandings;
 import org.rouse.coordinator.proto.CatalogReply;
 import org.rouse.coordinator.proto.CellEntry;
 import org.rouse.coordinator.proto.Directory;
+import org.rouse.coordinator.proto.Placement;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.SiteChange;
 import org.rouse.coordinator.proto.SiteSummary;
@@ -116,14 +120,33 @@ final class SiteEditor {
                     logging.run();
                 }
             };
-            return edit.site.getAbandonHolds()
+            Runnable surveying = edit.site.getAbandonHolds()
                     ? carrying
                     : new EditSurvey(host, loop, strandings, carrying, refusal)::askNext;
+            return () -> findTheLiving(edit, draft, surveying);
         } catch (SiteMistakes mistakes) {
             return () -> refuse(edit, CatalogLeader.mistakes(texts(mistakes.mistakes())));
         } catch (RuntimeException | StackOverflowError error) {
             return () -> refuse(edit, leader.errors.report(error));
         }
+    }
+
+    /** A new shard's founders are chosen once, and a node that has only just died still seems to be up. */
+    private void findTheLiving(Edit edit, Draft draft, Runnable next) {
+        Set<String> placed = state.directory().getShardsList().stream()
+                .map(Placement::getGroup)
+                .collect(Collectors.toSet());
+        if (placed.containsAll(draft.buildings)) {
+            next.run();
+            return;
+        }
+        leader.change(0, UnaryOperator.identity(), null, result -> {
+            if (CatalogLeader.isSuccess(result)) {
+                leader.whenSpread(() -> leader.errors.guard(edit.answer, next));
+            } else {
+                refuse(edit, result);
+            }
+        });
     }
 
     private static Draft compiled(

@@ -1,0 +1,143 @@
+package org.rouse.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
+
+/** The care that is taken over a founding leaves no honest cluster without a leader. */
+class FirstStartTest {
+    @ParameterizedTest
+    @CsvSource({"1,1", "3,3", "5,3", "5,5"})
+    void aPowerCutAtAnyMomentOfTheFirstStartIsSurvived(int coordinators, int replicas) {
+        int[] all = IntStream.rangeClosed(1, coordinators).toArray();
+        for (int ms = 380; ms < 1_000; ms += ms < 420 ? 2 : 50) {
+            TestOperator site = new TestOperator(coordinators, replicas, 1);
+            site.wipe(all);
+            site.start(all);
+            site.waitS(ms / 1000.0);
+            site.kill(all);
+
+            site.start(all);
+            site.waitS(5);
+
+            site.apply(1, Sites.of(1, ""));
+            site.commit(1, "b1", "first");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,1", "3,3", "5,3", "5,5"})
+    void aPowerCutAtAnyMomentOfANewBuildingsFoundingIsSurvived(int coordinators, int replicas) {
+        int[] all = IntStream.rangeClosed(1, coordinators).toArray();
+        for (int ms = 0; ms < 700; ms += ms < 20 ? 1 : 100) {
+            TestOperator site = new TestOperator(coordinators, replicas, 1);
+            var unused = site.cluster.node(1).apply(Sites.of(2, ""), "ann", "cut short");
+            site.waitS(ms / 1000.0);
+            site.kill(all);
+
+            site.start(all);
+            site.waitS(5);
+
+            site.apply(1, Sites.of(2, ""));
+            site.commit(1, "b2", "first");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void fourOfFiveFoundAClusterAndTheLateOneJoins(int late) {
+        int via = late % 5 + 1;
+        TestOperator site = new TestOperator(5, 5, 1);
+        site.wipe(1, 2, 3, 4, 5);
+
+        site.start(IntStream.rangeClosed(1, 5).filter(node -> node != late).toArray());
+        site.waitS(5);
+        site.apply(via, Sites.of(2, ""));
+        site.commit(via, "b2", "first");
+        site.start(late);
+
+        site.cluster.runUntil(() -> site.cluster.status(via).margin().failuresToSpare() == 2, 60);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void threeFoundAClusterWhenTheLastOfThemComes(int late) {
+        TestOperator site = new TestOperator(3, 3, 1);
+        site.wipe(1, 2, 3);
+        site.start(IntStream.rangeClosed(1, 3).filter(node -> node != late).toArray());
+        site.waitS(60);
+
+        site.start(late);
+        site.waitS(5);
+
+        site.apply(1, Sites.of(1, ""));
+        site.commit(1, "b1", "first");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 500, 1_400})
+    void aBuildingServesThoughOneOfItsFirstMembersDiedTooLateToBeNoticed(int agoMs) {
+        for (int dead = 1; dead <= 3; dead++) {
+            int via = dead % 3 + 1;
+            TestOperator site = new TestOperator(3, 3, 1);
+            site.kill(dead);
+            site.waitS(agoMs / 1000.0);
+
+            site.apply(via, Sites.of(2, ""));
+
+            site.commit(via, "b2", "first");
+            site.add(via, 4);
+            site.remove(via, dead);
+        }
+    }
+
+    @Test
+    @KnownBug(name = "founder-dies-before-its-shard-begins", failsWith = "the new building has no leader")
+    void aBuildingServesThoughOneOfItsFirstMembersDiesAsItIsPlaced() {
+        TestOperator site = new TestOperator(3, 3, 1);
+        site.cluster.loses = "raft/b2"::equals;
+        var unused = site.cluster.node(1).apply(Sites.of(2, ""), "ann", "a new building");
+        site.cluster.runUntil(() -> site.cluster.node(1).buildings().contains("b2"), 10);
+
+        site.kill(3);
+        site.cluster.loses = mailbox -> false;
+        site.waitS(60);
+
+        assertThat(site.put(1, "b2", "first").getUnavailable())
+                .as("the new building has no leader")
+                .isEmpty();
+    }
+
+    @Test
+    void aForcedSurvivorLeadsAgainAfterAPowerCut() {
+        TestOperator site = new TestOperator(3, 3, 1);
+        site.kill(2, 3);
+        site.waitS(5);
+        site.force(1);
+        site.waitS(5);
+        site.resume(1, "b1");
+
+        site.kill(1);
+        site.start(1);
+        site.waitS(5);
+
+        site.commit(1, "b1", "alone");
+    }
+
+    @Test
+    void aLoneNodeWhoseDirectoryListsNodesThatNeverRanLeadsOnceTheyLeaveTheClusterFile() {
+        TestOperator site = new TestOperator(3, 1, 1);
+        site.kill(1, 2, 3);
+        site.cluster.list(1, 1);
+
+        site.start(1);
+        site.waitS(5);
+
+        site.commit(1, "b1", "alone");
+    }
+}
