@@ -9,3 +9,5 @@
 **Cost.** A stolen gateway can halt a building that has no other gateway and no backup, whose devices it could stop already. No design avoids that: a gateway keeps nothing and devices keep only numbers, so a thief can send exactly what the honest one would. Store bags serve until three devices have spoken.
 
 **Tests.** `LostLogTest`, `ClientTransactionTest`.
+
+**False alarms.** No device was taken to be ahead in the 400 seeds of `SoakTest` or in `EditsUnderFaultsTest`, counted at the place where it would be.
