@@ -271,6 +271,20 @@ class LineageTest {
     }
 
     @Test
+    void coordinatorsThatAreAddedBeforeTheyStartGetTheirShare() {
+        TestOperator site = new TestOperator(3, 3, 6);
+        for (int added = 4; added <= 6; added++) {
+            site.cluster.await(site.cluster.node(1).addCoordinator(name(added), "admin"));
+        }
+        site.waitS(5);
+
+        site.start(4, 5, 6);
+        site.waitS(60);
+
+        assertThat(site.cluster.status(1).coordinators()).allMatch(node -> node.replicas() == 3);
+    }
+
+    @Test
     void twoClustersThatWereUpgradedAreToldApartAndEachTakesItsOwnOlderDisk() {
         TestOperator site = new TestOperator(3, 3, 1);
         TestCluster cluster = site.cluster;
