@@ -10,6 +10,6 @@
 
 **Tests.** `LineageTest`.
 
-**A second example.** A node that had died less than 1.5 s before the `apply` still seemed up, and was made a founder. A site that adds a building now
+**A second example.** A node that had died less than 1.5 s before the `apply` still seemed up, and was made a founder. A later site that adds a building now
 waits first until each node has answered a new directory or is seen to be down. That costs one more entry in the catalog, and up to 1.5 s beside a node that
 has just died (`FirstStartTest`). What remains is [a death after that](bug-founder-dies-before-its-shard-begins.md).

@@ -136,7 +136,7 @@ final class SiteEditor {
         Set<String> placed = state.directory().getShardsList().stream()
                 .map(Placement::getGroup)
                 .collect(Collectors.toSet());
-        if (placed.containsAll(draft.buildings)) {
+        if (placed.isEmpty() || placed.containsAll(draft.buildings)) {
             next.run();
             return;
         }
