@@ -165,6 +165,10 @@ The failures of `full-radio-sheds` and `drills-finish`, the first of `waste-is-p
 | 84499219 | `--seed 21 CI --drills --clocks --lasting` | 2 | 81 passed, 1 failed: `rejoins-in-time` |
 | 2137ae01 | `--seconds 3 --cells 4 --firings 2 --clients 2 --lasting --drills waste loops` | 4 | 48 passed, 0 failed |
 | c14569b8 | CI | 2 | 44 passed, 0 failed |
+| 2137ae01 | CI | 4 | 44 passed, 0 failed |
+| 2137ae01 | CI | 2 | 44 passed, 0 failed |
+| 2137ae01 | `--seed 9102 CI --upgrade-from 0.2.0/rouse` | 2 | 43 passed, 1 failed: `rejoins-in-time` |
+| dfcc0ddf | CI | 4 | 44 passed, 0 failed |
 
 | failure | cause |
 |---|---|
