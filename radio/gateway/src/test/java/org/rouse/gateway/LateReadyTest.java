@@ -17,6 +17,8 @@ import org.rouse.wire.WakeAddress;
 /** A device answers a stray call unheard, and dies. Its frames arrive when a part has that number. */
 class LateReadyTest {
     private static final long LATE_US = 4 * SECOND;
+    /** The offer clock shows the same after this long. It keeps an uptime above zero. */
+    private static final long CYCLE_US = 65_536L << 20;
 
     private final TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 1, new Link(1, 0));
 
@@ -40,7 +42,7 @@ class LateReadyTest {
 
     @Test
     void aLateOneDoesNotCountAtABackupWhoseClockHappensToAgreeWithIt() {
-        cell.startGateway("backup", behind(cell.clock, LATE_US + OfferClock.aheadUs(2)));
+        cell.startGateway("backup", behind(cell.clock, LATE_US + OfferClock.aheadUs(2) - CYCLE_US));
         List<Runnable> frames = readyUnheard();
         cell.shard.front.passCellTo("backup");
         cell.clock.advance(LATE_US);
@@ -48,11 +50,48 @@ class LateReadyTest {
         assertThat(commandAndHear(frames).committed).isFalse();
     }
 
-    private List<Runnable> readyUnheard() {
+    @Test
+    void aLateOneDoesNotCountFromADeviceThatBootedAndThenHeardItsFormerGatewayLate() {
+        long briefLateUs = 27 * SECOND;
+        cell.startGateway(
+                "backup", behind(cell.clock, briefLateUs + LATE_US - SECOND / 2 + OfferClock.aheadUs(2) - CYCLE_US));
+        makeBusy();
+        cell.sent.clear();
+        reboot();
+        List<Runnable> briefing = List.copyOf(cell.sent);
+        cell.shard.front.passCellTo("backup");
+        makeBusy();
+
+        long device = HardwareId.of("a0", 1);
+        cell.unheard.add(device);
+        reboot();
+        briefing.forEach(Runnable::run);
+        cell.clock.advance(SECOND / 2);
+        int offers = cell.lines(DeviceLine.Event.OFFER).size();
+        cell.hardware.attach().wake(0, List.of(new WakeAddress.Device(device)));
+        cell.clock.advance(SECOND / 5);
+        cell.fault("a0", Action.KILL, true);
+        assertThat(cell.lines(DeviceLine.Event.OFFER)).hasSize(offers + 1);
+        cell.clock.advance(LATE_US);
+
+        assertThat(commandAndHear(List.copyOf(cell.withheld)).committed).isFalse();
+    }
+
+    private void reboot() {
+        cell.fault("a0", Action.KILL, true);
+        cell.fault("a0", Action.KILL, false);
+        cell.clock.advance(SECOND);
+    }
+
+    private void makeBusy() {
         for (int value = 0; value < 5; value++) {
             cell.command(0, 1, value);
             cell.clock.advance(5 * SECOND);
         }
+    }
+
+    private List<Runnable> readyUnheard() {
+        makeBusy();
         int offers = cell.lines(DeviceLine.Event.OFFER).size();
         cell.wires.cut.add(ShardFront.CELL);
         cell.echoes.clear();

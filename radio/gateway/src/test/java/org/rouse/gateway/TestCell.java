@@ -63,6 +63,9 @@ final class TestCell {
     /** Each frame that was {@link #unheard}. Running one delivers it late. */
     final List<Runnable> withheld = new ArrayList<>();
 
+    /** Each frame that a gateway has sent. Running one sends it again. */
+    final List<Runnable> sent = new ArrayList<>();
+
     int framesSent;
     int callsMade;
 
@@ -224,6 +227,7 @@ final class TestCell {
             @Override
             public void send(long ticket, Frame frame, List<Long> hardwareIds) {
                 framesSent++;
+                sent.add(() -> radio.send(ticket, frame, hardwareIds));
                 if (unplugged) {
                     return;
                 }

@@ -12,6 +12,7 @@ final class Briefing {
     private final Board board;
     private Brief brief = Brief.NONE;
     private boolean briefed;
+    private boolean gatewayIsCurrent;
     private int clock;
     private long heardUs;
 
@@ -34,6 +35,11 @@ final class Briefing {
         heardUs = board.uptimeUs();
     }
 
+    /** The gateway has answered something said since the boot. Until then a brief may be a former gateway's late frame. */
+    void confirmGateway() {
+        gatewayIsCurrent = true;
+    }
+
     /** Another gateway speaks, by another clock. */
     void forget() {
         brief = Brief.NONE;
@@ -46,7 +52,9 @@ final class Briefing {
             Uplink.Answer answer = lock.withdrawn() ? Uplink.Answer.WITHDRAWN : Uplink.Answer.OK;
             return new Uplink.Vote(lock.number(), answer, asked.ask(), lock.sample());
         }
-        int stamp = briefed && !lock.withdrawn() ? OfferClock.after(clock, board.uptimeUs() - heardUs) + 1 : 0;
+        int stamp = briefed && gatewayIsCurrent && !lock.withdrawn()
+                ? OfferClock.after(clock, board.uptimeUs() - heardUs) + 1
+                : 0;
         return lock.basis() instanceof Lock.Ready ready
                 ? new Uplink.Vote(lock.number(), Uplink.Answer.READY, stamp, lock.sample(), ready.cover())
                 : new Uplink.Vote(lock.number(), Uplink.Answer.OFFERED, stamp, lock.sample());

@@ -54,6 +54,7 @@ public final class RadioLink {
     private ShortNumbers.Receiver numbers = new ShortNumbers.Receiver();
     private @Nullable Joiner joiner;
     private int epoch;
+    private long newestBeforeBoot;
 
     /** Whether the battery account pays for the time until the next turn. */
     private boolean onTransactions;
@@ -89,6 +90,7 @@ public final class RadioLink {
             joiner = new Joiner(board, transmitter, link);
         } else {
             board.setWakeGroups(memory.link().groups().groups());
+            newestBeforeBoot = memory.backlog().newest();
             sampler.start();
         }
     }
@@ -308,6 +310,9 @@ public final class RadioLink {
         if (sample > backlog.logged() && sample <= backlog.newest()) {
             journal.note(new Change.Logged(sample));
             patience.logged();
+            if (sample > newestBeforeBoot) {
+                briefing.confirmGateway();
+            }
         }
     }
 
@@ -341,6 +346,7 @@ public final class RadioLink {
         joiner = null;
         numbers = new ShortNumbers.Receiver();
         briefing.forget();
+        briefing.confirmGateway();
         outbox.reset();
         patience.reset();
         attention.served();
