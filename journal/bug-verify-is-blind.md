@@ -12,4 +12,6 @@ The excuses in `pending-until-applied`, `once-a-match`, `no-match-forgotten`, `n
 
 **What failed.** Excusing only a follow-up that itself ended with `budget` failed seed 1738, where a device with an allowance of 0.1 µA had stopped listening and was `unreachable`.
 
+**Still excused.** `fresh-votes` cannot see a sample that came after a fault of coordinators had begun, however old it was at the commit.
+
 **Cost.** None to the product.

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.rouse.messages.Protos;
+import org.rouse.messages.Release;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.Decision;
@@ -66,6 +67,8 @@ final class TestCampus implements ShardHost {
     /** Of each cell, from the next install on. It is never heard. */
     String backupGateway = "";
 
+    int clusterVersion;
+
     private final int crowd;
     private int keys;
     private int version;
@@ -80,7 +83,12 @@ final class TestCampus implements ShardHost {
 
     /** Each building also has so many devices {@code damper-N} and as many {@code temp-N}. */
     TestCampus(long wallUs, int crowd, String... rules) {
+        this(wallUs, crowd, Release.NEWEST_VERSION, rules);
+    }
+
+    TestCampus(long wallUs, int crowd, int clusterVersion, String... rules) {
         this.crowd = crowd;
+        this.clusterVersion = clusterVersion;
         clock = new VirtualClock(wallUs);
         for (String building : List.of("a", "b")) {
             logs.put(building, new TestLog(this, building));
@@ -222,6 +230,11 @@ final class TestCampus implements ShardHost {
     @Override
     public List<String> members(String building) {
         return logs.containsKey(building) ? List.of(building) : List.of();
+    }
+
+    @Override
+    public int clusterVersion() {
+        return clusterVersion;
     }
 
     @Override
