@@ -47,8 +47,9 @@ final class Contenders {
         }
     }
 
+    /** A site is refused if it is unclear whose hold a rule releases. */
     String rules() {
-        return rules.toString();
+        return rules.toString().replaceAll("release \\S+ \\(\"v\"\\)", "$0 as client");
     }
 
     List<Request> requests() {

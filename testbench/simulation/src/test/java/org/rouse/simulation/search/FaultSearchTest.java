@@ -30,6 +30,12 @@ class FaultSearchTest {
     }
 
     @Test
+    void everySeedDrawsASiteThatIsAccepted() {
+        assertThat(LongStream.rangeClosed(1, 1_500))
+                .allSatisfy(seed -> assertThat(new Contention(seed).buildings()).isNotEmpty());
+    }
+
+    @Test
     void aStrikeFallsOnTheMessageThatItWasLaidFor(@TempDir Path out) {
         List<String> trace = new ArrayList<>();
         Soak.Verdict verdict = FaultSearch.replay(FaultSearch.Mode.EACH, 1, 1, out, trace::add);
