@@ -169,6 +169,16 @@ class IsolationCheckTest {
     }
 
     @Test
+    void aNoneHoldsFromTheEndOfAnEventsLifeThoughALockKeepsItLonger() {
+        Entry badge = story.publish(100, READER, tuple("badge", 7));
+        story.line(DeviceLine.expire(us(65_000), READER, badge.tuple(), badge.id()));
+        story.txn(60_200).none(READER, "(\"badge\", _)").commit();
+        story.passes(Check.VALID_AT_DECISION);
+        story.txn(60_000).none(READER, "(\"badge\", _)").commit();
+        story.breaks(Check.VALID_AT_DECISION, "showed (\"badge\", 7)");
+    }
+
+    @Test
     void aJoinAfterAMismatchDropsTheEventsBeforeItAndNoneAfter() {
         story.publish(100, READER, tuple("badge", 7));
         story.line(DeviceLine.restore(us(201), READER, 1, List.of()));

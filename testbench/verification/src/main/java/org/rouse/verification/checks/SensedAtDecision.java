@@ -2,6 +2,7 @@ package org.rouse.verification.checks;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.LockSpan;
 import org.rouse.verification.history.Spans;
+import org.rouse.verification.history.Times;
 
 /** The half of {@link ValidAtDecision} that is about one device's readings and events. */
 final class SensedAtDecision {
@@ -101,7 +103,9 @@ final class SensedAtDecision {
             int count = DeviceHistory.countUpTo(publishes, atUs);
             int oldest = point.role() == Point.Role.SENSOR ? count - 1 : count - MOST_LOOKED_BACK;
             for (DeviceLine line : publishes.subList(Math.max(0, oldest), count)) {
-                if (line.atUs() > emptiedUs && pattern.fits(requireNonNull(line.tuple())) && !hadLeft(line, part, op)) {
+                if (line.atUs() > emptiedUs
+                        && pattern.fits(requireNonNull(line.tuple()))
+                        && !hadLeft(line, point, part, op)) {
                     findings.add(
                             device.name() + " showed " + line.tuple() + " when none " + op.pattern() + " committed",
                             line,
@@ -111,7 +115,7 @@ final class SensedAtDecision {
         }
     }
 
-    private boolean hadLeft(DeviceLine published, CommittedPart part, RecordedOp none) {
+    private boolean hadLeft(DeviceLine published, Point point, CommittedPart part, RecordedOp none) {
         Commit commit = part.commit();
         DeviceLine expired = device.expired(published.id());
         Commit taker = takers.get(published.id());
@@ -119,8 +123,16 @@ final class SensedAtDecision {
             return part.ops().subList(0, part.ops().lastIndexOf(none)).stream()
                     .anyMatch(earlier -> earlier.verb() == RecordedOp.Verb.GET && earlier.id() == published.id());
         }
-        return (expired != null && expired.atUs() <= commit.decidedUs() + history.slackUs())
+        return (expired != null && endedUs(published, expired, point) <= commit.decidedUs() + history.slackUs())
                 || (taker != null && !history.surelyBefore(commit, taker));
+    }
+
+    /** A device keeps an event past its life while an earlier lock vouches for it. */
+    private long endedUs(DeviceLine published, DeviceLine expired, Point point) {
+        Duration life = point.expiry();
+        return life == null
+                ? expired.atUs()
+                : Math.min(expired.atUs(), history.takenUs(published) + Times.micros(life));
     }
 
     /** A moment at which the device's bag is the one that the decision rested on. */
