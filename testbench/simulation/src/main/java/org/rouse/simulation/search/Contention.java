@@ -17,6 +17,7 @@ import org.rouse.scenario.generation.Dice;
 import org.rouse.site.Site;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
+import org.rouse.site.SiteMistakes;
 import org.rouse.tuples.Value;
 
 /** A tiny site, and a second or two of transactions and firings that contend for the same few things in it. */
@@ -37,6 +38,7 @@ final class Contention {
             @/panel,t,slot,number,#9,
             @/panel,n,slot,number,0,
             """;
+    private static final int MOST_DRAWS = 5;
     private static final String BAGS = """
             bag @/tokens holds ("t", #1), ("t", #2)
             bag @/count holds ("n", 0)
@@ -68,7 +70,7 @@ final class Contention {
         Dice dice = new Dice(seed);
         buildings = dice.chance(0.65) ? List.of("b1", "b2") : List.of("b1", "b2", "b3");
         drawTables(dice.split());
-        contenders = new Contenders(dice.split(), buildings);
+        contenders = drawAccepted(dice);
         rules = forEachBuilding(BAGS) + contenders.rules();
         site = SiteLoader.load(files(rules));
         int coordinators = dice.chance(0.75) ? 3 : 5;
@@ -113,6 +115,21 @@ final class Contention {
                 .sorted(Comparator.comparingLong(Request::atUs))
                 .toList();
         return new Scenario(files(rules), site, settings, links, rows, requests);
+    }
+
+    /** Now and then a rule is drawn whose lines rule one another out, and a site may not have that. */
+    private Contenders drawAccepted(Dice dice) {
+        for (int draws = 1; ; draws++) {
+            Contenders drawn = new Contenders(dice.split(), buildings);
+            try {
+                SiteLoader.load(files(forEachBuilding(BAGS) + drawn.rules()));
+                return drawn;
+            } catch (SiteMistakes refused) {
+                if (draws == MOST_DRAWS) {
+                    throw refused;
+                }
+            }
+        }
     }
 
     private void drawTables(Dice dice) {
