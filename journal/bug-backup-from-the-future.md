@@ -11,3 +11,4 @@ Always passing the date would be simpler. But that puts the epoch in the future,
 **Cost.** That can still happen if the lost cluster began an epoch while its clocks were ahead, or the backup is of 0.2.0 and has no floor: the first restore is right, and a second of the same backup into an empty cluster is not, until the clocks reach its date.
 
 **Tests.** The three cases on clocks in `BackupContentsTest`. They replace one that demanded the refusal, and instead restore on clocks that are behind, and check that no nonce, id or term is repeated.
+A fourth shows the case that is left, as an expected failure.

@@ -12,7 +12,7 @@ ERRORS_H = (-2, -1, 0, 0, 1, 3, 26, 24 * 40)
 NOTICED_S = 1  # How long the library keeps what it has read.
 
 
-def library():
+def faketime_path():
     return next(iter(glob.glob(LIBRARIES)), None)
 
 
@@ -26,7 +26,7 @@ class Clocks:
         self._names.append(name)
         self._write(name, 0)
         return {
-            "LD_PRELOAD": library(), "FAKETIME_TIMESTAMP_FILE": str(self._folder / name),
+            "LD_PRELOAD": faketime_path(), "FAKETIME_TIMESTAMP_FILE": str(self._folder / name),
             "FAKETIME_CACHE_DURATION": str(NOTICED_S), "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0",
         }
 

@@ -16,6 +16,7 @@ import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.UnavailableException;
 import org.rouse.coordinator.mending.BackupReader;
 import org.rouse.coordinator.mending.Backups;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Disable;
@@ -132,6 +133,23 @@ class BackupContentsTest {
             shop.loseCoordinators(Action.WIPE);
             assertServesAfterRestoring(backup);
         }
+    }
+
+    @Test
+    @KnownBug(name = "backup-from-the-future", failsWith = "the term after the second restore")
+    void anEpochThatBeganWhileTheClocksWereAheadIsNotRepeatedByASecondRestore() {
+        shop.stepClocks(Duration.ofDays(40));
+        beginAnEpoch();
+        byte[] backup = shop.backUp();
+        shop.stepClocks(Duration.ofDays(-40));
+        shop.loseCoordinators(Action.WIPE);
+        assertServesAfterRestoring(backup);
+        long term = termOfACommit();
+        shop.loseCoordinators(Action.WIPE);
+        shop.restore(backup);
+        shop.resume();
+
+        assertThat(termOfACommit()).as("the term after the second restore").isGreaterThan(term);
     }
 
     @Test

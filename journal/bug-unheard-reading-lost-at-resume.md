@@ -1,0 +1,7 @@
+# A reading that nobody heard during a pause is dropped at `resume` (open)
+
+**How it showed.** It is what the fix for [pause-loses-safety-matches](bug-pause-loses-safety-matches.md) left.
+
+**Cause.** A device joins again at `resume`, and drops its unreported readings. Only the rules know which of them mattered, so they would need the samples of the old incarnation. There was no time to try that.
+
+**Test.** `PausedMatchTest.aReadingThatCameAndWentUnheardInThePauseIsMissed`, as an expected failure.
