@@ -12,3 +12,7 @@
 
 **A second look.** The shard's word was taken only if no point at all was known. An edit of the stopped point's own mapping, such as its scale, left the other points
 known, and started the fan. The word is now taken unless a known point accounts for the override: `OverrideTest.anEditOfItsOwnMappingTakesTheShardsWordForIt`.
+
+**A third look.** An edit still forgot what the gateway itself knew of the point. The fan started if the shard had yet to hear of the override, or when another
+overridden point, which had accounted for the shard's word, was given back. The gateway now goes by its own record too:
+`OverrideTest.anEditedPointStaysOverriddenWhenAnotherIsGivenBack` and `anEditedPointStaysOverriddenThoughOnlyItsGatewayKnewOfIt`.

@@ -50,6 +50,8 @@ final class Outputs {
             Output output = stored.getByPointMap().get(nameOf(point));
             if (output != null && (output.getPlace() == 0 || output.getPlace() == equipment.place(point))) {
                 put(point, output.toBuilder());
+            } else if (output != null && output.getOverridden()) {
+                written.setAdopting(true);
             }
         }
         for (WrittenOutputs.Owed each : stored.getOwedList()) {

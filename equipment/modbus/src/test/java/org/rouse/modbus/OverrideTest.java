@@ -89,6 +89,32 @@ class OverrideTest {
     }
 
     @Test
+    void anEditedPointStaysOverriddenWhenAnotherIsGivenBack() {
+        rig.registers[RUN] = 1;
+        stopAtThePanel();
+        rig.pass(2_000);
+        rig.scale = 10;
+        rig.restartWithBlankFlash();
+        rig.pass(5_000);
+        rig.registers[RUN] = 0;
+        rig.pass(5_000);
+
+        assertStopped();
+    }
+
+    @Test
+    void anEditedPointStaysOverriddenThoughOnlyItsGatewayKnewOfIt() {
+        stopAtThePanel();
+        rig.pass(2_000);
+        rig.member.setOverridden(false);
+        rig.scale = 10;
+        rig.restartWithBlankFlash();
+        rig.pass(5_000);
+
+        assertStopped();
+    }
+
+    @Test
     @KnownBug(name = "unseen-override-is-written-over", failsWith = "the writes to a stopped fan")
     void aGatewayThatWasDownAndHasLostItsFilesLeavesItToo() {
         stopAtThePanel();
