@@ -12,6 +12,8 @@ A `safety` rule that is due for a second in a pause raises `blocked` before it i
 
 **Events that were never heard.** A device that could not be heard in the pause, or that had an event just after `resume`, dropped it in silence when told to join again. The gateway passes on nothing of an old incarnation, so the firmware now reports an overflow as its second sample after the join, and the shard raises an alarm for it. The news is in RAM between the two incarnations, so a power cut just then loses it. Firmware of 0.2.0 does not tell.
 
+**An overflow within the pause.** A device that ran out of room while it was unheard, and was heard again before `resume`, reported its overflow to a shard that acknowledged it and kept nothing. A `safety` rule's event was so lost with no alarm. Such a report now raises `overflow`, until it is acknowledged.
+
 **Cost.** One fact for each sample in a pause.
 
 **Open.** `unheard-reading-lost-at-resume`: a reading that came and went while its sensor was unheard is dropped at the join, with no record. An alarm for every dropped reading would be raised by each thermometer that was unheard; only the rules know which matter, and they would need the samples of the old incarnation. That was not tried.

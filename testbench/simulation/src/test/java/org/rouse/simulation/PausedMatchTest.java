@@ -129,6 +129,26 @@ class PausedMatchTest {
     }
 
     @Test
+    void anOverflowThatADeviceReportsInThePauseIsNotDroppedInSilence() throws IOException {
+        Workshop shop = withACallPoint("100", "put b1/notes (1)");
+        pause(shop);
+        shop.campus.fault(Target.DEVICE, "b1/lamp", Action.JAM, true);
+        for (int call = 1; call <= 100; call++) {
+            shop.campus
+                    .cell("b1/gw")
+                    .devices()
+                    .stimulate(new Stimulus(call, 0, "b1/lamp", "call", Value.of(call), List.of()));
+            shop.passMs(10);
+        }
+        shop.campus.fault(Target.DEVICE, "b1/lamp", Action.JAM, false);
+        shop.pass(200);
+        resume(shop);
+
+        assertThat(shop.tuples("b1/notes")).isEmpty();
+        assertThat(shop.alarms("b1")).containsExactly("overflow");
+    }
+
+    @Test
     @KnownBug(name = "unheard-reading-lost-at-resume", failsWith = "the alarms after the pause")
     void aReadingThatCameAndWentUnheardInThePauseIsMissed() throws IOException {
         Workshop shop = new Workshop(folder);
@@ -162,12 +182,17 @@ class PausedMatchTest {
     }
 
     private Workshop withACallPoint(String action) throws IOException {
+        return withACallPoint("?n", action);
+    }
+
+    private Workshop withACallPoint(String caller, String action) throws IOException {
         Workshop shop = new Workshop(folder);
         SiteFiles files = shop.edited(
                 "b1/lamp,on,",
                 "b1/lamp,call,event,number,,\nb1/lamp,on,",
                 "rule purge\n",
-                "rule call; priority safety; when; get b1/lamp (\"call\", ?n); do; " + action + "; end\nrule purge\n");
+                "rule call; priority safety; when; get b1/lamp (\"call\", " + caller + "); do; " + action
+                        + "; end\nrule purge\n");
         shop.apply(files);
         shop.reinstall(files, "b1/lamp");
         return shop;

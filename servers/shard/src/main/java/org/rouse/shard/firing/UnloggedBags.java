@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
@@ -73,9 +74,23 @@ final class UnloggedBags implements Bags {
                 said.heardUpTo++;
             }
             show(device, said, sample);
+            if (sample.getKind() == Sample.Kind.OVERFLOW) {
+                raiseOverflow(device.getName());
+            }
             note(device.getName(), said);
         }
         return said.heardUpTo;
+    }
+
+    /** No rule can be held against an event that was never told, and the device will not repeat this news. */
+    private void raiseOverflow(String device) {
+        tenure.log()
+                .record(Fact.newBuilder()
+                        .setRaised(Alarm.newBuilder()
+                                .setKind("overflow")
+                                .setSubject(device)
+                                .setText("it reported in a pause that it had lost events")
+                                .setSinceUs(tenure.loop().wallUs())));
     }
 
     private @Nullable Said said(String name) {
