@@ -97,6 +97,18 @@ class FirstStartTest {
     }
 
     @Test
+    void aNodeWhoseDiskHangsKeepsNoSiteOutOfForce() {
+        TestOperator site = new TestOperator(3, 3, 1);
+        site.cluster.disk(3).setSyncUs(3_600_000_000L);
+
+        var unused = site.cluster.node(1).apply(Sites.of(2, ""), "ann", "a new building");
+        var unusedToo = site.cluster.node(1).apply(Sites.of(2, "bag b1/more\n"), "ann", "a new bag");
+        site.waitS(30);
+
+        assertThat(site.hasBag(1, "b1/more")).isTrue();
+    }
+
+    @Test
     @KnownBug(name = "founder-dies-before-its-shard-begins", failsWith = "the new building has no leader")
     void aBuildingServesThoughOneOfItsFirstMembersDiesAsItIsPlaced() {
         TestOperator site = new TestOperator(3, 3, 1);

@@ -313,13 +313,20 @@ final class CatalogLeader {
         return mistakes(List.of("the catalog does not keep a version " + version + "; list the versions that it has"));
     }
 
-    /** Runs the task once each node has the present directory, or is seen to be down. */
-    void whenSpread(Runnable task) {
+    private void whenSpread(Runnable task) {
         long version = state.directory().getVersion();
-        await(
-                () -> state.directory().getCoordinatorsList().stream()
-                        .allMatch(seat -> isInformed(seat.getNode(), version)),
-                task);
+        await(() -> isSpread(version), task);
+    }
+
+    /** Runs the task once each node has the present directory, is seen to be down, or has outlived the wait, as with a hung disk. */
+    void whenDeathsHaveShown(Runnable task) {
+        long version = state.directory().getVersion();
+        long dueUs = loop.nowUs() + REACH_US;
+        await(() -> isSpread(version) || loop.nowUs() >= dueUs, task);
+    }
+
+    private boolean isSpread(long version) {
+        return state.directory().getCoordinatorsList().stream().allMatch(seat -> isInformed(seat.getNode(), version));
     }
 
     boolean isUp(String node) {

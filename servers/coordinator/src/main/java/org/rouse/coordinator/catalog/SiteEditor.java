@@ -142,7 +142,7 @@ final class SiteEditor {
         }
         leader.change(0, UnaryOperator.identity(), null, result -> {
             if (CatalogLeader.isSuccess(result)) {
-                leader.whenSpread(() -> leader.errors.guard(edit.answer, next));
+                leader.whenDeathsHaveShown(() -> leader.errors.guard(edit.answer, next));
             } else {
                 refuse(edit, result);
             }
