@@ -5,3 +5,5 @@
 **Cause.** A device joins again at `resume`, and drops its unreported readings. Only the rules know which of them mattered, so they would need the samples of the old incarnation. There was no time to try that.
 
 **Test.** `PausedMatchTest.aReadingThatCameAndWentUnheardInThePauseIsMissed`, as an expected failure.
+
+By reading, the same can happen to a sample that arrives after a later one as a pause begins: `UnloggedBags` counts from the first that it hears.

@@ -139,3 +139,55 @@ second, or 115 ms of a thread each. The aim of 100 ms was missed.
   the very transaction whose `put` it had bound to, for ever.
 - Failing seeds were to be kept by number. The generator changed too often for that: one seed "passed" after a fix only
   because it had become another scenario, and had to be played again with the old generator.
+
+## The sweep before the fixes of 0.3.0
+
+It ran at `6b94889c`:
+
+```sh
+./rouse soak --from 1000001 --seeds 50000 --threads 10
+./rouse soak --from 1050001 --seeds 50000 --threads 10
+```
+
+That is 100,000 seeds, of which 2,439 were [rough](../docs/testing.md#rough-seeds). **109 failed**: 101 rough seeds and 8 others.
+Except where the tables say so, the failing seeds were played again at `18b70337`. No sweep has run at that commit.
+
+These are the failing seeds that are not rough:
+
+| check | seeds | cause | at `18b70337` |
+|---|---|---|---|
+| `no-progress` | 1009280, 1014834, 1065072, 1085903 | With wake calls of 50 ms over a poor path, the gateway called a device without end and never sent it a frame. | Pass. Mended in `2ffdd62b`, and held by `SchedulerTest`. |
+| `action-bound` | 1003957 | A device without a wake-up receiver said when its window opens, and that frame came 3 s late. The gateway aimed wrong, and after a jam the device acted 0.7 s past its bound. | Passes. `18b70337` ignores such a frame if a later one has overtaken it (`DeliveryTest`). One that nothing overtakes still misleads. |
+| `battery-bound` | 1058700 | A sensor with an allowance of 0.1 µA held an offer through an outage and three power cuts. It listened until its own limit stopped it, and spent 26,161 µC where 26,160 are allowed. | Still fails. |
+| `no-match-forgotten` | 1028749 | A rule failed four times on a device with an allowance of 0.3 µA, and was [paced](../docs/batteries.md#how-it-works) as designed. The check sees only the two attempts that locked the device, so it expects no pacing. | Still fails. The check's estimate is at fault. |
+| `starved` | 1098440 | A rule kept running out of time long after the last fault. Not traced. | Still fails. |
+
+Every rough seed that failed has far links, or else six hops (`deep`) on a channel where frames collide. At `18b70337`, 17 of them pass and 81 still fail.
+A seed that passes there may only have had better luck, since any change to the radio gives it other losses. A check in brackets is the one that the seed now fails first.
+
+| check | workload | radio that they share | still fail | pass at `18b70337` |
+|---|---|---|---|---|
+| `all-or-nothing` | `deep` | collisions with hidden pairs | 1050502 (`slow-recovery`) | 1062638 |
+| `lock-bound` | `crowded-alarm` | far links | 1034676 (`slow-recovery`), 1081334 (`slow-recovery`) |  |
+| `lock-bound` | `deep` | collisions | 1047878, 1086910, 1095766, 1001097 (`slow-recovery`), 1057390 (`slow-recovery`), 1097078 (not played again) | 1065590, 1072273, 1088017 |
+| `lock-bound` | `fire-mode` | far links, collisions with hidden pairs |  | 1008518 |
+| `lock-bound` | `outage` | far links, collisions | 1002081 (`slow-recovery`), 1005238 (`slow-recovery`) |  |
+| `no-match-forgotten` | `deep` | collisions with hidden pairs | 1019670, 1018030 (`lock-bound`), 1060342 (`lock-bound`), 1069198 (`lock-bound`), 1083630 (`slow-recovery`), 1094782 (`lock-bound`) | 1028198 |
+| `battery-bound` | `daylight` | far links, collisions | 1064729 |  |
+| `battery-bound` | `highest-zone` | far links, collisions with hidden pairs | 1079694 |  |
+| `crash` | `crowded-alarm` | far links, collisions with hidden pairs, slow calls | 1030822 |  |
+| `starved` | `daylight` | far links | 1057062 | 1038899 |
+| `starved` | `highest-zone` | far links, collisions with hidden pairs | 1040662 |  |
+| `slow-recovery` | `crowded-alarm` | far links | 1006960, 1008190, 1014176, 1017702, 1025410, 1025492, 1031847, 1033241, 1044762, 1046156, 1064032, 1076250, 1081785, 1092486, 1027665 (`no-bag-blocked`), 1046197 (`no-bag-blocked`) | 1053987, 1089329 |
+| `slow-recovery` | `deep` | collisions | 1031806, 1053126, 1042302 (`lock-bound`), 1067886 (`lock-bound`) | 1013233, 1018153, 1071617 |
+| `slow-recovery` | `outage` | far links | 1038694, 1092363 (not played again) | 1046443, 1052552, 1057431, 1075389 |
+| `slow-recovery` | `power-back` | far links, collisions | 1036521 |  |
+| `slow-recovery` | `read-all` | far links | 1000318, 1002040, 1004910, 1007001, 1016267, 1017907, 1020408, 1021392, 1023934, 1026271, 1031519, 1033528, 1033938, 1035004, 1038981, 1041646, 1042097, 1042876, 1044557, 1047468, 1052101, 1052142, 1059891, 1068870, 1070838, 1071863, 1072150, 1077521, 1088386, 1088878, 1089001, 1090805, 1091584, 1092814, 1093798, 1094454, 1095192, 1095602, 1098021 (not played again) | 1085557 |
+
+The rough seeds were not traced one by one. This much is known:
+
+- In the two `all-or-nothing` seeds, a fan had not applied its part of a commit when the record ended.
+- Where senders cannot sense each other, the gateway called ever more devices until almost nothing arrived. `d2c4774d` eases that (`JammedCellTest`), but such cells still break the 30 s bound on locks.
+- `read-all` and `crowded-alarm` need the votes of a crowd of far devices in one cell within one deadline. Nearly all those seeds still fail.
+- The two rough `battery-bound` seeds spend up to a quarter more than they may. The cause is not known.
+- In the `crash` seed no program crashed. One of 247 devices did not join within two minutes, so the run never started. The cause is not known.
