@@ -25,3 +25,10 @@ The runs at the peak with blackouts, on 16 and 32 cores, have not been repeated.
 **Cost.** One field in a gateway's batches. A gateway or leader of 0.2.0 neither sends nor heeds it. Work that waits too long for a strained gateway is shed, with a result that says so.
 
 **Test.** `StrainTest`, and `CrowdedCellTest.aGatewayThatIsShortOfTimeIsGivenFewRoundsButEverySafetyOneAndThenAllTheRest`.
+
+**Still open at the peak.** With every other fix in, `checks/independent/run --peak --blackouts --seed 9201` on 32 idle cores passed 38 of 44. It served the full rate until the first
+blackout, and then 303 firings a second over 223 s of faults. That is less than the 700 that 0.2.0 had on this seed, though the check has since gained faults, so the two are not like for like. Once the last
+fault ended it rose to 1,149 a second within 12 s, and then the load ended. It had not settled 100 s later. 8,099 parts and 38,812 locks were late, one part by 195 s.
+
+The cause is not traced. Of the aborted firings 703,400 were `nok` and 332,511 `unreachable`, against 316,421 commits. Gateways logged 235 TLS handshakes that timed out, and leaders said 105 times that they were
+short of processor time, so [overloaded-leader-does-less](bug-overloaded-leader-does-less.md) may be part of it. It needs the whole machine for ten minutes, so the build has no test of it.

@@ -169,6 +169,9 @@ The failures of `full-radio-sheds` and `drills-finish`, the first of `waste-is-p
 | 2137ae01 | CI | 2 | 44 passed, 0 failed |
 | 2137ae01 | `--seed 9102 CI --upgrade-from 0.2.0/rouse` | 2 | 43 passed, 1 failed: `rejoins-in-time` |
 | dfcc0ddf | CI | 4 | 44 passed, 0 failed |
+| b2131551 | `--seed 9103 --coordinators 5 --long --every-fault` | 8 | 43 passed, 1 failed: `recovers` |
+| b2131551 | CI | 32 | 44 passed, 0 failed |
+| 1be6774a | `--peak --blackouts --seed 9201` | 32, idle | 38 passed, 6 failed: `action-bound`, `locks-end`, `missed-is-true`, `keeps-serving`, `enough-commits`, `recovers` |
 
 | failure | cause |
 |---|---|
@@ -176,7 +179,9 @@ The failures of `full-radio-sheds` and `drills-finish`, the first of `waste-is-p
 | `loops-are-throttled` | A build shared the two cores, and the loop made only 28 turns in the drill's 5 s, too few to be throttled. The drill is unchanged. |
 | `long-hold-lasts` | [hold-ends-early-in-an-upgrade](bug-hold-ends-early-in-an-upgrade.md). |
 | `action-bound` | Starved gateways, before their fix. The run after that fix passed. |
-| `recovers`, with `leave` | [removed-node-is-never-told](bug-removed-node-is-never-told.md). It cut both runs short, so no `--long` run was judged whole on the merged code. |
+| `recovers`, with `leave` | [removed-node-is-never-told](bug-removed-node-is-never-told.md). It cut both runs short. |
+| `recovers`, with seed 9103 | One rule fired 110 s after its last reading, and the check waits 100 s. Clients had spent its sensor's allowance 43 times over, so the ration's pause is the likely cause. The check is unchanged. |
+| Six at the peak | [gateway-overload](bug-gateway-overload.md) and [edited-rule-gets-a-false-missed](bug-edited-rule-gets-a-false-missed.md). |
 | `keeps-serving` | In the rolling restart, 207 of 249 presses were in time. All coordinators were short of processor time, and kept handing buildings over. Why that run was slower than the others on two cores is not established. |
 | `rejoins-in-time` | [rejoin-by-snapshots-is-slow](bug-rejoin-by-snapshots-is-slow.md). |
 
