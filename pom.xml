@@ -369,6 +369,8 @@
 
   <profiles>
     <profile>
+      <!-- Builds the comparison with etcd; turn it on to run that. No gain in build time was measured. See
+           journal/etcd-comparison.md. -->
       <!-- Kept apart, so that building the product fetches nothing of etcd's client. -->
       <id>benchmarks</id>
       <modules>
@@ -376,12 +378,16 @@
       </modules>
     </profile>
     <profile>
+      <!-- Builds the check that the tests catch planted bugs. It is off because the product needs none of it; turn it on after
+           moving code that a planted bug names. No gain in build time was measured. See journal/planted-bugs.md. -->
       <id>planted-bugs</id>
       <modules>
         <module>checks/planted-bugs</module>
       </modules>
     </profile>
     <profile>
+      <!-- Finds null and other errors as it compiles. It is off so that a first run builds sooner, by a time that was not
+           measured. CI turns it on; do so before a commit. No journal entry covers it. -->
       <id>lint</id>
       <build>
         <plugins>

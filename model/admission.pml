@@ -5,6 +5,9 @@
  *   bind each early step -> seal, and wait for predecessors -> bind each late step -> commit
  *
  * All holds on a bag conflict. -DWITHOUT_<RULE> switches one rule off.
+ *
+ * Each WITHOUT_ switch shows that its rule is needed, and gains nothing that can be measured. It is off because the model then
+ * fails. ./check turns them on one at a time; do so to read a counterexample. See journal/protocol-model.md.
  */
 
 #define COUNT 3

@@ -5,6 +5,9 @@
  *
  * Unlike in commit.pml, the leader's facts wait in a queue, and any tail of it is lost when the leader changes. The network is a set
  * of everything ever sent.
+ *
+ * Each WITHOUT_ switch shows that its rule is needed, and gains nothing that can be measured. It is off because the model then
+ * fails. ./check turns them on one at a time; do so to read a counterexample. See journal/protocol-model.md.
  */
 
 #define FIRST 0

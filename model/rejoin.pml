@@ -8,6 +8,9 @@
  * A log is known by its last entry, since each term's leader adds to the log that it was elected with. Entries stay on
  * the wire for ever. Votes and acknowledgements reach their addressee at once, but it may use them at any later time, even
  * after their sender has lost its disk. A leader writes its own disk as a follower does.
+ *
+ * Each WITHOUT_ switch shows that its rule is needed, and gains nothing that can be measured. It is off because the model then
+ * fails. ./check turns them on one at a time; do so to read a counterexample. See journal/protocol-model.md.
  */
 
 #ifndef MEMBERS

@@ -4,6 +4,9 @@
  * of it. The device must do what the leader that committed had meant.
  *
  * Each leader has a session of its own. The network is a set of everything ever sent.
+ *
+ * Each WITHOUT_ switch shows that its rule is needed, and gains nothing that can be measured. It is off because the model then
+ * fails. ./check turns them on one at a time; do so to read a counterexample. See journal/protocol-model.md.
  */
 
 #define LEADERS 3

@@ -1,4 +1,9 @@
-/* The shard's side of commit.pml. Throughout, l is a leader and t a transaction. */
+/*
+ * The shard's side of commit.pml. Throughout, l is a leader and t a transaction.
+ *
+ * Each WITHOUT_ switch shows that its rule is needed, and gains nothing that can be measured. It is off because the model then
+ * fails. ./check turns them on one at a time; do so to read a counterexample. See journal/protocol-model.md.
+ */
 
 #define BRANCH(l, t) leader[l].branch[t]
 #define IS_PREPARED(l, t) HAS(leader[l].prepared, t)

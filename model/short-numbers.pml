@@ -12,6 +12,9 @@
  * There is no shard: the gateway may send any prepare, outcome or floor at any time, which is more than a shard asks
  * of it. Each frame is lost, arrives at once, or is kept. A kept frame may arrive at any later time, any number of times,
  * so the link's own check for repeats and old epochs is not relied on.
+ *
+ * Each WITHOUT_ switch shows that its rule is needed, and gains nothing that can be measured. It is off because the model then
+ * fails. ./check turns them on one at a time; do so to read a counterexample. See journal/protocol-model.md.
  */
 
 #ifndef MODULUS

@@ -80,9 +80,13 @@ public final class DevicesCommand implements Callable<Integer> {
                     "Fit the unit that 'rouse replace' named, in place of the device's first. It may be repeated.")
     private Map<String, Integer> units = new HashMap<>();
 
+    // Gives the rules something to fire on. It is off so that devices sense only what is typed; turn it on for
+    // unattended load. The gain was not measured. No journal entry covers it.
     @Option(names = "--play", description = "Play the scenario's stimuli, counting from now.")
     private boolean play;
 
+    // Gives a witness of what the hardware did. It is off because a large site prints thousands of lines a second; turn
+    // it on to follow a few devices, or in a check. The gain was not measured. See journal/independent-check.md.
     @Option(names = "--show", description = "Print each sample, lock and action.")
     private boolean show;
 

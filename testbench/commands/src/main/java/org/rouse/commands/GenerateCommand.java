@@ -75,6 +75,9 @@ public final class GenerateCommand implements Callable<Integer> {
     @Option(names = "--rooms", paramLabel = "N", description = "How many rooms take part in a rough scenario.")
     private @Nullable Integer rooms;
 
+    // Tries the worst radio paths that a site may have. It is off because the campus that the figures describe has
+    // mixed links; turn it on to see how a workload degrades. It gains no speed: docs/benchmarks.md has what it costs.
+    // See journal/channel-turns.md.
     @Option(names = "--far", description = "Make every link three hops that each lose a fifth.")
     private boolean far;
 

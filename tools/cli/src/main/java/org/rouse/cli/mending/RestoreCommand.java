@@ -23,6 +23,9 @@ public final class RestoreCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE", description = "What 'rouse backup' made.")
     private Path file;
 
+    // Lets a restore replace a cluster that has a site. The gain was not measured. It is off because everything since
+    // the backup is lost. Turn it on when that cluster's state is to be given up. See
+    // journal/new-epochs-and-backups.md.
     @Option(names = "--yes", description = "Needed if the cluster has a site: its bags are lost and its rules stop.")
     private boolean yes;
 

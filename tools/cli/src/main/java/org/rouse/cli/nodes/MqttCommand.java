@@ -22,6 +22,9 @@ public final class MqttCommand implements Callable<Integer> {
     @Parameters(paramLabel = "BROKER", description = "mqtts://HOST[:PORT], or mqtt:// for one on this machine.")
     private URI broker;
 
+    // Lets programs that speak only MQTT send transactions. The gain was not measured. It is off because whoever may
+    // publish on that topic then acts with the bridge's token. Turn it on once the broker limits the topic and the
+    // bridge has a token of its own. See journal/console.md, "The bridge".
     @Option(
             names = "--accept-transactions",
             description =

@@ -25,6 +25,9 @@ public final class TokenCommand {
                             defaultValue = "viewer",
                             description = "viewer, operator or admin (${DEFAULT-VALUE}).")
                     String role,
+            // Lets the token's transactions go ahead of all other work; journal/right-of-way.md has the waits of rules
+            // at that priority, and a client's were not measured. It is off because such a client can delay everyone
+            // else. Turn it on for life-safety programs only.
             @Option(names = "--safety", description = "Let it use the priority safety.") boolean safety,
             @Mixin ClusterOptions cluster,
             @Mixin Output output)

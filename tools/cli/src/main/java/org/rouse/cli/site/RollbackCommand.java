@@ -23,6 +23,8 @@ public final class RollbackCommand implements Callable<Integer> {
     @Parameters(arity = "0..1", paramLabel = "VERSION", description = "Else the one before the present.")
     private @Nullable Long version;
 
+    // Shows what can be rolled back to, and changes nothing. It is off because the command's job is to roll back; turn
+    // it on to pick a version. No gain was measured. No journal entry covers it.
     @Option(names = "--list", description = "Only show the versions that are kept, with who and why.")
     private boolean list;
 

@@ -53,6 +53,8 @@ public final class HistoryCommand implements Callable<Integer> {
             description = "At most the newest so many (${DEFAULT-VALUE}).")
     private int limit;
 
+    // Gives rows that a spreadsheet opens. It is off because the default reads better in a terminal; turn it on for an
+    // audit. It changes only the output, so no gain was measured. See journal/audit-trail.md.
     @Option(names = "--csv", description = "Print a table for a spreadsheet.")
     private boolean csv;
 
