@@ -9,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.ShardReply;
 
@@ -155,7 +154,6 @@ class LanguageTest {
     }
 
     @Test
-    @KnownBug(name = "else-tries-one-choice", failsWith = "else has run")
     void elseTriesEachChoiceOfADoThatNamesItsBagAgain() {
         campus = new TestCampus("""
                 rule pair
@@ -176,6 +174,31 @@ class LanguageTest {
         campus.pass(2_000);
 
         assertThat(campus.tuples("a/count")).as("else has run").contains("(\"low\")");
+    }
+
+    @Test
+    void elseTriesChoicesInTwoBuildingsThatOnlyItsOwnLinesLink() {
+        campus = new TestCampus("""
+                rule pair
+                when
+                  get a/reader ("v", _)
+                do
+                  get a/store (?first)
+                  get a/store (_)
+                  rd b/store (?other)
+                  if ?other > 9
+                  put a/fan ("v", 1)
+                else
+                  if ?first + ?other = 7
+                  put a/count ("sum", ?first, ?other)
+                end
+                """);
+        run("put a/store (1); put a/store (2); put b/store (3); put b/store (5)");
+        campus.gateway("a").sample("a/reader", 7);
+        campus.pass(2_000);
+
+        assertThat(campus.tuples("a/count")).contains("(\"sum\", 2, 5)");
+        assertThat(campus.tuples("a/store")).containsExactly("(1)", "(2)");
     }
 
     private Decision run(String lines) {

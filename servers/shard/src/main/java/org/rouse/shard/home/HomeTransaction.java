@@ -3,7 +3,6 @@ package org.rouse.shard.home;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +37,6 @@ public final class HomeTransaction {
     private static final long POLL_OTHER_SHARD_US = 50_000;
     private static final long POLL_DEVICE_US = 1_000_000;
     private static final long POLL_LARGE_BAG_US = 100_000;
-    private static final int MOST_BACKTRACKS = 1_024;
     private static final int MOST_HOPEFUL_LOOKS = 3;
 
     final TxnId id;
@@ -53,8 +51,7 @@ public final class HomeTransaction {
     @SuppressWarnings("UnnecessaryLambda") // It is taken off the wake-ups by its identity.
     private final Runnable wakeByObstacle = () -> wake(true, true);
 
-    /** How many solutions each step passes over, while the search runs through another shard's choices. */
-    private final Map<Integer, Integer> skips = new HashMap<>();
+    private final Backtracking backtracking = new Backtracking();
 
     /** The course of the latest round, and the one that the next round alone takes in place of the first. */
     private Program course;
@@ -69,7 +66,6 @@ public final class HomeTransaction {
     private int hopefulLooks;
     private @Nullable Round round;
     private int rounds;
-    private int backtracks;
     private boolean rehearsesAll;
 
     /**
@@ -196,7 +192,7 @@ public final class HomeTransaction {
     }
 
     int skip(int step) {
-        return skips.getOrDefault(step, 0);
+        return backtracking.skip(step);
     }
 
     /** After a late line has failed once, no device is woken again until all of them look likely to pass. */
@@ -261,12 +257,9 @@ public final class HomeTransaction {
             meet(script, why);
             await(List.of(why.getBag()), pollUs);
         } else if (why.getStatus() != Progress.Status.UNMET) {
-            skips.clear();
+            backtracking.rewind();
             start();
-        } else if (!choices.isEmpty() && ++backtracks < MOST_BACKTRACKS) {
-            int choice = choices.get(choices.size() - 1);
-            skips.keySet().removeIf(later -> later > choice);
-            skips.merge(choice, 1, Integer::sum);
+        } else if (backtracking.next(backtracking.isRetryingATrial() ? script.choicesBefore(step) : choices)) {
             nextCourse = course;
             start();
         } else if (course.fallback != null && !inWhen && (choices.isEmpty() || !course.trial)) {
@@ -274,7 +267,13 @@ public final class HomeTransaction {
         } else if (why.getLongSearch()) {
             awaitTurnToSearch();
         } else {
-            awaitTuples(script);
+            nextCourse = inWhen ? null : backtracking.backToTrial();
+            if (nextCourse != null) {
+                found = Map.of();
+                start();
+            } else {
+                awaitTuples(script);
+            }
         }
     }
 
@@ -285,17 +284,20 @@ public final class HomeTransaction {
     /** The round has met all the lines of a trial. */
     void passedTrial(Script script, Map<String, Value> values) {
         endRound();
-        if (course.sequel != null) {
-            found = course.sequel.trial ? Map.of() : values;
+        if (course.sequel == null) {
+            awaitTuples(script);
+        } else if (course.sequel.trial) {
             turnTo(course.sequel);
         } else {
-            awaitTuples(script);
+            found = values;
+            backtracking.leave(course, script.choicesBefore(script.steps().size()));
+            nextCourse = course.sequel;
+            start();
         }
     }
 
     private void turnTo(Program other) {
-        skips.clear();
-        backtracks = 0;
+        backtracking.reset();
         nextCourse = other;
         start();
     }
@@ -398,8 +400,7 @@ public final class HomeTransaction {
 
     private void await(List<String> names, long pollUs) {
         home.turns.leave(this);
-        skips.clear();
-        backtracks = 0;
+        backtracking.reset();
         watched = names;
         names.forEach(name -> tenure.wakeups().add(name, name.equals(obstacle.getBag()) ? wakeByObstacle : wake));
         poll = tenure.agenda().after(pollUs, () -> wake(false, false));

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.rouse.messages.proto.Op;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
@@ -172,6 +173,14 @@ record Script(
                 .filter(index -> index < stuck
                         && steps.get(index).when == steps.get(stuck).when
                         && steps.get(index).hasChoice())
+                .toList();
+    }
+
+    /** The steps of the actions before this one that may have other solutions, in order. */
+    List<Integer> choicesBefore(int step) {
+        return IntStream.range(0, step)
+                .filter(index -> !steps.get(index).when && steps.get(index).hasChoice())
+                .boxed()
                 .toList();
     }
 

@@ -1,0 +1,77 @@
+package org.rouse.shard.home;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Where a transaction's search has got to among the choices that lie in different steps, and so in different rounds. */
+final class Backtracking {
+    private static final int MOST = 1_024;
+
+    /** How many solutions each step passes over. */
+    private Map<Integer, Integer> skips = new HashMap<>();
+
+    private int backtracks;
+
+    /** The trial that chose the values of the present {@code else}, as it stood then. */
+    private @Nullable Passed passed;
+
+    /** A trial is going through its choices for an {@code else}, whose lines may link any of its steps. */
+    private boolean retrying;
+
+    private record Passed(Program trial, Map<Integer, Integer> skips, List<Integer> choices) {}
+
+    int skip(int step) {
+        return skips.getOrDefault(step, 0);
+    }
+
+    void reset() {
+        skips.clear();
+        backtracks = 0;
+        passed = null;
+        retrying = false;
+    }
+
+    /** Begins again from the first choices, with what is left of the limit. */
+    void rewind() {
+        skips.clear();
+        passed = null;
+        retrying = false;
+    }
+
+    boolean isRetryingATrial() {
+        return retrying;
+    }
+
+    /** Moves the last of these steps on to its next solution. False if there is no such step, or the search is too long. */
+    boolean next(List<Integer> choices) {
+        if (choices.isEmpty() || ++backtracks >= MOST) {
+            return false;
+        }
+        int choice = choices.get(choices.size() - 1);
+        skips.keySet().removeIf(later -> later > choice);
+        skips.merge(choice, 1, Integer::sum);
+        return true;
+    }
+
+    /** An {@code else} begins with the values that these steps of a trial chose. */
+    void leave(Program trial, List<Integer> choices) {
+        passed = new Passed(trial, skips, choices);
+        skips = new HashMap<>();
+        retrying = false;
+    }
+
+    /** The trial to play again for its next solution, since {@code else} cannot be met with the last. Null if there is none. */
+    @Nullable
+    Program backToTrial() {
+        Passed last = passed;
+        if (last == null) {
+            return null;
+        }
+        passed = null;
+        skips = last.skips;
+        retrying = true;
+        return next(last.choices) ? last.trial : null;
+    }
+}
