@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.rouse.gateway.ToyShard.Transaction;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.platform.Loop;
 import org.rouse.record.DeviceLine;
 import org.rouse.scenario.Fault;
@@ -20,6 +19,9 @@ class StrainTest {
 
     /** When a timer runs, given when it is due. */
     private LongUnaryOperator runsUs = dueUs -> dueUs;
+
+    /** How long a task waits in the queue, which timers pass. */
+    private long queueUs;
 
     StrainTest() {
         cell.startGateway("backup", new LateLoop());
@@ -36,6 +38,25 @@ class StrainTest {
         runsUs = dueUs -> dueUs;
         cell.clock.advance(6 * SECOND);
         assertThat(cell.shard.front.strain).isZero();
+    }
+
+    @Test
+    void soDoesOneWhoseTimersAreOnTimeWhileItsMessagesWait() {
+        queueUs = 80_000;
+        cell.clock.advance(3 * SECOND);
+        assertThat(cell.shard.front.strain).isGreaterThan(4);
+    }
+
+    @Test
+    void itPlansNoMoreTriesAheadOfTheMessagesThatWait() {
+        cell.fault("a0", Fault.Action.JAM, true);
+        cell.command(0, 1, 1);
+        cell.clock.advance(SECOND / 10);
+        int tries = cell.callsMade + cell.framesSent;
+
+        queueUs = SECOND;
+        cell.clock.advance(SECOND);
+        assertThat(cell.callsMade + cell.framesSent).isEqualTo(tries);
     }
 
     @Test
@@ -56,7 +77,16 @@ class StrainTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"100, true", "100, false", "250, true", "250, false", "350, true"})
+    @CsvSource({
+        "100, true",
+        "100, false",
+        "250, true",
+        "250, false",
+        "350, true",
+        "510, true",
+        "510, false",
+        "1100, true"
+    })
     void anOutcomeReachesASleeperThoughTheGatewayFreezesDuringEachCall(long periodMs, boolean commits) {
         for (int value = 1; value <= 5; value++) {
             Transaction earlier = cell.command(0, 1, value);
@@ -78,12 +108,6 @@ class StrainTest {
                 .hasSizeGreaterThan(unlocks);
     }
 
-    @Test
-    @KnownBug(name = "frozen-gateway-keeps-locks", failsWith = "the locks that have ended")
-    void andThoughEachFreezeLastsHalfASecond() {
-        anOutcomeReachesASleeperThoughTheGatewayFreezesDuringEachCall(510, true);
-    }
-
     private final class LateLoop implements Loop {
         @Override
         public long nowUs() {
@@ -97,7 +121,7 @@ class StrainTest {
 
         @Override
         public void execute(Runnable task) {
-            cell.clock.execute(task);
+            cell.clock.after(queueUs, task);
         }
 
         @Override

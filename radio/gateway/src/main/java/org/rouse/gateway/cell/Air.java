@@ -3,6 +3,7 @@ package org.rouse.gateway.cell;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.rouse.platform.Loop;
+import org.rouse.wire.Brief;
 import org.rouse.wire.Frame;
 import org.rouse.wire.GatewayLink;
 import org.rouse.wire.GatewayRadio;
@@ -18,6 +19,9 @@ public final class Air {
 
     private static final long GAVE_UP_EARLY_US = 100_000;
 
+    /** One late report may be from a pause that is over. */
+    private static final int LATE_IN_A_ROW = 2;
+
     private final Loop loop;
     private final GatewayRadio radio;
     private final GatewayLink link;
@@ -29,6 +33,10 @@ public final class Air {
     private final RadioWatch ofCalls;
     private int epoch;
     private long tickets;
+
+    private long newestCall;
+    private long calledUs;
+    private int lateCallReports;
 
     /** Until then the relays may be busy with the gateway's own last frame. */
     private long ownUntilUs;
@@ -61,6 +69,11 @@ public final class Air {
     /** Whether the radio is gone, or has stopped sending. Its devices are then not to blame for their silence. */
     boolean isLost() {
         return !radio.isPresent() || ofFrames.isDead() || ofCalls.isDead();
+    }
+
+    /** Whether it keeps up, and yet is so often frozen that devices are asleep again when it learns that their call has ended. */
+    public boolean learnsOfCallsTooLate() {
+        return lateCallReports == LATE_IN_A_ROW && strain.lagUs() == 0;
     }
 
     public RadioTiming timing() {
@@ -117,6 +130,8 @@ public final class Air {
             }
             sent.sent(left);
         });
+        newestCall = ticket;
+        calledUs = loop.nowUs();
         radio.wake(ticket, addresses);
     }
 
@@ -140,6 +155,8 @@ public final class Air {
     void callSent(long ticket, boolean left, long tookUs) {
         if (left) {
             ofCalls.left();
+            boolean late = ticket != newestCall || loop.nowUs() - calledUs - tookUs >= Brief.AFTER_CALL_MS * 1_000L;
+            lateCallReports = late ? Math.min(lateCallReports + 1, LATE_IN_A_ROW) : 0;
         }
         calls.report(ticket, left, tookUs);
     }

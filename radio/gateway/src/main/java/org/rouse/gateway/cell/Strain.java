@@ -42,12 +42,12 @@ public final class Strain {
         return (int) level;
     }
 
-    /** Times a turn. The second timer waits for what has arrived meanwhile, too. */
+    /** Times a turn: the timers that are due, and all that is queued, which timers alone would pass. */
     void measure() {
         if (!timing && loop.nowUs() - timedUs >= LEAST_APART_US) {
             timing = true;
             timedUs = loop.nowUs();
-            loop.after(0, () -> loop.after(0, this::turned));
+            loop.after(0, () -> loop.execute(() -> loop.after(0, this::turned)));
         }
     }
 

@@ -131,6 +131,9 @@ final class Caller {
             calling = false;
             done.run();
         });
+        if (air.learnsOfCallsTooLate()) {
+            CallEscort.send(air, addresses.size(), reached);
+        }
     }
 
     /** The group of this device that saves the most addresses, or else its own. Adds those whom that reaches. */

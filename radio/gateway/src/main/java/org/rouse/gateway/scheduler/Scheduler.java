@@ -112,8 +112,17 @@ public final class Scheduler implements RadioPolicy {
                 timer.cancel();
             }
             timerUs = atUs;
-            timer = loop.after(atUs - loop.nowUs(), this::plan);
+            timer = loop.after(atUs - loop.nowUs(), this::queuePlan);
         }
+    }
+
+    /**
+     * Timers go ahead of the messages that wait, and a plan costs the more the more is owed. Run from its timer, it would leave a
+     * busy gateway no time to read the outcomes and answers that end its work.
+     */
+    private void queuePlan() {
+        timerUs = Contact.LONG_AGO;
+        loop.execute(this::plan);
     }
 
     private void plan() {

@@ -27,6 +27,9 @@ final class QueueTrigger extends Trigger {
     /** The events of the match at the head of the queue, while another transaction holds them and this rule has gone on to later ones. */
     private List<Effect.Take> passedOver = List.of();
 
+    /** An abort takes all the firings behind it along. So after one the rule runs a single firing, and one more for each commit. */
+    private int room = MOST_UNDER_WAY;
+
     private boolean cancelling;
     private int changesSeen;
 
@@ -64,7 +67,7 @@ final class QueueTrigger extends Trigger {
                 retriedSinceWallUs = null;
                 pace.matchEnded();
             }
-        } else if (bound == underWay.size() && bound < MOST_UNDER_WAY && mayFire()) {
+        } else if (bound == underWay.size() && bound < room && mayFire()) {
             long sinceUs = bound == 0 && retriedSinceWallUs != null
                     ? retriedSinceWallUs
                     : tenure.loop().wallUs();
@@ -148,7 +151,9 @@ final class QueueTrigger extends Trigger {
         }
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
             retriedSinceWallUs = null;
+            room = Math.min(room + 1, MOST_UNDER_WAY);
         } else {
+            room = decision != null && transaction.reachedDevices() ? 1 : room;
             cancelFrom(index, "the firing before it aborted");
         }
         super.ended(transaction, decision);
