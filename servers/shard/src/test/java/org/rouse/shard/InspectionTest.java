@@ -3,7 +3,10 @@ package org.rouse.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.rouse.messages.Figures;
 import org.rouse.messages.proto.BatteryRow;
@@ -126,6 +129,24 @@ class InspectionTest {
                         .getDevicesList())
                 .extracting(DeviceRow::getName)
                 .containsExactly("a/co2", "a/fan");
+    }
+
+    @Test
+    void aDeviceIsListedAsChangedWhenItsCellLosesOrRegainsItsGateway() {
+        Inspect.Builder changed = Inspect.newBuilder().setChangedWithinMs(1_000).setLimit(99);
+        campus.pass(5_000);
+        gateway.holdUpFor(8_000);
+        Map<String, String> shown = new TreeMap<>();
+        List<String> healths = new ArrayList<>();
+        for (int look = 0; look < 24; look++) {
+            campus.pass(500);
+            inspect(changed).getDevicesList().forEach(row -> shown.put(row.getName(), row.getHealth()));
+            String health = inspect(View.DEVICES, "a/lamp").getDevices(0).getHealth();
+            healths.add(health);
+            assertThat(shown.getOrDefault("a/lamp", healths.get(0))).isEqualTo(health);
+        }
+
+        assertThat(healths).contains("unreachable").last().isNotEqualTo("unreachable");
     }
 
     @Test

@@ -25,6 +25,9 @@ final class CellMonitor {
     /** When its gateway was last heard, or else when this leader began to listen. */
     private long heardUs;
 
+    /** When an outage last began or ended, or else when this leader began to listen. */
+    private long changedUs;
+
     private int channelPercent;
     private int strain;
 
@@ -33,6 +36,7 @@ final class CellMonitor {
         this.cell = cell;
         this.missedAfterUs = missedAfterUs;
         heardUs = tenure.steadyUs();
+        changedUs = heardUs;
     }
 
     void heard(String server, FromGateway message) {
@@ -65,6 +69,10 @@ final class CellMonitor {
         return strain;
     }
 
+    long changedUs() {
+        return changedUs;
+    }
+
     CellRow.Builder row() {
         CellRow.Builder row = CellRow.newBuilder().setName(cell);
         return isOut() ? row : row.setGateway(gateway).setChannelUse(channelPercent / 100.0);
@@ -75,6 +83,7 @@ final class CellMonitor {
     }
 
     private void record(long sinceWallUs) {
+        changedUs = tenure.steadyUs();
         tenure.log()
                 .recordLazily(Fact.newBuilder()
                         .setCellOutage(CellOutage.newBuilder().setCell(cell).setSinceWallUs(sinceWallUs)));

@@ -142,6 +142,12 @@ public final class Cells {
         return cell == null ? RadioPath.getDefaultInstance() : cell.path(device);
     }
 
+    /** When the device's cell may last have lost or regained its gateway, on the steady clock. */
+    public long outageChangedUs(DeviceSpec device) {
+        CellSession cell = cells.get(device.getCell());
+        return cell == null ? 0 : cell.monitor.changedUs();
+    }
+
     /** The version of the radio protocol in which the device was last heard, or zero. */
     public int radioVersion(DeviceSpec device) {
         CellSession cell = cells.get(device.getCell());

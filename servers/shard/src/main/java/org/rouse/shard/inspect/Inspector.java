@@ -118,8 +118,7 @@ public final class Inspector {
     private Stream<DeviceRow> devices(Inspect request, WordFilter search) {
         FirstRows<DeviceSpec> page = new FirstRows<>(Comparator.comparing(DeviceSpec::getName), request.getLimit());
         for (DeviceSpec device : tenure.plan().devices().values()) {
-            if ((request.getChangedWithinMs() == 0
-                            || unchangedUs(device.getName()) / 1000 <= request.getChangedWithinMs())
+            if ((request.getChangedWithinMs() == 0 || unchangedUs(device) / 1000 <= request.getChangedWithinMs())
                     && search.fits(() -> device.getName() + " " + device.getCell() + " " + health(device))
                     && device.getName().compareTo(request.getAfter()) > 0) {
                 page.offer(device);
@@ -167,10 +166,12 @@ public final class Inspector {
     }
 
     /** A sample may be logged long after it was taken, and a new leader does not know when. */
-    private long unchangedUs(String device) {
+    private long unchangedUs(DeviceSpec spec) {
+        String device = spec.getName();
         Notes.Change change = tenure.state().notes().lastChange(device);
         long steadyUs = Math.max(tenure.state().device(device).diagnosedUs(), change == null ? 0 : change.steadyUs());
         steadyUs = Math.max(steadyUs, HoldRows.lastEndedUs(tenure.state().device(device), tenure.steadyUs()));
+        steadyUs = Math.max(steadyUs, cells.outageChangedUs(spec));
         long changedUs =
                 Math.max(tenure.wallUs(steadyUs), tenure.trace().usage(device).sampleLoggedUs());
         return Math.min(tenure.trace().countedUs(), tenure.loop().wallUs() - changedUs);
