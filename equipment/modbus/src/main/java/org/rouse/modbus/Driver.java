@@ -22,6 +22,10 @@ final class Driver {
     private static final long IDLE_PERIOD_US = 1_000_000;
     private static final long WATCHFUL_PERIOD_US = 250_000;
     private static final long READ_BACK_PERIOD_US = 50_000;
+    /** Idle equipment is read once a second, and one request may time out. */
+    static final long LONGEST_UNREAD_US = 3_000_000;
+
+    private static final long LONGEST_ANSWER_US = 1_000_000;
     /** The first failure may be an old connection's. */
     private static final int FAILURES_FOR_SILENCE = 2;
 
@@ -41,6 +45,8 @@ final class Driver {
     /** Whether the last round ended with a whole survey. */
     private boolean watched;
 
+    private long readUs;
+    private boolean endedBlindTime;
     private long roundsBegun;
     private long roundsEnded;
     private long begunUs;
@@ -107,6 +113,11 @@ final class Driver {
 
     boolean isSilent() {
         return failures >= FAILURES_FOR_SILENCE;
+    }
+
+    /** Whether the last round gave the first whole survey for so long that nobody knows what the sensors showed meanwhile. */
+    boolean endedBlindTime() {
+        return endedBlindTime;
     }
 
     BoardCondition fitness() {
@@ -185,6 +196,7 @@ final class Driver {
         roundsEnded++;
         boolean afterGap = !watched;
         watched = result.last() instanceof Bus.Done;
+        endedBlindTime = watched && !words.isEmpty() && unreadUs() > LONGEST_UNREAD_US;
         if (result.last() instanceof Bus.Unanswered unanswered) {
             outputs.sendAllAgain();
             if (++failures == FAILURES_FOR_SILENCE) {
@@ -196,10 +208,17 @@ final class Driver {
         } else {
             failures = 0;
             words = result.words();
+            readUs = loop.nowUs();
             judge(outputs.surveyed(words, loop.nowUs(), afterGap, open.get()));
         }
         onRound.run();
         schedule();
+    }
+
+    /** A slow bus is watched all the same, so the time that this round's answers may have taken does not count. */
+    private long unreadUs() {
+        long nowUs = loop.nowUs();
+        return nowUs - readUs - Math.min(nowUs - begunUs, survey.requests() * LONGEST_ANSWER_US);
     }
 
     private void judge(List<Integer> changed) {

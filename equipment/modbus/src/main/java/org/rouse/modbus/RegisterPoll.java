@@ -30,6 +30,10 @@ final class RegisterPoll {
                 .forEach(this::cover);
     }
 
+    int requests() {
+        return runs.size();
+    }
+
     void take(Bus bus, Consumer<Result> then) {
         next(bus, new ArrayList<>(), then);
     }

@@ -48,8 +48,11 @@ final class ShardTalk {
     /** How many applied parts are on their way to the disk. */
     private int unwritten;
 
-    /** The samples that are each the first after a silence, and that the log may lack. */
+    /** The samples that are each the first after a time unread, and that the log may lack. */
     private final TreeSet<Long> afterGaps = new TreeSet<>();
+
+    /** Whether brief holds have outlasted this process's start. */
+    boolean holdsGoOn;
 
     private long reported;
     private long repeatUs;
@@ -85,6 +88,7 @@ final class ShardTalk {
 
     void forget() {
         cut = 0;
+        holdsGoOn = false;
         afterGaps.clear();
         repeatUs = 0;
         toVote.clear();
@@ -99,16 +103,17 @@ final class ShardTalk {
         probed |= byProbe;
     }
 
-    /** After each round, before its readings are numbered. The first sample after a silence says that there was one. */
+    /** After each round, before its readings are numbered. The first sample after a time unread says that there was one. */
     void surveyed() {
         if (memory.isBlank()) {
             return;
         }
         afterGaps.headSet(memory.backlog().logged(), true).clear();
         long next = memory.backlog().newest() + 1;
-        if (driver.isSilent()) {
+        if (driver.isSilent() || driver.endedBlindTime()) {
             afterGaps.add(next);
-        } else if (driver.answers() && afterGaps.contains(next)) {
+        }
+        if (driver.answers() && afterGaps.contains(next)) {
             sampler.repeatCondition();
         }
     }
@@ -176,7 +181,10 @@ final class ShardTalk {
         while (Math.max(reported, memory.backlog().logged()) < memory.backlog().newest()) {
             for (Sample sample : Translation.samples(memory.backlog().report(reported, cut, sampler.nowMs()))) {
                 Sample.Builder told = sample.toBuilder().setFollowsGap(afterGaps.contains(sample.getNumber()));
-                items.add(item().setSample(sample.getKind() == Sample.Kind.BOOT ? told.setValue(nameplate()) : told));
+                items.add(item().setSample(
+                                sample.getKind() == Sample.Kind.BOOT
+                                        ? told.setValue(nameplate()).setHoldsGoOn(holdsGoOn)
+                                        : told));
                 reported = sample.getNumber();
             }
         }

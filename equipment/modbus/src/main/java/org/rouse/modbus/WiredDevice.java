@@ -118,6 +118,8 @@ final class WiredDevice {
             resumesPart = LongStream.range(Math.max(memory.floor(), member.getFloor()), memory.nextNumber())
                     .limit(MOST_ASKED)
                     .anyMatch(memory::isOver);
+            holdTimers.goOn(member.getBriefHoldsLeftMsMap());
+            talk.holdsGoOn = member.getBriefHoldsLeftMsCount() > 0;
             resumeWrites();
             sampler.start();
         }

@@ -21,6 +21,7 @@ import org.rouse.hardware.MemoryFlash;
 import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.PartState;
 import org.rouse.messages.proto.Reason;
@@ -122,6 +123,75 @@ class WiredFanTest {
 
         site.pass(10);
         assertThat(site.moves("b1/damper")).containsExactly("(\"position\", 5)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTimerBeginsAgainWhenTheDriveHasRefusedToBeReadOrItsGatewayHasHung(boolean hangs) {
+        drive.registers.put("INPUT 2", Float.floatToIntBits(2) >>> 16);
+        site.pass(3);
+        drive.refusesReads = !hangs;
+        if (hangs) {
+            site.campus.fault(Target.GATEWAY, "b1/gw", Action.PAUSE, true);
+        }
+        site.pass(8);
+        drive.refusesReads = false;
+        if (hangs) {
+            site.campus.fault(Target.GATEWAY, "b1/gw", Action.PAUSE, false);
+        }
+        site.pass(38);
+        assertThat(site.moves("b1/damper")).isEmpty();
+
+        site.pass(20);
+        assertThat(site.moves("b1/damper")).containsExactly("(\"position\", 5)");
+    }
+
+    @Test
+    void aTimerOutlastsADriveThatRefusesOneReadingNowAndThen() {
+        drive.registers.put("INPUT 2", Float.floatToIntBits(2) >>> 16);
+        for (int times = 0; times < 7; times++) {
+            site.pass(4);
+            drive.refusesReads = true;
+            site.pass(1);
+            drive.refusesReads = false;
+        }
+        site.pass(8);
+
+        assertThat(site.moves("b1/damper")).containsExactly("(\"position\", 5)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBriefHoldLastsItsTimeThroughARestartOfTheGatewayOrAnEditThatKeepsTheMapping(boolean edits) {
+        site.await(send("hold b1/fan (\"speed\", 20) for 55s"));
+        site.pass(3);
+        if (edits) {
+            Map<String, String> edited = new HashMap<>(FILES);
+            edited.put(
+                    "points.csv",
+                    String.valueOf(FILES.get("points.csv"))
+                            .replace("\n", ",\n")
+                            .replace("word_order,", "word_order,deadband")
+                            .replace("low-first,", "low-first,0.5"));
+            site.await(site.campus.apply(SiteFiles.of(edited)));
+            site.pass(42);
+        } else {
+            restartGateway();
+        }
+        site.pass(7);
+        assertThat(drive.holding(1)).isEqualTo(200);
+        assertThat(site.ask(
+                                "b1",
+                                ShardRequest.newBuilder()
+                                        .setInspect(Inspect.newBuilder()
+                                                .setView(Inspect.View.HOLDS)
+                                                .setLimit(9)))
+                        .getInspection()
+                        .getHoldsList())
+                .hasSize(1);
+
+        site.pass(5);
+        assertThat(drive.writes).containsExactly("b1/gw HOLDING 1 [200]", "b1/gw HOLDING 1 [0]");
     }
 
     @Test

@@ -55,6 +55,11 @@ public final class HoldTimers {
         memory.holds().all().stream().filter(unbegun).forEach(hold -> dueUsById.remove(hold.id()));
     }
 
+    /** For brief holds whose outputs kept their power, and whose time something else has counted meanwhile. */
+    public void goOn(Map<Long, Integer> leftMsById) {
+        leftMsById.forEach((id, leftMs) -> dueUsById.replace(id, board.uptimeUs() + leftMs * Uptime.MS));
+    }
+
     public long nextUs() {
         return nextUs;
     }

@@ -126,6 +126,10 @@ public final class Devices implements Cells.Listener {
                 .setIncarnation(state.incarnation())
                 .setFloor(claims.floor(device.getName()))
                 .setLoggedSample(state.loggedSample())
+                .putAllBriefHoldsLeftMs(
+                        device.hasModbus() && tenure.clusterVersion() >= 3
+                                ? ActuatorHolds.leftOfBriefMs(state.holds(), tenure.steadyUs())
+                                : Map.of())
                 .setOverridden(device.hasModbus() && state.condition() == Fitness.OVERRIDE && !state.mustJoin())
                 .build();
     }

@@ -26,7 +26,8 @@ final class SampleFilter {
                 .setNumber(heard.getNumber())
                 .setKindValue(heard.getKindValue())
                 .setPoint(heard.getPoint())
-                .setFollowsGap(heard.getFollowsGap() && clusterVersion >= 3);
+                .setFollowsGap(heard.getFollowsGap() && clusterVersion >= 3)
+                .setHoldsGoOn(heard.getHoldsGoOn() && clusterVersion >= 3);
         if (heard.hasAfterPreviousMs()) {
             sample.setAfterPreviousMs(bounded(heard.getAfterPreviousMs()));
         } else {

@@ -2,8 +2,10 @@ package org.rouse.shard.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Verb;
 import org.rouse.shard.proto.Fact;
@@ -52,7 +54,7 @@ public record ActuatorHolds(List<Holding> all) {
         return hold.getOp().getEntry().getTuple().getFields(0).getText();
     }
 
-    /** The fact that starts a long hold's time. */
+    /** The fact that starts a hold's time. */
     public static Fact.Builder start(Holding hold, long nowUs) {
         return Fact.newBuilder()
                 .setHoldDated(HoldDated.newBuilder()
@@ -61,23 +63,32 @@ public record ActuatorHolds(List<Holding> all) {
                         .setSteadyUs(nowUs));
     }
 
-    /** After a committed hold or release. */
-    ActuatorHolds after(Op claim, long steadyUs) {
+    /** The most that is left of each brief hold that is not over, by its id. */
+    public static Map<Long, Integer> leftOfBriefMs(List<Holding> holds, long nowUs) {
+        return holds.stream()
+                .filter(hold -> isBrief(hold) && endsUs(hold, nowUs) > nowUs)
+                .collect(Collectors.toMap(
+                        ActuatorHolds::id, hold -> (int) ((endsUs(hold, nowUs) - nowUs + 999) / 1000)));
+    }
+
+    /** After a committed hold or release. A gateway that restarts asks the shard what is left of wired equipment's brief holds. */
+    ActuatorHolds after(Op claim, long steadyUs, boolean wired) {
         List<Holding> next = new ArrayList<>(all);
         next.removeIf(
                 hold -> Ops.replaces(claim, hold.getOp()) || (isBrief(hold) && endsUs(hold, steadyUs) <= steadyUs));
         if (claim.getVerb() == Verb.HOLD) {
             Holding made =
                     Holding.newBuilder().setOp(claim).setSinceSteadyUs(steadyUs).build();
-            next.add(
-                    made.toBuilder().setUndated(isTimed(made) && !isBrief(made)).build());
+            next.add(made.toBuilder()
+                    .setUndated(isTimed(made) && (wired || !isBrief(made)))
+                    .build());
         }
         return new ActuatorHolds(next);
     }
 
-    /** After a boot or a join. A part that is still pending comes after that. */
-    ActuatorHolds interrupted(Predicate<Long> isPending) {
-        return without(hold -> isBrief(hold) && !isPending.test(hold.getOp().getNumber()))
+    /** After a boot or a join. The brief holds of some parts go on, such as those that are still pending. */
+    ActuatorHolds interrupted(Predicate<Long> goesOn) {
+        return without(hold -> isBrief(hold) && !goesOn.test(hold.getOp().getNumber()))
                 .with(hold -> hold.toBuilder().setInterrupted(!isBrief(hold)).build());
     }
 

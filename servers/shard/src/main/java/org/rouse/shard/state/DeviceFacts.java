@@ -51,7 +51,7 @@ final class DeviceFacts {
             Snapshots.takeInPending(device);
             Snapshots.conform(state, name);
         }
-        interruptHolds(state, name);
+        interruptHolds(state, name, false);
         restMomentary(state, name);
         for (Entry entry : state.shelves.entries(name)) {
             if (state.plan.role(name, entry.tuple()) == PointSpec.Role.EVENT) {
@@ -99,7 +99,7 @@ final class DeviceFacts {
         }
         state.staged.sweep(sampled.getDevice());
         if (sample.getKind() == Sample.Kind.BOOT) {
-            interruptHolds(state, sampled.getDevice());
+            interruptHolds(state, sampled.getDevice(), sample.getHoldsGoOn());
         }
         if ((sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap()) && observes(state, sampled.getDevice())) {
             state.shelves.noteGap(sampled.getDevice(), Shelves.ALL_POINTS, state.factVersion);
@@ -156,10 +156,10 @@ final class DeviceFacts {
         state.take(expired.getDevice(), expired.getId());
     }
 
-    private static void interruptHolds(ShardState state, String name) {
+    private static void interruptHolds(ShardState state, String name, boolean briefOnesGoOn) {
         DeviceState device = state.device(name);
         if (!device.holds.all().isEmpty()) {
-            device.holds = device.holds.interrupted(device.pending::containsKey);
+            device.holds = device.holds.interrupted(number -> briefOnesGoOn || device.pending.containsKey(number));
             state.shelves.touch(name);
         }
     }
@@ -203,7 +203,10 @@ final class DeviceFacts {
     static void claim(ShardState state, Op op, long steadyUs) {
         if (state.plan.role(op.getBag(), Protos.tuple(op.getEntry().getTuple())) == PointSpec.Role.ACTUATOR) {
             DeviceState device = state.device(op.getBag());
-            device.holds = device.holds.after(op, steadyUs);
+            device.holds = device.holds.after(
+                    op,
+                    steadyUs,
+                    requireNonNull(state.plan.devices().get(op.getBag())).hasModbus());
             if (state.factVersion < 3) {
                 device.holds = device.holds.dated(op.getEntry().getId(), steadyUs);
             }
