@@ -1,6 +1,7 @@
 package org.rouse.api;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.api.Rejection.Kind;
 import org.rouse.coordinator.Coordinator;
@@ -19,6 +20,13 @@ final class Buildings {
                     coordinator.name() + " knows of no site yet; if there is none, use 'rouse apply'");
         }
         return buildings;
+    }
+
+    /** Those of the site and of earlier sites, whose shards still have their outcomes and keys. */
+    static List<String> pastAndPresent(Coordinator coordinator) {
+        return Stream.concat(coordinator.buildings().stream(), coordinator.formerBuildings().stream())
+                .distinct()
+                .toList();
     }
 
     /** The one that is named, which may be a former one, or else all. */

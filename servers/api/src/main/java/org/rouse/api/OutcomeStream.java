@@ -57,6 +57,9 @@ final class OutcomeStream {
     /** The buildings whose page is being asked for or sent. */
     private final Set<String> underWay = new HashSet<>();
 
+    /** Former buildings that the reader never followed. Their outcomes may be of any age, so they count as missed. */
+    private final Set<String> passedOver = new HashSet<>();
+
     private boolean ending;
     private long ticks;
 
@@ -74,7 +77,7 @@ final class OutcomeStream {
         this.cursors = cursors;
         this.room = room;
         outflow = new Outflow(call, room, ResponseRoom.Use.STREAM);
-        fromNow = cursors.isEmpty() ? coordinator.buildings() : List.of();
+        fromNow = cursors.isEmpty() ? Buildings.pastAndPresent(coordinator) : List.of();
         response = call.begin(200, "text/event-stream").setChunked(true);
     }
 
@@ -139,7 +142,8 @@ final class OutcomeStream {
             end(Rejection.cutOff(coordinator.name()));
             return;
         }
-        (only == null ? coordinator.buildings() : List.of(only)).forEach(building -> ask(building, FEW_BYTES));
+        (only == null ? Buildings.pastAndPresent(coordinator) : List.of(only))
+                .forEach(building -> ask(building, FEW_BYTES));
         if (ticks++ % TICKS_BETWEEN_COMMENTS == 0 && outflow.isIdle()) {
             outflow.send(new Body().add(":\n\n"), null, () -> {});
         }
@@ -154,8 +158,16 @@ final class OutcomeStream {
         if (isOver() || !underWay.add(building)) {
             return;
         }
+        if (!cursors.containsKey(building)
+                && !fromNow.contains(building)
+                && coordinator.formerBuildings().contains(building)) {
+            passedOver.add(building);
+        }
         Watch watch = cursors.getOrDefault(
-                building, fromNow.contains(building) ? Watch.getDefaultInstance() : FROM_THE_FIRST);
+                building,
+                fromNow.contains(building) || passedOver.contains(building)
+                        ? Watch.getDefaultInstance()
+                        : FROM_THE_FIRST);
         ShardRequest request = ShardRequest.newBuilder()
                 .setWatch(watch)
                 .setMostBytes(mostBytes)
@@ -206,10 +218,11 @@ final class OutcomeStream {
         Body events = new Body();
         long cursor = decisions.getCursor() - decisions.getDecisionsCount();
         boolean isFirst = cursors.put(building, after(cursor, decisions.getEpoch())) == null;
-        if (decisions.getMissed() > 0) {
+        long missed = passedOver.remove(building) ? cursor : decisions.getMissed();
+        if (missed > 0) {
             event(events, "missed", json -> {
                 json.writeStringField("building", building);
-                json.writeNumberField("missed", decisions.getMissed());
+                json.writeNumberField("missed", missed);
             });
         } else if (isFirst) {
             event(events, "position", json -> json.writeStringField("building", building));

@@ -50,8 +50,8 @@ final class Transactions {
         RequestFields query = call.query(List.of("key", "building"));
         String key = key(query);
         String named = query.optionalText("building");
-        List<String> buildings = Buildings.all(coordinator);
-        List<String> asked = named == null ? buildings : List.of(named);
+        Buildings.all(coordinator);
+        List<String> asked = named == null ? Buildings.pastAndPresent(coordinator) : List.of(named);
         new Poll(coordinator, call, asked, ShardRequest.newBuilder().setLookUp(key), Poll.USUAL_BYTES)
                 .then(replies -> answerFromAny(call, key, new TreeMap<>(replies)));
     }

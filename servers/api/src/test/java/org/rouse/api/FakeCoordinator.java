@@ -42,6 +42,7 @@ final class FakeCoordinator implements Coordinator {
             "operator-secret", new TokenGrant("doors", TokenGrant.Role.OPERATOR, false),
             "viewer-secret", new TokenGrant("wall", TokenGrant.Role.VIEWER, false)));
     volatile List<String> buildings = List.of("b1", "b2");
+    volatile List<String> formerBuildings = List.of();
     volatile boolean cutOff;
     volatile boolean losesAnswers;
     volatile boolean reachesB2;
@@ -129,7 +130,7 @@ final class FakeCoordinator implements Coordinator {
 
     @Override
     public List<String> formerBuildings() {
-        return List.of();
+        return formerBuildings;
     }
 
     @Override

@@ -9,8 +9,12 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.rouse.messages.proto.BagContents;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Decisions;
@@ -62,6 +66,26 @@ class ReadersTest extends ApiFixture {
                     .containsExactly(
                             Watch.newBuilder().setCursor(8).build(),
                             Watch.newBuilder().setCursor(0).build());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"old=3, outcome", "new=0, missed"})
+    void aReaderThatResumesGetsTheLastOutcomesOfAFormerBuildingOrIsToldOfThem(String id, String event)
+            throws Exception {
+        cluster.buildings = List.of("new");
+        cluster.formerBuildings = List.of("old");
+        HttpRequest resume =
+                request("viewer", "/v1/outcomes").header("Last-Event-ID", id).build();
+        try (Stream<String> lines = HTTP.send(resume, BodyHandlers.ofLines()).body()) {
+            assertThat(cluster.asked.take().building()).isEqualTo("new");
+            FakeCoordinator.Asked former = cluster.asked.poll(1, TimeUnit.MINUTES);
+            assertThat(former).isNotNull();
+            Watch watch = Objects.requireNonNull(former).request().getWatch();
+            former.answer(page(4, 0, watch.hasCursor() ? 4 - (int) watch.getCursor() : 0));
+
+            assertThat(lines.filter(line -> line.startsWith("event")).findFirst())
+                    .contains("event: " + event);
         }
     }
 

@@ -153,6 +153,18 @@ class TransactionsTest extends ApiFixture {
     }
 
     @Test
+    void aLookUpFindsTheKeyOfABuildingThatHasBeenRenamed() throws Exception {
+        cluster.buildings = List.of("b1");
+        cluster.formerBuildings = List.of("b2");
+
+        assertThat(lookUp(
+                                ShardReply.newBuilder().setNotFound("no such key"),
+                                ShardReply.newBuilder().setAnswer(Answer.getDefaultInstance()))
+                        .body())
+                .contains("\"building\":\"b2\"");
+    }
+
+    @Test
     void aBagIsReadThroughAPattern() throws Exception {
         var bag = CompletableFuture.supplyAsync(() -> client("viewer").read("b2/lab/co2", "(\"ppm\", > 1000)", 5));
         Asked asked = cluster.asked.take();
