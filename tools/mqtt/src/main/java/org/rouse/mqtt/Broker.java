@@ -17,7 +17,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +49,7 @@ final class Broker {
     private final Mqtt5AsyncClient client;
     private final Consumer<String> log;
     private final Semaphore room = new Semaphore(MOST_UNACKNOWLEDGED);
+    private final Map<String, Object> deleting = new ConcurrentHashMap<>();
     private final AtomicLong lost = new AtomicLong();
     private final AtomicLong connections = new AtomicLong();
 
@@ -106,6 +110,7 @@ final class Broker {
             var unused = connecting.thenCompose(late -> client.disconnect());
             throw failed;
         }
+        List.copyOf(deleting.keySet()).forEach(this::delete);
     }
 
     /** Hands over the last level of the topic, and the payload, for as long as this connection lasts. */
@@ -127,6 +132,7 @@ final class Broker {
 
     /** Waits while too many are unacknowledged. One that the broker refuses or never gets is counted. */
     void publish(String topic, byte[] payload, boolean retained) {
+        deleting.remove(topic);
         publish(topic, payload, retained, () -> {});
     }
 
@@ -147,6 +153,13 @@ final class Broker {
                         + error.getMessage() + ").");
             }
         });
+    }
+
+    /** Deletes a retained message, on the next connection if this one is lost first. */
+    void delete(String topic) {
+        Object order = new Object();
+        deleting.put(topic, order);
+        publish(topic, new byte[0], true, () -> deleting.remove(topic, order));
     }
 
     private Mqtt5Publish message(String topic, byte[] payload, boolean retained) {

@@ -84,7 +84,7 @@ final class Readings {
         for (String device : List.copyOf(published.keySet())) {
             if (!devices.contains(device)) {
                 published.remove(device);
-                broker.publish(topic(device), new byte[0], true);
+                broker.delete(topic(device));
             }
         }
     }

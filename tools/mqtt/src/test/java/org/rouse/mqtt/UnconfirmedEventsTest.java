@@ -40,6 +40,31 @@ class UnconfirmedEventsTest {
         }
     }
 
+    @Test
+    void aDeletionThatAConnectionLostIsMadeOnTheNextUnlessItsTopicIsInUseAgain() throws Exception {
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            URI url = URI.create("mqtt://127.0.0.1:" + server.getLocalPort());
+            Broker broker = new Broker(new BrokerSettings(url, null, null, null, "p"), line -> {});
+            try (Socket first = connect(broker, server)) {
+                broker.delete("readings/gone");
+                broker.delete("readings/back");
+                broker.publish("readings/back", "again".getBytes(ISO_8859_1), true);
+                readThrough("again", first.getInputStream());
+            }
+            while (broker.isConnected()) {
+                Thread.sleep(10);
+            }
+
+            try (Socket second = connect(broker, server)) {
+                broker.publish("status", "online".getBytes(ISO_8859_1), true);
+
+                assertThat(readThrough("online", second.getInputStream()))
+                        .contains("p/readings/gone")
+                        .doesNotContain("p/readings/back");
+            }
+        }
+    }
+
     private static Socket connect(Broker broker, ServerSocket server) throws Exception {
         FutureTask<Socket> accepted = new FutureTask<>(() -> {
             Socket socket = server.accept();
