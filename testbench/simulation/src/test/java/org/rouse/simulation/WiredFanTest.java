@@ -250,6 +250,15 @@ class WiredFanTest {
     }
 
     @Test
+    void aFaultStandsBesideThePartThatItKeepsOverdue() {
+        drive.refusesWrites = true;
+        site.await(send(BOTH));
+        site.pass(20);
+
+        assertThat(alarms()).containsExactlyInAnyOrder("fault", "overdue");
+    }
+
+    @Test
     void aLockedReadingIsPolledOftenAndWithdrawnWhenItChanges() {
         site.campus.fault(Target.DEVICE, "b1/damper", Action.JAM, true);
         CompletableFuture<ShardReply> reply = send("rd b1/fan (\"ready\", true); put b1/damper (\"position\", 1)");

@@ -64,7 +64,7 @@ final class DeviceAlarms {
                         "the gateway is away, and " + served.getGateway() + " serves its cell",
                         served.getSinceWallUs()));
             }
-            troubled.stream().map(this::ofDevice).filter(Objects::nonNull).forEach(alarms::add);
+            troubled.forEach(device -> alarms.addAll(ofDevice(device)));
         }
         tenure.rations().overspending().forEach((device, spending) -> alarms.add(overspending(device, spending)));
         for (SafetyRule rule : tenure.plan().source().getSafetyRulesList()) {
@@ -150,15 +150,17 @@ final class DeviceAlarms {
         return rules == 0 ? "" : "; safety rules that need it: " + rules;
     }
 
-    private @Nullable Alarm ofDevice(String device) {
+    /** All that stand, since one that is left out is taken for cleared. */
+    private List<Alarm> ofDevice(String device) {
+        List<Alarm> alarms = new ArrayList<>();
         DeviceState state = tenure.state().device(device);
         Fitness fitness = fitness(device);
         if (!state.pending().isEmpty() && fitness != Fitness.OUT_OF_SERVICE) {
             PendingPart oldest = state.pending().firstEntry().getValue();
             long dueUs = Pending.dueUs(tenure, device, oldest);
             if (dueUs < tenure.steadyUs()) {
-                return alarm(
-                        "overdue", device, "its part of " + Protos.text(oldest.getTxn()) + " is still pending", dueUs);
+                alarms.add(alarm(
+                        "overdue", device, "its part of " + Protos.text(oldest.getTxn()) + " is still pending", dueUs));
             }
         }
         String trouble =
@@ -173,15 +175,16 @@ final class DeviceAlarms {
                     case OK, UNREACHABLE -> null;
                 };
         if (trouble != null) {
-            return alarm(fitness.toString(), device, trouble, state.diagnosedUs());
+            alarms.add(alarm(fitness.toString(), device, trouble, state.diagnosedUs()));
         }
-        return state.overflows() > 0
-                ? alarm(
-                        "overflow",
-                        device,
-                        "events were lost for lack of room " + state.overflows() + " times",
-                        state.sampledUs())
-                : null;
+        if (state.overflows() > 0) {
+            alarms.add(alarm(
+                    "overflow",
+                    device,
+                    "events were lost for lack of room " + state.overflows() + " times",
+                    state.sampledUs()));
+        }
+        return alarms;
     }
 
     private boolean isUnfit(String device) {
