@@ -177,13 +177,14 @@ final class Driver {
                 endRound(new RegisterPoll.Result(reply, List.of()));
                 return;
             }
+            write.refused = reply instanceof Bus.Refused;
             if (reply instanceof Bus.Refused refused) {
                 write.inDoubt = wasInDoubt;
                 writeRefusal =
                         "it refuses " + write.value + " for " + register.spec().getPoint() + ": " + refused.why();
             } else {
                 write.sentUs = loop.nowUs();
-                writeRefusal = null;
+                writeRefusal = outputs.isRefused() ? writeRefusal : null;
             }
             survey.take(bus, this::endRound);
         });
@@ -222,7 +223,7 @@ final class Driver {
     }
 
     private void judge(List<Integer> changed) {
-        if (outputs.next() == null) {
+        if (!outputs.isRefused() || outputs.isOverridden()) {
             writeRefusal = null;
         }
         if (writeRefusal != null) {

@@ -61,6 +61,7 @@ final class Outputs {
                         Write write = new Write(point, Protos.value(each.getValue()), 1);
                         write.begun = each.getBegun();
                         write.inDoubt = each.getBegun();
+                        write.endsHold = each.getEndsHold();
                         owed.add(write);
                     });
         }
@@ -91,8 +92,26 @@ final class Outputs {
         }
     }
 
+    /** The last write that is owed to the point is the end of a timed hold, and belongs to no part. */
+    void markEndOfHold(int point, Value value) {
+        owed.lastAt(point).filter(write -> write.value.equals(value)).ifPresent(write -> {
+            write.endsHold = true;
+            save();
+        });
+    }
+
     boolean owes() {
         return !owed.isEmpty();
+    }
+
+    boolean isRefused() {
+        return owed.isRefused();
+    }
+
+    /** Whether the point has its value, while the rest of what is owed may never follow. */
+    boolean standsAheadOfARefusal(int point) {
+        return owed.isRefused()
+                && owed.lastAt(point).filter(write -> write.seen).isPresent();
     }
 
     boolean owes(int point) {
@@ -102,6 +121,7 @@ final class Outputs {
     /** While this is so, nothing is written. */
     boolean isOverridden() {
         return written.getByPointMap().values().stream().anyMatch(Output::getOverridden)
+                || actuators.stream().anyMatch(this::didNotKeepItsWrite)
                 || (!forgotten.isEmpty() && open != Open.COMMITTED);
     }
 
@@ -189,6 +209,10 @@ final class Outputs {
             }
             if (shows(write.point, words.get(write.point), write.value)) {
                 write.seen = true;
+                if (write.endsHold && owed.isRefused()) {
+                    owed.remove(write);
+                    put(write.point, unconfirmed(write.value));
+                }
             } else if (write.seen || nowUs - write.sentUs >= READ_BACK_PATIENCE_US) {
                 owed.remove(write);
                 put(
@@ -229,6 +253,12 @@ final class Outputs {
         }
         put(point, output.toBuilder().setOverridden(true));
         return true;
+    }
+
+    /** The equipment took the write and showed something else. Another value for that very point is still worth a try. */
+    private boolean didNotKeepItsWrite(int point) {
+        return !owes(point)
+                && output(point).filter(output -> output.getInsteadCount() > 0).isPresent();
     }
 
     /** A part counts as applied only when all of it stands at once. */
@@ -272,7 +302,8 @@ final class Outputs {
         owed.all().forEach(write -> all.addOwedBuilder()
                 .setPoint(nameOf(write.point))
                 .setValue(Protos.data(write.value))
-                .setBegun(write.begun));
+                .setBegun(write.begun)
+                .setEndsHold(write.endsHold));
         unsaved++;
         store.writeOutputs(all.build(), () -> {
             unsaved--;

@@ -34,6 +34,10 @@ final class OwedWrites {
         /** Whether this or an earlier value may have reached the register, which then tells nothing of an override. */
         boolean inDoubt;
 
+        /** Whether the equipment answered its last try with an exception. */
+        boolean refused;
+
+        boolean endsHold;
         long sentUs = UNSENT;
         boolean seen;
 
@@ -76,11 +80,17 @@ final class OwedWrites {
         return writes.stream().anyMatch(write -> write.point == point && write.inDoubt);
     }
 
-    /** The one to send now, or null if there is none or the last that was sent has yet to be seen. */
+    boolean isRefused() {
+        return writes.stream().anyMatch(write -> write.refused);
+    }
+
+    /** The one to send now, or null if there is none or the last that was sent has yet to be seen. Only a hold's end passes a refused one. */
     @Nullable
     Write next() {
+        boolean passes =
+                isRefused() && writes.stream().anyMatch(write -> write.endsHold && !write.refused && !write.seen);
         return writes.stream()
-                .filter(write -> !write.seen)
+                .filter(write -> !write.seen && (!passes || (write.endsHold && !write.refused)))
                 .findFirst()
                 .filter(write -> write.sentUs == UNSENT)
                 .orElse(null);

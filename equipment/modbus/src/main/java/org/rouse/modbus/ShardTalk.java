@@ -2,6 +2,7 @@ package org.rouse.modbus;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,8 +46,8 @@ final class ShardTalk {
     /** The samples up to this one were taken before this process began. */
     private long cut;
 
-    /** How many applied parts are on their way to the disk. */
-    private int unwritten;
+    /** The applied parts that are on their way to the disk. */
+    private final Set<Long> unwritten = new HashSet<>();
 
     /** The samples that are each the first after a time unread, and that the log may lack. */
     private final TreeSet<Long> afterGaps = new TreeSet<>();
@@ -137,9 +138,9 @@ final class ShardTalk {
     /** Once the part is on disk its writes are owed, and it is acknowledged when none is. */
     void applied(long number) {
         int incarnation = memory.incarnation();
-        unwritten++;
+        unwritten.add(number);
         journal.afterWrites(() -> {
-            unwritten--;
+            unwritten.remove(number);
             if (memory.incarnation() == incarnation) {
                 toAcknowledge.add(number);
             }
@@ -147,12 +148,12 @@ final class ShardTalk {
     }
 
     boolean owesAcknowledgement() {
-        return unwritten > 0 || !toAcknowledge.isEmpty();
+        return !unwritten.isEmpty() || !toAcknowledge.isEmpty();
     }
 
-    /** Whether some committed part has yet to reach the registers. */
-    boolean awaitsWrites() {
-        return unwritten > 0 || (!toAcknowledge.isEmpty() && outputs.owes());
+    /** Whether this committed part has yet to reach the registers. */
+    boolean awaitsWrites(long number) {
+        return unwritten.contains(number) || (toAcknowledge.contains(number) && outputs.owes());
     }
 
     void speak(long nonce) {

@@ -33,6 +33,7 @@ import org.rouse.messages.proto.Prepare;
 import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.Welcome;
 import org.rouse.platform.Loop;
+import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Op;
 import org.rouse.wire.Uplink.Answer;
@@ -69,6 +70,7 @@ final class WiredDevice {
     /** A part that the shard has not seen the end of was applied here before this process began, and is not all written yet. */
     private boolean resumesPart;
 
+    private long resumedFloor;
     private Loop.@Nullable Timer holdTimer;
 
     private record Asked(Prepare prepare, long afterRound) {}
@@ -115,7 +117,8 @@ final class WiredDevice {
                 outputs.adoptIfUnknown();
             }
         } else {
-            resumesPart = LongStream.range(Math.max(memory.floor(), member.getFloor()), memory.nextNumber())
+            resumedFloor = Math.max(memory.floor(), member.getFloor());
+            resumesPart = LongStream.range(resumedFloor, memory.nextNumber())
                     .limit(MOST_ASKED)
                     .anyMatch(memory::isOver);
             holdTimers.goOn(member.getBriefHoldsLeftMsMap());
@@ -301,11 +304,7 @@ final class WiredDevice {
                 talk.vote(withdrawn.number());
             }
         }
-        // A hold's time begins when its register has it.
-        boolean timesHolds = !talk.awaitsWrites() && !(resumesPart && outputs.owes());
-        if (timesHolds) {
-            holdTimers.tick();
-        }
+        timeHolds();
         if (!memory.isBlank() && driver.answers()) {
             sampler.tick();
         }
@@ -314,9 +313,29 @@ final class WiredDevice {
         journal.flush();
         driver.setWatchful(!memory.locks().isEmpty() || !asked.isEmpty());
         cancelHoldTimer();
-        if (timesHolds && holdTimers.nextUs() != Uptime.NEVER) {
+        if (holdTimers.nextUs() != Uptime.NEVER) {
             holdTimer = loop.after(Math.max(0, holdTimers.nextUs() - board.uptimeUs()), () -> turn(() -> {}));
         }
+    }
+
+    /** A hold's time begins when its register has it. Its end waits for another part's writes only if it uncovers that part's value. */
+    private void timeHolds() {
+        Map<Integer, Stored> held = new HashMap<>();
+        memory.holds().all().forEach(hold -> held.computeIfAbsent(hold.op().point(), memory::output));
+        holdTimers.tick(hold -> awaitsWrites(hold.id())
+                && !outputs.standsAheadOfARefusal(hold.op().point()));
+        held.forEach((point, before) -> {
+            Stored now = memory.output(point);
+            if (now != null && !now.equals(before) && !awaitsWrites(now.id())) {
+                journal.afterWrites(() -> outputs.markEndOfHold(
+                        point, equipment.registers().get(point).clamp(now.value())));
+            }
+        });
+    }
+
+    private boolean awaitsWrites(long tupleId) {
+        long number = DeviceTupleIds.partNumber(tupleId);
+        return talk.awaitsWrites(number) || (resumesPart && outputs.owes() && number >= resumedFloor);
     }
 
     private void cancelHoldTimer() {

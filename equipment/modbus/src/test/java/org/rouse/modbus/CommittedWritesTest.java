@@ -55,6 +55,48 @@ class CommittedWritesTest {
         assertThat(rig.writes).startsWith("speed 80").endsWith("run 1");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHoldEndsOnTimeBehindAWriteThatTheDriveRefuses(boolean restartsAtItsEnd) {
+        rig.fixedWhileRunning = true;
+        rig.perform(hold(RUN, 1, 10_000));
+        long part = rig.perform(put(SPEED, 30));
+        rig.pass(7_500);
+        assertThat(rig.writes).containsExactly("run 1");
+
+        if (restartsAtItsEnd) {
+            rig.answers = false;
+            rig.pass(2_000);
+            rig.answers = true;
+            rig.restart();
+        }
+        rig.pass(3_000);
+        assertThat(rig.writes).containsExactly("run 1", "run 0", "speed 30");
+        assertThat(rig.isApplied(part)).isTrue();
+    }
+
+    @Test
+    void aHoldEndsAlthoughTheRestOfItsOwnPartIsRefused() {
+        rig.fixedWhileRunning = true;
+        long part = rig.perform(hold(RUN, 1, 10_000), put(SPEED, 30));
+        rig.pass(8_500);
+        assertThat(rig.writes).containsExactly("run 1");
+        assertThat(rig.isApplied(part)).isFalse();
+
+        rig.pass(3_000);
+        assertThat(rig.writes).containsExactly("run 1", "run 0", "speed 30");
+    }
+
+    @Test
+    void theEndOfAHoldDoesNotUncoverALaterLineOfAPartThatIsRefused() {
+        rig.fixedWhileRunning = true;
+        rig.perform(hold(RUN, 1, 10_000));
+        rig.perform(put(SPEED, 30), put(RUN, 2));
+        rig.pass(20_000);
+
+        assertThat(rig.writes).containsExactly("run 1");
+    }
+
     @Test
     void aDriveThatRestartsBetweenTwoWritesGetsBothAgain() {
         rig.afterWrite = () -> {

@@ -51,6 +51,30 @@ class OverrideTest {
     }
 
     @Test
+    void nothingElseIsWrittenWhileTheDriveShowsAnotherValueThanItTook() {
+        rig.perform(put(RUN, 1));
+        rig.perform(hold(RUN, 0, 12_000));
+        rig.ceiling = 60;
+        rig.perform(put(SPEED, 90));
+        rig.pass(30_000);
+        assertThat(rig.member.getOverridden()).isTrue();
+        assertThat(rig.registers[RUN]).isZero();
+
+        rig.registers[SPEED] = 90;
+        rig.pass(3_000);
+        assertThat(rig.registers[RUN]).isOne();
+    }
+
+    @Test
+    void aLaterLineWaitsForAWriteThatTheDriveDidNotKeep() {
+        rig.ceiling = 60;
+        rig.perform(put(SPEED, 90), put(RUN, 1));
+        rig.pass(30_000);
+
+        assertThat(rig.registers[RUN]).isZero();
+    }
+
+    @Test
     void aCommitThatComesLateStaysPendingUntilTheRegisterShowsItsValue() {
         long part = rig.prepare(put(SPEED, 50));
         stopAtThePanel();

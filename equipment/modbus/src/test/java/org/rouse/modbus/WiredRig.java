@@ -47,6 +47,9 @@ final class WiredRig {
     final List<GatewayItem> said = new ArrayList<>();
     boolean answers = true;
     boolean refusesWrites;
+    /** Whether it refuses a new speed while it runs. */
+    boolean fixedWhileRunning;
+
     int busyFor;
     int ceiling = Integer.MAX_VALUE;
     int requests;
@@ -279,7 +282,7 @@ final class WiredRig {
         @Override
         public void write(RegisterSpec.Table table, int address, List<Integer> words, Consumer<Reply> then) {
             serve(then, () -> {
-                if (refusesWrites) {
+                if (refusesWrites || (fixedWhileRunning && address == SPEED && registers[RUN] != 0)) {
                     return new Refused("exception 4");
                 }
                 writes.add(nameOf(address) + " " + words.get(0));

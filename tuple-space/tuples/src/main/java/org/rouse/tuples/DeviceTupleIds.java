@@ -17,6 +17,11 @@ public final class DeviceTupleIds {
         return (number << OP_BITS) | opIndex;
     }
 
+    /** Of the part that put the tuple. */
+    public static long partNumber(long id) {
+        return id >> OP_BITS;
+    }
+
     /** The first tuple of an actuator or slot. */
     public static long initial(int point) {
         return put(0, point);

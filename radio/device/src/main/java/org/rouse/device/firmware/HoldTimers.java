@@ -39,6 +39,11 @@ public final class HoldTimers {
     }
 
     public void tick() {
+        tick(hold -> false);
+    }
+
+    /** The time of a hold does not begin while it is {@code unbegun}. */
+    public void tick(Predicate<Change.Holding> unbegun) {
         nextUs = Uptime.NEVER;
         if (memory.holds().all().isEmpty() && dueUsById.isEmpty()) {
             return;
@@ -47,7 +52,9 @@ public final class HoldTimers {
                 .filter(hold -> hold.op().lastsMs() > 0)
                 .toList();
         dueUsById.keySet().retainAll(timed.stream().map(Change.Holding::id).toList());
-        timed.forEach(this::tick);
+        timed.stream()
+                .filter(hold -> dueUsById.containsKey(hold.id()) || !unbegun.test(hold))
+                .forEach(this::time);
     }
 
     /** For holds that had yet to move their outputs when the power failed. */
@@ -64,7 +71,7 @@ public final class HoldTimers {
         return nextUs;
     }
 
-    private void tick(Change.Holding hold) {
+    private void time(Change.Holding hold) {
         long nowUs = board.uptimeUs();
         long dueUs = dueUsById.computeIfAbsent(
                 hold.id(), id -> nowUs + memory.holds().leftMs(hold) * Uptime.MS);
