@@ -6,7 +6,7 @@
 
 **Fix.** A gateway may lose everything, so the roster now says that the equipment was last overridden. A gateway without files then notes the snapshot and writes nothing. The default of `--data` is unchanged, so that existing folders are found.
 
-**Cost.** One field in the roster. An override that began while the gateway was away and had lost its files is known to nobody, and [is written over](bug-unseen-override-is-written-over.md).
+**Cost.** One field in the roster. An override that began while the gateway was away and had lost its files was known to nobody, and [was written over](bug-unseen-override-is-written-over.md).
 
 **Test.** `OverrideTest.aGatewayWithoutItsFilesTakesItsShardsWordForIt`.
 

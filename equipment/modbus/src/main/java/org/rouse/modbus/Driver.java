@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Works the bus of one piece of equipment, a request at a time: the next write that is owed, if any, and then a survey.
  *
- * <p>Only what is owed is ever written, and only after a survey has found no override. So a register that someone else changes stays as
+ * <p>Only what is owed is ever written, and only under a {@link WriteLease} and after a survey has found no override. So a register that someone else changes stays as
  * they left it.
  */
 final class Driver {
@@ -35,6 +35,7 @@ final class Driver {
     private final List<Register> registers;
     private final RegisterPoll survey;
     private final Outputs outputs;
+    private final WriteLease lease;
     private final Runnable onRound;
     private final Supplier<Outputs.Open> open;
 
@@ -61,6 +62,7 @@ final class Driver {
             Bus bus,
             List<Register> registers,
             Outputs outputs,
+            WriteLease lease,
             Supplier<Outputs.Open> open,
             Runnable onRound) {
         this.name = name;
@@ -69,6 +71,7 @@ final class Driver {
         this.registers = registers;
         this.survey = new RegisterPoll(registers);
         this.outputs = outputs;
+        this.lease = lease;
         this.open = open;
         this.onRound = onRound;
     }
@@ -143,7 +146,7 @@ final class Driver {
         if (failures > 0 || writeRefusal != null || fitness == BoardCondition.FAULT) {
             return failures == 1 ? 0 : WATCHFUL_PERIOD_US * 2;
         }
-        if (outputs.owes() && !outputs.isOverridden()) {
+        if (outputs.owes() && !outputs.isOverridden() && lease.permits(open.get())) {
             return outputs.next() != null ? 0 : READ_BACK_PERIOD_US;
         }
         return watchful ? WATCHFUL_PERIOD_US : IDLE_PERIOD_US;
@@ -157,7 +160,7 @@ final class Driver {
         begunUs = loop.nowUs();
         hurried = false;
         Write write = outputs.next();
-        if (write != null && watched && write.afterRound <= roundsEnded) {
+        if (write != null && watched && write.afterRound <= roundsEnded && lease.permits(open.get())) {
             outputs.begin(write, () -> send(write));
         } else {
             survey.take(bus, this::endRound);
@@ -165,7 +168,7 @@ final class Driver {
     }
 
     private void send(Write write) {
-        if (write != outputs.next()) {
+        if (write != outputs.next() || !lease.permits(open.get())) {
             survey.take(bus, this::endRound);
             return;
         }
@@ -211,6 +214,7 @@ final class Driver {
             words = result.words();
             readUs = loop.nowUs();
             judge(outputs.surveyed(words, loop.nowUs(), afterGap, open.get()));
+            lease.surveyed(writeRefusal == null && !outputs.isOverridden());
         }
         onRound.run();
         schedule();

@@ -108,6 +108,7 @@ public final class EquipmentHost implements Session.Wired {
                     random,
                     wiring.connect(spec.getModbus()),
                     store,
+                    member.getOutputsList(),
                     item -> session.send(item.setDevice(spec.getAddress()).build()));
             hosted.put(spec.getAddress(), new Hosted(session, equipment, device));
             device.boot(member);

@@ -1,11 +1,15 @@
 package org.rouse.modbus;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.KnownOutput;
 import org.rouse.messages.proto.WrittenOutputs;
 import org.rouse.messages.proto.WrittenOutputs.Output;
 import org.rouse.modbus.OwedWrites.Write;
@@ -39,15 +43,19 @@ final class Outputs {
         COMMITTED
     }
 
-    Outputs(Equipment equipment, EquipmentStore store, Runnable onSaved) {
+    /** What the shard has logged stands in for whatever the disk lacks. */
+    Outputs(Equipment equipment, EquipmentStore store, List<KnownOutput> logged, Runnable onSaved) {
         this.equipment = equipment;
         this.store = store;
         this.onSaved = onSaved;
         actuators = equipment.actuators();
         WrittenOutputs stored = store.readOutputs();
         written = WrittenOutputs.newBuilder().setAdopting(stored.getAdopting());
+        Map<String, Output> known = new HashMap<>();
+        logged.forEach(output -> known.put(output.getPoint(), recalled(output)));
+        known.putAll(stored.getByPointMap());
         for (int point : actuators) {
-            Output output = stored.getByPointMap().get(nameOf(point));
+            Output output = known.get(nameOf(point));
             if (output != null && (output.getPlace() == 0 || output.getPlace() == equipment.place(point))) {
                 put(point, output.toBuilder());
             } else if (output != null && output.getOverridden()) {
@@ -81,6 +89,22 @@ final class Outputs {
     /** What it was last written, apart from what is still owed. */
     Optional<Value> at(int point) {
         return output(point).map(output -> Protos.value(output.getValue()));
+    }
+
+    /** For the shard's log. */
+    List<KnownOutput> known() {
+        List<KnownOutput> known = new ArrayList<>();
+        for (int point : actuators) {
+            output(point)
+                    .ifPresent(output -> known.add(KnownOutput.newBuilder()
+                            .setPoint(nameOf(point))
+                            .setPlace(output.getPlace())
+                            .setValue(output.getValue())
+                            .setOverridden(output.getOverridden())
+                            .addAllInstead(output.getInsteadList())
+                            .build()));
+        }
+        return known;
     }
 
     void owe(int point, Value value, long afterRound) {
@@ -278,6 +302,16 @@ final class Outputs {
 
     private boolean shows(int point, List<Integer> words, Value value) {
         return equipment.registers().get(point).shows(words, value);
+    }
+
+    private static Output recalled(KnownOutput logged) {
+        return Output.newBuilder()
+                .setPlace(logged.getPlace())
+                .setValue(logged.getValue())
+                .setOverridden(logged.getOverridden())
+                .addAllInstead(logged.getInsteadList())
+                .setConfirmed(logged.getInsteadCount() == 0)
+                .build();
     }
 
     private static Output.Builder unconfirmed(Value value) {

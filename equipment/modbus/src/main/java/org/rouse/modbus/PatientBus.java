@@ -41,7 +41,14 @@ final class PatientBus implements Bus {
         }
         request.accept(reply -> {
             if (reply instanceof Refused refused && refused.busy() && loop.nowUs() < untilUs) {
-                loop.after(PAUSE_US, () -> ask(request, untilUs, then));
+                loop.after(PAUSE_US, () -> {
+                    // The gateway may have hung in the pause, and a write may have outlived its lease.
+                    if (loop.nowUs() < untilUs + PAUSE_US) {
+                        ask(request, untilUs, then);
+                    } else if (!closed) {
+                        then.accept(reply);
+                    }
+                });
             } else if (!closed) {
                 then.accept(reply);
             }

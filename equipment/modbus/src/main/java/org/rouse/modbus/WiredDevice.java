@@ -28,6 +28,8 @@ import org.rouse.gateway.cell.Translation;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Commit;
 import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.KnownOutput;
+import org.rouse.messages.proto.Lease;
 import org.rouse.messages.proto.Member;
 import org.rouse.messages.proto.Prepare;
 import org.rouse.messages.proto.ShardItem;
@@ -56,6 +58,7 @@ final class WiredDevice {
     private final RandomGenerator random;
     private final EquipmentStore store;
     private final Outputs outputs;
+    private final WriteLease lease;
     private final Driver driver;
     private final WiredBoard board;
     private final Memory memory;
@@ -81,18 +84,21 @@ final class WiredDevice {
             RandomGenerator random,
             Bus bus,
             EquipmentStore store,
+            List<KnownOutput> logged,
             Consumer<GatewayItem.Builder> shard) {
         this.loop = loop;
         this.random = random;
         this.store = store;
         this.equipment = equipment;
-        outputs = new Outputs(equipment, store, () -> turn(() -> {}));
+        outputs = new Outputs(equipment, store, logged, () -> turn(() -> {}));
+        lease = new WriteLease(loop, shard);
         driver = new Driver(
                 equipment.provisioning().name(),
                 loop,
                 bus,
                 equipment.registers(),
                 outputs,
+                lease,
                 this::open,
                 () -> turn(this::surveyed));
         board = new WiredBoard(equipment, loop, driver, outputs, store, this::flashWritten);
@@ -134,6 +140,7 @@ final class WiredDevice {
     void enrol(Member member) {
         turn(() -> {
             asked.clear();
+            lease.sessionOpened(member.getLeased());
             if (isBehind(member)) {
                 forget();
             } else if (!memory.isBlank() && memory.incarnation() == member.getIncarnation()) {
@@ -149,7 +156,9 @@ final class WiredDevice {
             if (item.hasProbe() || item.hasPrepare()) {
                 talk.sought(driver.hurry(), item.hasProbe());
             }
-            if (!memory.isBlank()) {
+            if (item.hasLease()) {
+                leased(item.getLease());
+            } else if (!memory.isBlank()) {
                 obey(item);
             } else if (item.hasWelcome() && item.getWelcome().getNonce() == nonce) {
                 join(item.getDevice(), item.getWelcome(), item.getFloor());
@@ -184,6 +193,14 @@ final class WiredDevice {
         holdTimers.startAfresh(hold -> resumesPart
                 && outputs.owes(hold.op().point())
                 && hold.tuple().equals(wanted.get(hold.op().point())));
+    }
+
+    private void leased(Lease granted) {
+        boolean waited = outputs.owes() && !lease.permits(open());
+        lease.granted(granted);
+        if (waited) {
+            driver.hurry();
+        }
     }
 
     private Outputs.Open open() {
@@ -309,9 +326,15 @@ final class WiredDevice {
             sampler.tick();
         }
         asked.headMap(memory.floor()).clear();
+        boolean takesPart = !memory.locks().isEmpty() || !asked.isEmpty();
+        // The log has what was written before it has that a part is applied.
+        if (driver.answers()) {
+            lease.speak(
+                    memory.incarnation(), outputs.known(), takesPart || (outputs.owes() && !outputs.isOverridden()));
+        }
         talk.speak(nonce);
         journal.flush();
-        driver.setWatchful(!memory.locks().isEmpty() || !asked.isEmpty());
+        driver.setWatchful(takesPart);
         cancelHoldTimer();
         if (holdTimers.nextUs() != Uptime.NEVER) {
             holdTimer = loop.after(Math.max(0, holdTimers.nextUs() - board.uptimeUs()), () -> turn(() -> {}));

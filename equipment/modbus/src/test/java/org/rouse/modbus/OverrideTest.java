@@ -9,7 +9,6 @@ import static org.rouse.modbus.WiredRig.put;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.WrittenOutputs;
 
 /** A fan that runs at 80 is stopped at its panel, and nothing starts it again. */
@@ -139,7 +138,6 @@ class OverrideTest {
     }
 
     @Test
-    @KnownBug(name = "unseen-override-is-written-over", failsWith = "the writes to a stopped fan")
     void aGatewayThatWasDownAndHasLostItsFilesLeavesItToo() {
         stopAtThePanel();
         rig.outputs = WrittenOutputs.getDefaultInstance();
@@ -147,6 +145,36 @@ class OverrideTest {
         rig.pass(5_000);
 
         assertStopped();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGatewayWithoutItsFilesMakesACommitThatWasNeverWrittenUnlessTheFanWasStopped(boolean stopped) {
+        long part = rig.prepare(put(SPEED, 50));
+        rig.refusesWrites = true;
+        rig.commit(part);
+        rig.pass(1_000);
+        rig.snapshot[SPEED] = 50;
+        rig.registers[SPEED] = stopped ? 0 : 80;
+        rig.refusesWrites = false;
+        rig.outputs = WrittenOutputs.getDefaultInstance();
+        rig.restartWithBlankFlash();
+        rig.pass(5_000);
+
+        assertThat(rig.registers[SPEED]).isEqualTo(stopped ? 0 : 50);
+        assertThat(rig.member.getOverridden()).isEqualTo(stopped);
+    }
+
+    @Test
+    void aWriteThatTheShardNeverHeardOfIsNoOverride() {
+        rig.registers[SPEED] = 50;
+        rig.snapshot[SPEED] = 50;
+        rig.outputs = WrittenOutputs.getDefaultInstance();
+        rig.restartWithBlankFlash();
+        rig.pass(5_000);
+
+        assertThat(rig.member.getOverridden()).isFalse();
+        assertThat(rig.isApplied(rig.perform(put(SPEED, 60)))).isTrue();
     }
 
     @Test

@@ -16,6 +16,8 @@ import org.rouse.messages.proto.Commit;
 import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Lease;
+import org.rouse.messages.proto.LeaseRequest;
 import org.rouse.messages.proto.Member;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Prepare;
@@ -60,7 +62,8 @@ final class WiredRig {
     /** What the shard would give a device that joins. */
     final long[] snapshot = new long[2];
 
-    final Member.Builder member = Member.newBuilder().setFloor(1);
+    final Member.Builder member = Member.newBuilder().setFloor(1).setLeased(true);
+    boolean grantsLeases = true;
     byte[] flash = new byte[Board.FLASH_BYTES];
     WrittenOutputs outputs = WrittenOutputs.getDefaultInstance();
 
@@ -107,6 +110,7 @@ final class WiredRig {
                 random,
                 new Drive(loop),
                 new Disk(loop),
+                member.getOutputsList(),
                 item -> loop.execute(() -> hear(item.build())));
         device.boot(member.build());
         for (long number = member.getFloor(); number < nextNumber && member.getIncarnation() > 0; number++) {
@@ -185,12 +189,26 @@ final class WiredRig {
         said.add(item);
         if (item.hasJoin()) {
             welcome(item.getJoin());
+        } else if (item.hasLeaseRequest()) {
+            lease(item);
         } else if (item.hasApplied()) {
             member.setFloor(Math.max(member.getFloor(), item.getApplied() + 1));
         } else if (item.hasSample() && item.getSample().getNumber() > member.getLoggedSample()) {
             member.setLoggedSample(item.getSample().getNumber())
                     .setOverridden(item.getSample().getKind() == Sample.Kind.OVERRIDDEN);
             tell(ShardItem.newBuilder().setLogged(member.getLoggedSample()));
+        }
+    }
+
+    private void lease(GatewayItem item) {
+        LeaseRequest request = item.getLeaseRequest();
+        if (item.getIncarnation() == member.getIncarnation()) {
+            member.clearOutputs().addAllOutputs(request.getOutputsList());
+        }
+        if (grantsLeases) {
+            tell(ShardItem.newBuilder()
+                    .setLease(
+                            Lease.newBuilder().setAskedUs(request.getAskedUs()).setLastsMs(10_000)));
         }
     }
 

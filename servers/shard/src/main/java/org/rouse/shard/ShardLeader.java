@@ -39,6 +39,7 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.mending.Mender;
 import org.rouse.shard.mending.Overhaul;
 import org.rouse.shard.mending.StorePages;
+import org.rouse.shard.participant.Leases;
 import org.rouse.shard.participant.Participant;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
@@ -78,6 +79,7 @@ final class ShardLeader {
     private final Inspector inspector;
     private final StorePages pages;
     private final Mender mender;
+    private final Leases leases;
     private final Containment containment;
     private final Changeover changeover;
     private final Handovers handovers;
@@ -124,6 +126,7 @@ final class ShardLeader {
         submissions = new Submissions(tenure, home, warrants, ledger::keys);
         pages = new StorePages(tenure, peers, submissions::answers);
         mender = new Mender(tenure, cells, healthBag, participant::hasForeignBranches, pages, this::heardInPause);
+        leases = new Leases(tenure, cells, mender);
         release = host.release();
         changeover = new Changeover(tenure, release, participant, this::followPlan);
         handovers = new Handovers(tenure, peers, cells);
@@ -202,7 +205,7 @@ final class ShardLeader {
     }
 
     void fromGateway(String gateway, FromGateway message) {
-        tenure.agenda().run(() -> cells.receive(gateway, message, mender));
+        tenure.agenda().run(() -> cells.receive(gateway, message, leases));
     }
 
     void fromNode(String node, PeerBatch batch) {

@@ -85,7 +85,6 @@ class WiredEditTest {
     }
 
     @Test
-    @KnownBug(name = "old-gateway-writes-after-a-forced-move", failsWith = "the last commit")
     void aGatewayThatHungWritesNothingOnceItsEquipmentHasBeenTakenFromIt() {
         site.campus.fault(Target.GATEWAY, "b1/gw", Action.PAUSE, true);
         drive.refusesWrites = false;
@@ -98,6 +97,57 @@ class WiredEditTest {
         site.campus.fault(Target.GATEWAY, "b1/gw", Action.PAUSE, false);
         site.pass(10);
         assertThat(drive.holding(1)).as("the last commit").isZero();
+    }
+
+    @Test
+    void theNewGatewayWaitsUntilTheOldOnesLeaseIsOver() {
+        site.campus.fault(Target.GATEWAY, "b1/gw", Action.ISOLATE, true);
+        site.campus.fault(Target.GATEWAY, "b1/gw", Action.PAUSE, true);
+        drive.refusesWrites = false;
+        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), true));
+        site.pass(10);
+        assertThat(drive.holding(1)).isZero();
+
+        site.pass(10);
+        assertThat(drive.writes).endsWith("b1/gw-2 HOLDING 1 [80]");
+    }
+
+    @Test
+    void anOverrideOutlastsAMoveButNotAReplacement() {
+        drive.refusesWrites = false;
+        site.pass(30);
+        drive.registers.put("HOLDING 1", 0);
+        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), false));
+        site.pass(30);
+        assertThat(drive.holding(1)).isZero();
+
+        drive.disk.clear();
+        site.await(site.campus.apply(withHardwareId(files("b1/gw-2", 100))));
+        site.pass(30);
+        assertThat(drive.holding(1)).isEqualTo(80);
+    }
+
+    @Test
+    @KnownBug(name = "old-gateway-writes-after-a-forced-move", failsWith = "the last commit")
+    void aGatewayThatIsCutOffEndsNoHoldOfEquipmentThatHasBeenTakenFromIt() {
+        drive.refusesWrites = false;
+        site.pass(30);
+        site.submit("b1", Urgency.NORMAL, "hold b1/fan (\"speed\", 0) for 2m");
+        site.campus.fault(Target.GATEWAY, "b1/gw", Action.ISOLATE, true);
+        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), true));
+        site.pass(30);
+        site.submit("b1", Urgency.MANUAL, "hold b1/fan (\"speed\", 0)");
+        site.pass(120);
+
+        assertThat(drive.holding(1)).as("the last commit").isZero();
+    }
+
+    private static SiteFiles withHardwareId(SiteFiles site) {
+        Map<String, String> files = new TreeMap<>(site.files());
+        files.replaceAll((name, text) -> text.replace("modbus_host", "modbus_host,hardware_id")
+                .replace("yes,", "yes,,")
+                .replace("drive.example", "drive.example,00000000000000a1"));
+        return SiteFiles.of(files);
     }
 
     private static SiteFiles files(String gateway, int max) {

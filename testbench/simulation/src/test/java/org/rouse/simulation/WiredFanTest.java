@@ -495,15 +495,18 @@ class WiredFanTest {
     }
 
     @Test
-    void aGatewayThatLosesItsDiskGivesTheFanItsValueAndHoldsAgain() {
+    void aGatewayThatLosesItsDiskKeepsTheFansOverrideValueAndHolds() {
         decide(BOTH);
         site.submit("b1", Urgency.MANUAL, "hold b1/fan (\"speed\", 20)");
         drive.disk.clear();
         drive.registers.put("HOLDING 1", 0);
 
         restartGateway();
-        assertThat(drive.holding(1)).isEqualTo(200);
+        assertThat(drive.holding(1)).isZero();
+        assertThat(decide("put b1/fan (\"speed\", 1)").getReason()).isEqualTo(Reason.NOK);
 
+        drive.registers.put("HOLDING 1", 200);
+        site.pass(5);
         site.submit("b1", Urgency.MANUAL, "release b1/fan (\"speed\")");
         assertThat(drive.holding(1)).isEqualTo(800);
     }

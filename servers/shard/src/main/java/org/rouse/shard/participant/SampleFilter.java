@@ -51,7 +51,7 @@ final class SampleFilter {
         return Long.compareUnsigned(unsignedMs, OLDEST_MS) > 0 ? OLDEST_MS : unsignedMs;
     }
 
-    private static boolean fitsADevice(ValueData value) {
+    static boolean fitsADevice(ValueData value) {
         return value.getUnknownFields().getSerializedSize() == 0
                 && switch (value.getKindCase()) {
                     case INTEGER, TRUTH -> true;

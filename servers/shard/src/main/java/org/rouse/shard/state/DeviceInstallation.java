@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.CellAddress;
 import org.rouse.messages.Protos;
+import org.rouse.messages.Units;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.shard.proto.Fitting;
@@ -56,6 +57,9 @@ final class DeviceInstallation {
         }
         if (before != null && state.factVersion >= 3 && !keepsItsOutputs(before)) {
             Snapshots.leaveOutPending(device);
+        }
+        if (before == null || Units.hardwareId(before) != Units.hardwareId(spec)) {
+            device.leased = device.leased.toBuilder().clearOutputs().build();
         }
         if (before == null && !spec.getReturning()) {
             device.leftStanding = List.of();

@@ -17,6 +17,7 @@ import org.rouse.shard.proto.DeviceImage;
 import org.rouse.shard.proto.Fitting;
 import org.rouse.shard.proto.HeardInPause;
 import org.rouse.shard.proto.Holding;
+import org.rouse.shard.proto.Leased;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.tuples.Tuple;
 
@@ -35,6 +36,9 @@ public final class DeviceState {
 
     @Nullable
     HeardInPause heardInPause;
+
+    /** Without the device's name, which may change. */
+    Leased leased = Leased.getDefaultInstance();
 
     /** Above zero if the steady clock has missed some time that its events may not have been aged by. */
     long outageUs;
@@ -84,6 +88,7 @@ public final class DeviceState {
         quietSinceUs = other.quietSinceUs;
         overflows = other.overflows;
         heardInPause = other.heardInPause;
+        leased = other.leased;
         outageUs = other.outageUs;
         nextNumber = other.nextNumber;
         shown = other.shown;
@@ -109,6 +114,7 @@ public final class DeviceState {
         quietSinceUs = image.getQuietSinceSteadyUs();
         overflows = image.getOverflows();
         heardInPause = image.hasHeardInPause() ? image.getHeardInPause() : null;
+        leased = image.getLeased();
         outageUs = image.getOutageUs();
         nextNumber = image.getNextNumber();
         holds = new ActuatorHolds(image.getHoldingsList());
@@ -143,6 +149,9 @@ public final class DeviceState {
                 .addAllPending(pending.values());
         if (heardInPause != null) {
             image.setHeardInPause(heardInPause);
+        }
+        if (!leased.getGateway().isEmpty()) {
+            image.setLeased(leased);
         }
         leftStanding.forEach(tuple -> image.addLeftStanding(Protos.data(tuple)));
         expiries.forEach((id, atUs) ->
@@ -252,6 +261,11 @@ public final class DeviceState {
     /** Null unless its shard is paused and has had a sample from it since. */
     public @Nullable HeardInPause heardInPause() {
         return heardInPause;
+    }
+
+    /** It names no gateway unless the device has been on a wire. */
+    public Leased leased() {
+        return leased;
     }
 
     /** An overflow that follows the boot of a join tells of events which the device dropped when it became blank. */

@@ -106,6 +106,9 @@ public final class ShardState {
                 device(fact.getQuiet().getDevice()).quietSinceUs =
                         fact.getQuiet().getSinceSteadyUs();
             case HEARD_IN_PAUSE -> device(fact.getHeardInPause().getDevice()).heardInPause = fact.getHeardInPause();
+            case LEASED ->
+                device(fact.getLeased().getDevice()).leased =
+                        fact.getLeased().toBuilder().clearDevice().build();
             case MARKED -> mark(fact.getMarked());
             case RESTED ->
                 rests.replace(fact.getRested().getRule(), fact.getRested().getSinceSteadyUs());

@@ -1,0 +1,92 @@
+package org.rouse.modbus;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.KnownOutput;
+import org.rouse.messages.proto.Lease;
+import org.rouse.messages.proto.LeaseRequest;
+import org.rouse.platform.Loop;
+
+/**
+ * Whether this gateway may still write to the equipment, which may have been given to another while it hung or was cut off.
+ *
+ * <p>A write needs a lease from the shard. The end of a hold must not wait for coordinators, so it is enough for that to have watched
+ * the registers ever since a lease: another gateway's write would have shown as an override.
+ */
+final class WriteLease {
+    /** Idle equipment is read once a second, and one request may time out. */
+    private static final long LONGEST_WATCHED_GAP_US = 3_000_000;
+
+    private static final long ASK_AGAIN_US = 500_000;
+    /** A shard logs nothing of a request until its cluster's version allows. */
+    private static final long IDLE_REQUEST_US = 60_000_000;
+
+    private static final long LONG_AGO = Long.MIN_VALUE / 2;
+
+    private final Loop loop;
+    private final Consumer<GatewayItem.Builder> shard;
+    private boolean needed;
+    private long untilUs = LONG_AGO;
+    private long renewUs = LONG_AGO;
+    private long askedUs = LONG_AGO;
+    private long surveyedUs = LONG_AGO;
+    /** Since when the registers have been seen to hold what this gateway wrote, and nothing else. */
+    private long watchedSinceUs = Long.MAX_VALUE;
+
+    private int toldIncarnation;
+    private List<KnownOutput> told = List.of();
+
+    WriteLease(Loop loop, Consumer<GatewayItem.Builder> shard) {
+        this.loop = loop;
+        this.shard = shard;
+    }
+
+    /** A shard of release 0.2.0 grants none. */
+    void sessionOpened(boolean grantsLeases) {
+        needed = grantsLeases;
+        askedUs = LONG_AGO;
+    }
+
+    void granted(Lease lease) {
+        long lastsUs = lease.getLastsMs() * 1_000L;
+        untilUs = Math.max(untilUs, lease.getAskedUs() + lastsUs);
+        renewUs = untilUs - lastsUs / 2;
+    }
+
+    void surveyed(boolean asWritten) {
+        long nowUs = loop.nowUs();
+        if (!asWritten) {
+            watchedSinceUs = Long.MAX_VALUE;
+        } else if (watchedSinceUs == Long.MAX_VALUE || !isWatching()) {
+            watchedSinceUs = nowUs;
+        }
+        surveyedUs = nowUs;
+    }
+
+    boolean permits(Outputs.Open open) {
+        return !needed
+                || loop.nowUs() < untilUs
+                || (open != Outputs.Open.COMMITTED && watchedSinceUs < untilUs && isWatching());
+    }
+
+    /** Asks for a lease if a write may be near or the watch has been broken, and whenever the shard lacks what has been written. */
+    void speak(int incarnation, List<KnownOutput> outputs, boolean mayWriteSoon) {
+        long nowUs = loop.nowUs();
+        boolean watchIsNew = watchedSinceUs >= untilUs && watchedSinceUs != Long.MAX_VALUE;
+        boolean wanted = watchIsNew || (mayWriteSoon && nowUs >= renewUs);
+        boolean isNews = incarnation != toldIncarnation || !outputs.equals(told);
+        if (needed && (isNews || nowUs - askedUs >= (wanted ? ASK_AGAIN_US : IDLE_REQUEST_US))) {
+            askedUs = nowUs;
+            toldIncarnation = incarnation;
+            told = outputs;
+            shard.accept(GatewayItem.newBuilder()
+                    .setIncarnation(incarnation)
+                    .setLeaseRequest(LeaseRequest.newBuilder().setAskedUs(nowUs).addAllOutputs(outputs)));
+        }
+    }
+
+    private boolean isWatching() {
+        return loop.nowUs() - surveyedUs <= LONGEST_WATCHED_GAP_US;
+    }
+}

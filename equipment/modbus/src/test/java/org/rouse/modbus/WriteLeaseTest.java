@@ -1,0 +1,86 @@
+package org.rouse.modbus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.modbus.WiredRig.SPEED;
+import static org.rouse.modbus.WiredRig.hold;
+import static org.rouse.modbus.WiredRig.put;
+
+import org.junit.jupiter.api.Test;
+
+/** A gateway that cannot reach its shard does not know whether its equipment is still its own. */
+class WriteLeaseTest {
+    private final WiredRig rig = new WiredRig();
+
+    @Test
+    void aCommitIsWrittenThoughTheShardIsLostJustAfterIt() {
+        rig.pass(30_000);
+        long part = rig.prepare(put(SPEED, 80));
+        rig.grantsLeases = false;
+        rig.commit(part);
+        rig.pass(200);
+
+        assertThat(rig.writes).containsExactly("speed 80");
+    }
+
+    @Test
+    void aCommitThatOutlivesItsLeaseWaitsForAnother() {
+        long part = rig.prepare(put(SPEED, 80));
+        rig.grantsLeases = false;
+        rig.pass(15_000);
+        rig.commit(part);
+
+        assertWaitsForALease("speed 80");
+    }
+
+    @Test
+    void aHoldEndsWithoutALeaseIfItsRegisterHasBeenWatched() {
+        holdAndLoseTheShard();
+        rig.pass(62_000);
+
+        assertThat(rig.writes).containsExactly("speed 0");
+    }
+
+    @Test
+    void theEndOfAHoldWaitsIfItsRegisterWentUnwatched() {
+        holdAndLoseTheShard();
+        rig.answers = false;
+        rig.pass(30_000);
+        rig.answers = true;
+
+        assertWaitsForALease("speed 0");
+    }
+
+    @Test
+    void theEndOfAHoldWaitsIfSomebodyElseHasWrittenMeanwhile() {
+        holdAndLoseTheShard();
+        rig.registers[SPEED] = 50;
+        rig.pass(30_000);
+        rig.registers[SPEED] = 20;
+
+        assertWaitsForALease("speed 0");
+    }
+
+    @Test
+    void aShardThatGrantsNoLeasesIsObeyedWithout() {
+        rig.grantsLeases = false;
+        rig.member.setLeased(false);
+        rig.restart();
+
+        assertThat(rig.isApplied(rig.perform(put(SPEED, 80)))).isTrue();
+    }
+
+    private void holdAndLoseTheShard() {
+        rig.perform(hold(SPEED, 20, 60_000));
+        rig.grantsLeases = false;
+        rig.writes.clear();
+    }
+
+    private void assertWaitsForALease(String write) {
+        rig.pass(60_000);
+        assertThat(rig.writes).isEmpty();
+
+        rig.grantsLeases = true;
+        rig.pass(2_000);
+        assertThat(rig.writes).containsExactly(write);
+    }
+}

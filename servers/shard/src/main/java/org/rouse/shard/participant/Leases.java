@@ -1,0 +1,107 @@
+package org.rouse.shard.participant;
+
+import java.util.List;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.KnownOutput;
+import org.rouse.messages.proto.Lease;
+import org.rouse.messages.proto.LeaseRequest;
+import org.rouse.messages.proto.Member;
+import org.rouse.messages.proto.ShardItem;
+import org.rouse.shard.cells.Cells;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Leased;
+import org.rouse.shard.state.DeviceState;
+
+/**
+ * Lets one gateway at a time write to a piece of wired equipment, and logs what it has written. By that, a gateway without its
+ * files tells an override from a commit that is still to be made.
+ *
+ * <p>A lease counts from before its request was sent, and is granted only after a barrier. So all of a gateway's leases began before
+ * the equipment was taken from it, and its successor need only wait for the length of one.
+ */
+public final class Leases implements Cells.Listener {
+    private static final int LASTS_MS = 10_000;
+    /** A write that is begun at the end of a lease has to connect, wait for busy equipment, and be answered. */
+    private static final int LAST_WRITE_MS = 3_000;
+
+    private static final int WORDS_A_REGISTER = 2;
+
+    private final Tenure tenure;
+    private final Cells cells;
+    private final Cells.Listener next;
+
+    public Leases(Tenure tenure, Cells cells, Cells.Listener next) {
+        this.tenure = tenure;
+        this.cells = cells;
+        this.next = next;
+    }
+
+    @Override
+    public Member member(DeviceSpec device) {
+        Member member = next.member(device);
+        if (!device.hasModbus()) {
+            return member;
+        }
+        Leased leased = tenure.state().device(device.getName()).leased();
+        return member.toBuilder()
+                .setLeased(true)
+                .addAllOutputs(leased.getOutputsList())
+                .build();
+    }
+
+    @Override
+    public void sessionOpened(DeviceSpec device) {
+        next.sessionOpened(device);
+    }
+
+    @Override
+    public void heard(DeviceSpec device, GatewayItem item) {
+        if (!item.hasLeaseRequest()) {
+            next.heard(device, item);
+        } else if (device.hasModbus()) {
+            requested(device, item.getIncarnation(), item.getLeaseRequest());
+        }
+    }
+
+    private void requested(DeviceSpec device, int incarnation, LeaseRequest request) {
+        DeviceState state = tenure.state().device(device.getName());
+        Leased.Builder leased = state.leased().toBuilder();
+        if (!leased.getGateway().isEmpty() && !leased.getGateway().equals(device.getCell())) {
+            leased.setFromSteadyUs(tenure.steadyUs() + (LASTS_MS + LAST_WRITE_MS) * 1_000L);
+        }
+        leased.setGateway(device.getCell());
+        if (incarnation == state.incarnation()) {
+            leased.clearOutputs().addAllOutputs(sound(device, request.getOutputsList()));
+        }
+        if (tenure.clusterVersion() >= 3 && !leased.build().equals(state.leased())) {
+            tenure.log().record(Fact.newBuilder().setLeased(leased.setDevice(device.getName())));
+        }
+        if (tenure.steadyUs() >= leased.getFromSteadyUs()) {
+            Lease.Builder lease =
+                    Lease.newBuilder().setAskedUs(request.getAskedUs()).setLastsMs(LASTS_MS);
+            tenure.log()
+                    .afterBarrier(
+                            () -> cells.send(device, ShardItem.newBuilder().setLease(lease)));
+        }
+    }
+
+    /** Copies, since a parsed message also carries any fields that this release does not know. */
+    private static List<KnownOutput> sound(DeviceSpec device, List<KnownOutput> outputs) {
+        return outputs.stream()
+                .limit(device.getPointsCount())
+                .filter(output -> SampleFilter.fitsADevice(output.getValue())
+                        && output.getInsteadCount() <= WORDS_A_REGISTER
+                        && device.getPointsList().stream()
+                                .anyMatch(point -> point.getName().equals(output.getPoint())))
+                .map(output -> KnownOutput.newBuilder()
+                        .setPoint(output.getPoint())
+                        .setPlace(output.getPlace())
+                        .setValue(output.getValue())
+                        .setOverridden(output.getOverridden())
+                        .addAllInstead(output.getInsteadList())
+                        .build())
+                .toList();
+    }
+}
