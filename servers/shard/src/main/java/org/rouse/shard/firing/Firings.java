@@ -42,6 +42,8 @@ public final class Firings {
     /** An order that ends no more than this before a carried one is the same order, given to each building in turn. */
     private static final long CARRYING_US = 1_000_000;
 
+    private static final String EDITED = "the rule was changed or removed";
+
     final Tenure tenure;
     final Home home;
     final RandomGenerator random;
@@ -80,20 +82,26 @@ public final class Firings {
     public void followPlan() {
         Map<Long, Rule> rules = new LinkedHashMap<>(tenure.plan().rules());
         rules.entrySet().removeIf(rule -> isSetAside(rule.getKey(), rule.getValue()));
+        Map<String, Trigger> edited = new HashMap<>();
+        Set<String> names = rules.values().stream().map(Rule::name).collect(Collectors.toSet());
         triggers.forEach((id, trigger) -> {
-            if (!rules.containsKey(id)) {
-                trigger.retire(
-                        tenure.plan().rules().containsKey(id)
-                                ? "the rule met an internal error"
-                                : "the rule was changed or removed");
+            if (rules.containsKey(id)) {
+                return;
+            }
+            String why = tenure.plan().rules().containsKey(id) ? "the rule met an internal error" : EDITED;
+            trigger.retire(why);
+            if (names.contains(trigger.rule.name())) {
+                edited.put(trigger.rule.name(), trigger);
+            } else {
+                trigger.lapse(why);
             }
         });
         triggers.keySet().retainAll(rules.keySet());
         watching.clear();
         watching.renumber(tenure.plan().numbers());
         schedules.clear();
-        rules.forEach(
-                (id, rule) -> tenure.agenda().actFor(() -> Culprit.rule(rule.name(), id), () -> follow(id, rule)));
+        rules.forEach((id, rule) -> tenure.agenda()
+                .actFor(() -> Culprit.rule(rule.name(), id), () -> follow(id, rule, edited.get(rule.name()))));
         tenure.plan().rules().keySet().stream()
                 .filter(id -> !rules.containsKey(id))
                 .forEach(this::forgetTimer);
@@ -119,8 +127,11 @@ public final class Firings {
         }
     }
 
-    private void follow(long id, Rule rule) {
+    private void follow(long id, Rule rule, @Nullable Trigger former) {
         Trigger trigger = triggers.computeIfAbsent(id, any -> Trigger.of(this, id, rule));
+        if (former != null && !former.passesItsMatchTo(trigger)) {
+            former.lapse(EDITED);
+        }
         trigger.watched.forEach(
                 bag -> watching.computeIfAbsent(bag, any -> new ArrayList<>(2)).add(trigger));
         if (trigger.watched.contains(Names.CLOCK)) {

@@ -148,7 +148,19 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         retired = true;
         hindsight.stop();
         cancel(why);
-        lapse(why);
+    }
+
+    /** A match that the rule's new text meets too, with the same events, has not been missed. It is owed by that from now on. */
+    final boolean passesItsMatchTo(Trigger heir) {
+        OwedFiring due = owed;
+        Matcher.Solution same = due == null ? null : heir.match(heir.gone);
+        if (due == null || same == null || !heir.eventsIn(same.effects()).containsAll(due.events())) {
+            return false;
+        }
+        due.forget();
+        owed = null;
+        heir.owe(same.effects());
+        return true;
     }
 
     @Override
@@ -351,7 +363,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         return kept;
     }
 
-    private void lapse(String why) {
+    final void lapse(String why) {
         OwedFiring lapsed = owed;
         owed = null;
         if (lapsed != null) {
