@@ -25,6 +25,7 @@ import org.rouse.shard.clients.Submissions;
 import org.rouse.shard.clients.Warrants;
 import org.rouse.shard.editing.Changeover;
 import org.rouse.shard.editing.Handovers;
+import org.rouse.shard.editing.RenameGuard;
 import org.rouse.shard.firing.ClockBag;
 import org.rouse.shard.firing.Feeds;
 import org.rouse.shard.firing.Firings;
@@ -82,6 +83,7 @@ final class ShardLeader {
     private final Leases leases;
     private final Containment containment;
     private final Changeover changeover;
+    private final RenameGuard renameGuard;
     private final Handovers handovers;
     private final Release release;
     private final Replies replies = new Replies();
@@ -129,6 +131,7 @@ final class ShardLeader {
         leases = new Leases(tenure, cells, mender);
         release = host.release();
         changeover = new Changeover(tenure, release, participant, this::followPlan);
+        renameGuard = new RenameGuard(tenure, changeover);
         handovers = new Handovers(tenure, peers, cells);
         reads = new Reads(tenure);
         explainer = new Explainer(tenure, participant, home, ledger.recent());
@@ -266,7 +269,9 @@ final class ShardLeader {
                 case LOOK_UP -> submissions.lookUp(request.getLookUp(), reply);
                 case READ -> reads.read(request.getRead(), request.getMostBytes(), reply);
                 case EXPLAIN -> explainer.explain(request.getExplain(), reply);
-                case DISABLE -> firings.disable(request.getDisable(), reply);
+                case DISABLE ->
+                    renameGuard.screen(request.getDisable(), reply, () -> firings.disable(request.getDisable(), reply));
+                case RENAME_NOTICE -> renameGuard.notice(request.getRenameNotice(), reply);
                 case INSPECT -> inspector.inspect(request.getInspect(), reply);
                 case MEND -> mender.request(request.getMend(), reply);
                 case DUMP -> reads.dump(request.getMostBytes(), reply);

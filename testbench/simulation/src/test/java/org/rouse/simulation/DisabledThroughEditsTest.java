@@ -8,11 +8,13 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Disable;
+import org.rouse.messages.proto.RenameNotice;
+import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Urgency;
+import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
 import org.rouse.tuples.Value;
 
@@ -78,7 +80,6 @@ class DisabledThroughEditsTest {
     }
 
     @Test
-    @KnownBug(name = "disable-during-a-rename-is-lost", failsWith = "the order was accepted")
     void anOrderThatComesWhileItsZoneIsBeingRenamedFollowsItOrIsRefused() {
         // The new site waits for this transaction of another building.
         String lamp = "b2/lamp,on,actuator,number,,0,\n";
@@ -101,6 +102,43 @@ class DisabledThroughEditsTest {
         assertThat(busy.tuples("b1/b/fan"))
                 .as(accepted ? "the order was accepted" : "the order was refused")
                 .containsExactly(accepted ? "(\"speed\", 0)" : "(\"speed\", 80)");
+    }
+
+    @Test
+    void aRenameThatIsRefusedLeavesItsRulesFreeToBeEnabled() {
+        disable("purge:b1/a", 3_600_000);
+        site.commit("put b1/a/fan (\"speed\", 0)");
+        assertThatThrownBy(() -> site.apply(
+                        LAB.replace("b1/a", "b3/a"), RULES, Map.of("b3/a/co2", "b1/a/co2", "b3/a/fan", "b1/a/fan")))
+                .hasMessageContaining("would run in the new building b3");
+        site.pass(1);
+
+        disable("purge:b1/a", 0);
+        assertThat(site.alarms("b1", "disabled")).isEmpty();
+    }
+
+    @Test
+    void theRefusalOutlastsALeaderSparesTheTemplateAndEndsIfTheEditIsLost() {
+        RenameNotice.Builder notice =
+                RenameNotice.newBuilder().setEdit(1).setVersion(2).addRules("purge:b1/a");
+        site.ask("b1", ShardRequest.newBuilder().setRenameNotice(notice));
+        String leader = site.ask("b1", ShardRequest.newBuilder().setStatus(true))
+                .getStatus()
+                .getLeader();
+        site.campus.fault(Target.COORDINATOR, leader, Action.KILL, true);
+        site.pass(10);
+
+        assertThat(order("purge:b1/a").getMistake()).contains("is being renamed", "all of purge");
+        assertThat(order("purge").getExplanation().getFactsList()).containsExactly("purge:b1/a");
+        site.pass(600);
+        assertThat(order("purge:b1/a").hasExplanation()).isTrue();
+    }
+
+    private ShardReply order(String rule) {
+        return site.ask(
+                "b1",
+                ShardRequest.newBuilder()
+                        .setDisable(Disable.newBuilder().setRule(rule).setForMs(1_000)));
     }
 
     private void disable(String rule, long forMs) {

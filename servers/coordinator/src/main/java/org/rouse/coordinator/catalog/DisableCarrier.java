@@ -15,29 +15,40 @@ import org.rouse.coordinator.proto.Result;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.DisabledRules;
 import org.rouse.messages.proto.Inspect;
+import org.rouse.messages.proto.RenameNotice;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 
-/** Before a change of the site is logged, disables each rule that it {@link RuleMoves moves} under its new name and in its new home. */
+/**
+ * Before a change of the site is logged, disables each rule that it {@link RuleMoves moves} under its new name and in its new home. A
+ * shard is first told which rules are being renamed, so that it takes no order for them after it has listed those that it has.
+ */
 final class DisableCarrier {
     private final CatalogHost host;
     private final RuleMoves moves;
+    private final RenameNotice notice;
+    private final List<String> notified = new ArrayList<>();
     private final Runnable done;
     private final Consumer<Result> refusal;
     private final Deque<String> unasked;
     private final Map<RuleMoves.Placed, DisabledRules.Order> toCarry = new LinkedHashMap<>();
     private final List<String> obstacles = new ArrayList<>();
 
-    DisableCarrier(CatalogHost host, RuleMoves moves, Runnable done, Consumer<Result> refusal) {
+    DisableCarrier(CatalogHost host, RuleMoves moves, RenameNotice notice, Runnable done, Consumer<Result> refusal) {
         this.host = host;
         this.moves = moves;
+        this.notice = notice;
         this.done = done;
         this.refusal = refusal;
         unasked = new ArrayDeque<>(moves.buildings());
     }
 
     void next() {
-        if (!unasked.isEmpty()) {
+        if (!unasked.isEmpty()
+                && !notified.contains(unasked.element())
+                && !moves.outOfReach(unasked.element()).isEmpty()) {
+            giveNotice(unasked.element());
+        } else if (!unasked.isEmpty()) {
             collect(unasked.remove());
         } else if (!obstacles.isEmpty()) {
             refusal.accept(CatalogLeader.mistakes(obstacles));
@@ -48,6 +59,20 @@ final class DisableCarrier {
         } else {
             done.run();
         }
+    }
+
+    /** Once the change is installed, or is sure not to be logged. */
+    void withdrawNotices() {
+        Question withdrawal = Question.newBuilder()
+                .setShard(ShardRequest.newBuilder().setRenameNotice(notice))
+                .build();
+        notified.forEach(building -> host.call(building, withdrawal, result -> {}));
+    }
+
+    private void giveNotice(String building) {
+        notified.add(building);
+        RenameNotice.Builder renaming = notice.toBuilder().addAllRules(moves.outOfReach(building));
+        ask(building, ShardRequest.newBuilder().setRenameNotice(renaming), ShardReply::hasExplanation, reply -> {});
     }
 
     private void collect(String building) {

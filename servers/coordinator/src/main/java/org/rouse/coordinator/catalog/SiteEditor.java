@@ -1,6 +1,7 @@
 package org.rouse.coordinator.catalog;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +28,7 @@ import org.rouse.coordinator.proto.SiteChange;
 import org.rouse.coordinator.proto.SiteSummary;
 import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.coordinator.proto.StoredSite;
+import org.rouse.messages.proto.RenameNotice;
 import org.rouse.platform.Loop;
 import org.rouse.site.Mistake;
 import org.rouse.site.Site;
@@ -69,7 +71,7 @@ final class SiteEditor {
                     "earlier sites are still being installed; see the status for a shard without a leader"));
             return;
         }
-        queue.add(new Edit(request, site, answer));
+        queue.add(new Edit(request, site, answer, loop.wallUs(), new ArrayList<>()));
         if (queue.size() == 1) {
             compileNext();
         }
@@ -112,9 +114,14 @@ final class SiteEditor {
             Consumer<Result> refusal = why -> refuse(edit, why);
             Runnable logging = () -> leader.errors.guard(
                     edit.answer, () -> log(edit, draft, strandings.needsVersion3() || moves.movesAny()));
-            DisableCarrier carrier = new DisableCarrier(host, moves, logging, refusal);
+            RenameNotice notice = RenameNotice.newBuilder()
+                    .setEdit(edit.id)
+                    .setVersion(draft.version)
+                    .build();
+            DisableCarrier carrier = new DisableCarrier(host, moves, notice, logging, refusal);
             Runnable carrying = () -> {
                 if (ClusterVersions.of(state.directory()) >= 3) {
+                    edit.whenOver.add(carrier::withdrawNotices);
                     carrier.next();
                 } else {
                     logging.run();
@@ -250,6 +257,8 @@ final class SiteEditor {
                     if (CatalogLeader.isSuccess(result)) {
                         install(edit, summary.setVersion(version).setChanged(true));
                     } else {
+                        // The next leader may yet commit it.
+                        edit.whenOver.clear();
                         refuse(edit, result);
                     }
                 });
@@ -260,6 +269,9 @@ final class SiteEditor {
         leader.whenInstalled(() -> {
             installing--;
             List<String> failures = leader.installFailures();
+            if (failures.isEmpty()) {
+                edit.whenOver.forEach(Runnable::run);
+            }
             edit.answer.accept(
                     failures.isEmpty()
                             ? CatalogLeader.reply(CatalogReply.newBuilder().setApplied(summary))
@@ -270,6 +282,7 @@ final class SiteEditor {
     }
 
     private void refuse(Edit edit, Result why) {
+        edit.whenOver.forEach(Runnable::run);
         edit.answer.accept(why);
         queue.remove();
         compileNext();
@@ -282,5 +295,6 @@ final class SiteEditor {
     private record Draft(
             long version, SortedSet<String> buildings, CompiledSite compiled, SiteSummary.Builder summary) {}
 
-    private record Edit(long request, StoredSite site, Consumer<Result> answer) {}
+    /** {@code whenOver} is run once it is installed, or is sure never to be. */
+    private record Edit(long request, StoredSite site, Consumer<Result> answer, long id, List<Runnable> whenOver) {}
 }

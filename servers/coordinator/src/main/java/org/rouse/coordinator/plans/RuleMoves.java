@@ -91,6 +91,18 @@ public final class RuleMoves {
         return buildings;
     }
 
+    /** The building's rules whose heirs an order that is given to every shard, under the old name, would not reach. */
+    public List<String> outOfReach(String building) {
+        return heirs.entrySet().stream()
+                .filter(rule -> rule.getKey().home.equals(building)
+                        && rule.getValue().stream()
+                                .anyMatch(heir ->
+                                        !heir.rule.equals(rule.getKey().rule) || !buildingsBefore.contains(heir.home)))
+                .map(rule -> rule.getKey().rule)
+                .sorted()
+                .toList();
+    }
+
     /** The rules of the new site that an order in this building has to be given to afresh. */
     public List<Placed> escaping(String building, String order) {
         List<Placed> rules = new ArrayList<>(heirs.getOrDefault(new Placed(order, building), List.of()));

@@ -76,6 +76,10 @@ public final class Changeover {
         tick();
     }
 
+    boolean isWaiting() {
+        return wanted != null;
+    }
+
     public void tick() {
         Wanted next = wanted;
         if (next == null

@@ -11,6 +11,7 @@ import org.rouse.messages.proto.Actions;
 import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Recall;
+import org.rouse.messages.proto.RenameNotice;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.proto.CellOutage;
 import org.rouse.shard.proto.Disabled;
@@ -21,6 +22,7 @@ import org.rouse.shard.proto.StateImage;
 /** What a shard keeps for its operators: what they did, the disabled rules, the cells without a gateway, and what last changed each bag. */
 public final class Notes {
     private final Map<String, Disabled> disabled = new LinkedHashMap<>();
+    private final Map<Long, RenameNotice> renameNotices = new LinkedHashMap<>();
     final BagMap<Change> changes = new BagMap<>();
     private final Map<String, CellOutage> outages = new LinkedHashMap<>();
     private final ActionLog actions = new ActionLog();
@@ -57,6 +59,10 @@ public final class Notes {
                 .toList();
     }
 
+    public List<RenameNotice> renameNotices() {
+        return List.copyOf(renameNotices.values());
+    }
+
     public @Nullable Change lastChange(String bag) {
         return changes.get(bag);
     }
@@ -79,6 +85,14 @@ public final class Notes {
             outages.remove(outage.getCell());
         } else {
             outages.put(outage.getCell(), outage);
+        }
+    }
+
+    void note(RenameNotice notice) {
+        if (notice.getRulesCount() == 0) {
+            renameNotices.remove(notice.getEdit());
+        } else {
+            renameNotices.put(notice.getEdit(), notice);
         }
     }
 
@@ -130,6 +144,7 @@ public final class Notes {
 
     void writeTo(StateImage.Builder image) {
         image.addAllDisabled(disabled.values())
+                .addAllRenameNotices(renameNotices.values())
                 .addAllCellOutages(outages.values())
                 .setActions(actions.image());
     }
@@ -137,6 +152,7 @@ public final class Notes {
     void readFrom(StateImage image) {
         actions.restore(image.getActions());
         image.getCellOutagesList().forEach(this::note);
+        image.getRenameNoticesList().forEach(this::note);
         image.getDisabledList().forEach(order -> disabled.put(order.getRule(), order));
         for (LastChange last : image.getLastChangesList()) {
             changes.put(

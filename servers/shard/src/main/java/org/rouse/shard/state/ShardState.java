@@ -122,6 +122,7 @@ public final class ShardState {
                         this, fact.getApplied().getDevice(), fact.getApplied().getNumber());
             case SETTLED -> TransactionFacts.settle(this, fact.getSettled());
             case DISABLED -> notes.disable(fact.getDisabled());
+            case RENAME_NOTICE -> notes.note(fact.getRenameNotice());
             case FOLLOWED -> follow(fact.getFollowed());
             case DIAGNOSED -> HealthFacts.diagnose(this, fact.getDiagnosed());
             case RAISED -> alarms.raise(fact.getRaised(), factVersion);

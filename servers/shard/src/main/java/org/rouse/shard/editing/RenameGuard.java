@@ -1,0 +1,77 @@
+package org.rouse.shard.editing;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.rouse.messages.proto.Disable;
+import org.rouse.messages.proto.Explanation;
+import org.rouse.messages.proto.RenameNotice;
+import org.rouse.messages.proto.ShardReply;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Fact;
+
+/**
+ * Refuses to disable or enable a rule while an edit is renaming it. The catalog carries the orders to the new names once, just after its
+ * notice, and a later one would stay with the old name.
+ *
+ * <p>A notice ends when its version is installed or the catalog withdraws it, or else once the catalog has plainly lost the edit.
+ */
+public final class RenameGuard {
+    private static final long ABANDONED_AFTER_US = Duration.ofMinutes(10).toMillis() * 1_000;
+
+    private final Tenure tenure;
+    private final Changeover changeover;
+
+    public RenameGuard(Tenure tenure, Changeover changeover) {
+        this.tenure = tenure;
+        this.changeover = changeover;
+    }
+
+    public void notice(RenameNotice notice, Consumer<ShardReply> reply) {
+        if (tenure.log().latestVersion() >= 3) {
+            for (RenameNotice old : tenure.state().notes().renameNotices()) {
+                if (!stands(old)) {
+                    record(RenameNotice.newBuilder().setEdit(old.getEdit()));
+                }
+            }
+            record(RenameNotice.newBuilder()
+                    .setEdit(notice.getEdit())
+                    .setVersion(notice.getVersion())
+                    .addAllRules(notice.getRulesList())
+                    .setUntilSteadyUs(tenure.steadyUs() + ABANDONED_AFTER_US));
+        }
+        answer(ShardReply.newBuilder().setExplanation(Explanation.getDefaultInstance()), reply);
+    }
+
+    /** Answers the order itself if it must be refused, and otherwise runs {@code obey}. */
+    public void screen(Disable order, Consumer<ShardReply> reply, Runnable obey) {
+        String rule = order.getRule();
+        if (order.getCarried()
+                || tenure.state().notes().renameNotices().stream()
+                        .noneMatch(notice ->
+                                stands(notice) && notice.getRulesList().contains(rule))) {
+            obey.run();
+            return;
+        }
+        String meanwhile =
+                rule.contains(":") ? ", or give it to all of " + rule.substring(0, rule.indexOf(':')) + " now" : "";
+        answer(
+                ShardReply.newBuilder()
+                        .setMistake(rule
+                                + " is being renamed or moved by an edit of the site; give the order again once that is"
+                                + " applied, under the name that the rule has then" + meanwhile),
+                reply);
+    }
+
+    private boolean stands(RenameNotice notice) {
+        return notice.getVersion() > tenure.plan().source().getVersion()
+                && (tenure.steadyUs() < notice.getUntilSteadyUs() || changeover.isWaiting());
+    }
+
+    private void record(RenameNotice.Builder notice) {
+        tenure.log().record(Fact.newBuilder().setRenameNotice(notice));
+    }
+
+    private void answer(ShardReply.Builder answer, Consumer<ShardReply> reply) {
+        tenure.log().afterBarrier(() -> reply.accept(answer.build()));
+    }
+}
