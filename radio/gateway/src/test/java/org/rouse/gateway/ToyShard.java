@@ -182,6 +182,7 @@ final class ToyShard {
             case SILENT -> device.silentAtUs.add(loop.nowUs());
             case PATH, RADIO_VERSION, SPENDING -> {}
             case OVER -> {}
+            case LEASE_REQUEST -> throw new AssertionError("the radio needs no lease");
             case KIND_NOT_SET -> throw new AssertionError("an empty item");
         }
     }
