@@ -214,7 +214,7 @@ final class Driver {
             words = result.words();
             readUs = loop.nowUs();
             judge(outputs.surveyed(words, loop.nowUs(), afterGap, open.get()));
-            lease.surveyed(writeRefusal == null && !outputs.isOverridden());
+            lease.surveyed(writeRefusal == null && !outputs.isOverridden(), endedBlindTime);
         }
         onRound.run();
         schedule();

@@ -15,9 +15,6 @@ import org.rouse.platform.Loop;
  * the registers ever since a lease: another gateway's write would have shown as an override.
  */
 final class WriteLease {
-    /** Idle equipment is read once a second, and one request may time out. */
-    private static final long LONGEST_WATCHED_GAP_US = 3_000_000;
-
     private static final long ASK_AGAIN_US = 500_000;
     /** A shard logs nothing of a request until its cluster's version allows. */
     private static final long IDLE_REQUEST_US = 60_000_000;
@@ -54,11 +51,11 @@ final class WriteLease {
         renewUs = untilUs - lastsUs / 2;
     }
 
-    void surveyed(boolean asWritten) {
+    void surveyed(boolean asWritten, boolean afterBlindTime) {
         long nowUs = loop.nowUs();
         if (!asWritten) {
             watchedSinceUs = Long.MAX_VALUE;
-        } else if (watchedSinceUs == Long.MAX_VALUE || !isWatching()) {
+        } else if (watchedSinceUs == Long.MAX_VALUE || afterBlindTime) {
             watchedSinceUs = nowUs;
         }
         surveyedUs = nowUs;
@@ -87,6 +84,6 @@ final class WriteLease {
     }
 
     private boolean isWatching() {
-        return loop.nowUs() - surveyedUs <= LONGEST_WATCHED_GAP_US;
+        return loop.nowUs() - surveyedUs <= Driver.LONGEST_UNREAD_US;
     }
 }
