@@ -13,6 +13,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.api.Rejection.Kind;
@@ -39,6 +40,7 @@ final class Call {
     private final ResponseRoom room;
     private RequestRoom.@Nullable Place place;
     private ResponseRoom.@Nullable Lease reserved;
+    private BooleanSupplier awaited = () -> true;
     private boolean answered;
 
     Call(RoutingContext routing, Metrics metrics, ResponseRoom room) {
@@ -70,6 +72,15 @@ final class Call {
         } catch (IllegalArgumentException malformed) {
             throw Rejection.invalid("the query is not percent-encoded as it should be");
         }
+    }
+
+    /** Nothing more is done for it once this is false. */
+    void dependOn(BooleanSupplier stillAwaited) {
+        awaited = stillAwaited;
+    }
+
+    BooleanSupplier awaited() {
+        return awaited;
     }
 
     /** It is left when the answer is given, whether or not the client is still there. */

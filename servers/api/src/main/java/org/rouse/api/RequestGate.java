@@ -40,8 +40,8 @@ final class RequestGate {
     }
 
     /** The cluster for a request that has been admitted. Whatever acts on it checks the token again. */
-    Coordinator clusterFor(HttpServerRequest request) {
-        return coordinator.actingFor(secret(request));
+    Coordinator clusterFor(Call call) {
+        return coordinator.actingFor(secret(call.request())).forAsLongAs(call.awaited());
     }
 
     TokenGrant identify(HttpServerRequest request) {

@@ -6,6 +6,7 @@ import static org.rouse.coordinator.TokenGrant.Role.VIEWER;
 
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
@@ -26,6 +27,7 @@ final class Routes {
     private final ResponseRoom responses;
     private final Metrics metrics;
     private final Console console = new Console();
+    private final LateRequests late = new LateRequests();
     private final RequestGate gate;
     private final HealthRoutes health;
     private final RequestRoom requests;
@@ -50,22 +52,24 @@ final class Routes {
 
     void sweep() {
         responses.sweep();
+        late.look();
     }
 
     Router router(Vertx vertx) {
-        Function<Call, Transactions> transactions = call -> new Transactions(gate.clusterFor(call.request()), metrics);
-        Function<Call, BagRoutes> bags = call -> new BagRoutes(gate.clusterFor(call.request()));
-        Function<Call, Administration> admin = call -> new Administration(gate.clusterFor(call.request()));
-        Function<Call, Explanations> explanations = call -> new Explanations(gate.clusterFor(call.request()));
-        Function<Call, HistoryRoutes> history = call -> new HistoryRoutes(gate.clusterFor(call.request()));
-        Function<Call, Inspections> inspections = call -> new Inspections(gate.clusterFor(call.request()));
-        Function<Call, Mending> mending = call -> new Mending(gate.clusterFor(call.request()));
-        Function<Call, BackupFiles> backups = call -> new BackupFiles(gate.clusterFor(call.request()));
+        Function<Call, Transactions> transactions = call -> new Transactions(gate.clusterFor(call), metrics);
+        Function<Call, BagRoutes> bags = call -> new BagRoutes(gate.clusterFor(call));
+        Function<Call, Administration> admin = call -> new Administration(gate.clusterFor(call));
+        Function<Call, Explanations> explanations = call -> new Explanations(gate.clusterFor(call));
+        Function<Call, HistoryRoutes> history = call -> new HistoryRoutes(gate.clusterFor(call));
+        Function<Call, Inspections> inspections = call -> new Inspections(gate.clusterFor(call));
+        Function<Call, Mending> mending = call -> new Mending(gate.clusterFor(call));
+        Function<Call, BackupFiles> backups = call -> new BackupFiles(gate.clusterFor(call));
         Router router = Router.router(vertx);
 
-        router.post("/v1/transactions").handler(forRole(OPERATOR, TokenGrant::safety, (call, token) -> transactions
-                .apply(call)
-                .submit(call, token)));
+        router.post("/v1/transactions").handler(admitting(OPERATOR, TokenGrant::safety, (call, token) -> {
+            call.dependOn(late.admitTransaction());
+            transactions.apply(call).submit(call, token);
+        }));
         router.get("/v1/transactions")
                 .handler(forRole(
                         VIEWER, (call, token) -> transactions.apply(call).lookUp(call)));
@@ -172,10 +176,16 @@ final class Routes {
     }
 
     private Handler<RoutingContext> forRole(TokenGrant.Role role, BiConsumer<Call, TokenGrant> endpoint) {
-        return forRole(role, token -> false, endpoint);
+        return admitting(role, token -> false, (call, token) -> {
+            if (call.request().method().equals(HttpMethod.GET)) {
+                endpoint.accept(call, token);
+            } else {
+                late.admitOrder(call, () -> endpoint.accept(call, token));
+            }
+        });
     }
 
-    private Handler<RoutingContext> forRole(
+    private Handler<RoutingContext> admitting(
             TokenGrant.Role role, Predicate<TokenGrant> mayUseSpare, BiConsumer<Call, TokenGrant> endpoint) {
         return forAnyone(call -> {
             TokenGrant token = gate.admit(call.request(), role);

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,22 @@ class AdministrationTest extends ApiFixture {
         assertThat(answer).isNotDone();
         again.answer(ShardReply.newBuilder().setExplanation(Explanation.getDefaultInstance()));
         assertThat(answer.get().body()).contains("purge");
+    }
+
+    @Test
+    void anOrderIsNoLongerAwaitedOnceItsClientHasHungUp() throws Exception {
+        String body = "{\"building\": \"b1\", \"why\": \"a test\"}";
+        try (Socket client = new Socket(server.url().getHost(), server.url().getPort())) {
+            client.getOutputStream()
+                    .write(
+                            ("POST /v1/pause HTTP/1.1\r\nHost: rouse\r\nAuthorization: Bearer admin-secret\r\nContent-Length: "
+                                            + body.length() + "\r\n\r\n" + body)
+                                    .getBytes(StandardCharsets.US_ASCII));
+            assertThat(cluster.asked.take().request().hasMend()).isTrue();
+        }
+        while (cluster.awaited.getAsBoolean()) {
+            Thread.sleep(10);
+        }
     }
 
     @Test

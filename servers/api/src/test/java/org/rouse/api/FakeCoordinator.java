@@ -12,6 +12,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.rouse.coordinator.ClusterStatus;
 import org.rouse.coordinator.Coordinator;
@@ -43,6 +44,7 @@ final class FakeCoordinator implements Coordinator {
             "viewer-secret", new TokenGrant("wall", TokenGrant.Role.VIEWER, false)));
     volatile List<String> buildings = List.of("b1", "b2");
     volatile List<String> formerBuildings = List.of();
+    volatile BooleanSupplier awaited = () -> true;
     volatile boolean cutOff;
     volatile boolean losesAnswers;
     volatile boolean reachesB2;
@@ -190,6 +192,12 @@ final class FakeCoordinator implements Coordinator {
 
     @Override
     public Coordinator actingFor(String secret) {
+        return this;
+    }
+
+    @Override
+    public Coordinator forAsLongAs(BooleanSupplier stillAwaited) {
+        awaited = stillAwaited;
         return this;
     }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.rouse.messages.proto.Actions;
 import org.rouse.messages.proto.Recall;
@@ -27,6 +28,9 @@ public interface Coordinator {
      * reply {@code revoked} and a future fails with {@link RevokedException}, whatever this node's copy says.
      */
     Coordinator actingFor(String secret);
+
+    /** The same cluster, for a request that is passed to no leader once it is no longer awaited. Any thread may test that. */
+    Coordinator forAsLongAs(BooleanSupplier awaited);
 
     /** Whether this node reaches too few of the others to know how things stand. */
     boolean isCutOff();

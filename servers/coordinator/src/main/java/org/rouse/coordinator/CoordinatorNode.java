@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -46,12 +47,15 @@ public final class CoordinatorNode implements Coordinator {
     private static final long RENEWALS_EVERY_US = 1_000_000;
     private static final int MOST_NOTE_CHARS = 1000;
     private static final String STARTING = "this node has not heard from the catalog yet; ask again";
+    private static final String LATE = "this node stood still or lost its client, so the request may be old; ask again";
 
     private final Hosting hosting;
     private final Executor background;
     private final Warrant warrant;
+    private final BooleanSupplier awaited;
 
-    private CoordinatorNode(Hosting hosting, Executor background, Warrant warrant) {
+    private CoordinatorNode(Hosting hosting, Executor background, Warrant warrant, BooleanSupplier awaited) {
+        this.awaited = awaited;
         this.warrant = warrant;
         this.hosting = hosting;
         this.background = background;
@@ -67,7 +71,8 @@ public final class CoordinatorNode implements Coordinator {
                 resources,
                 listener);
         hosting.start();
-        CoordinatorNode node = new CoordinatorNode(hosting, resources.background(), Warrant.getDefaultInstance());
+        CoordinatorNode node =
+                new CoordinatorNode(hosting, resources.background(), Warrant.getDefaultInstance(), () -> true);
         hosting.loop().execute(() -> node.recordRenewals(resources.transport()));
         return node;
     }
@@ -83,7 +88,12 @@ public final class CoordinatorNode implements Coordinator {
         if (known == null) {
             throw new RevokedException();
         }
-        return new CoordinatorNode(hosting, background, known);
+        return new CoordinatorNode(hosting, background, known, awaited);
+    }
+
+    @Override
+    public CoordinatorNode forAsLongAs(BooleanSupplier stillAwaited) {
+        return new CoordinatorNode(hosting, background, warrant, stillAwaited);
     }
 
     @Override
@@ -131,6 +141,12 @@ public final class CoordinatorNode implements Coordinator {
     public void request(String building, ShardRequest request, Consumer<ShardReply> reply) {
         if (Warrants.voids(hosting.tokens(), warrant)) {
             hosting.loop().execute(() -> reply.accept(Warrants.REVOKED));
+            return;
+        }
+        if (!awaited.getAsBoolean()) {
+            hosting.loop()
+                    .execute(() -> reply.accept(
+                            ShardReply.newBuilder().setUnavailable(LATE).build()));
             return;
         }
         Group group = building.equals(Directories.CATALOG) ? null : hosting.group(building);
@@ -364,6 +380,10 @@ public final class CoordinatorNode implements Coordinator {
         boolean starting = hosting.directory().getVersion() == 0;
         hosting.loop().execute(() -> {
             Group catalog = hosting.group(Directories.CATALOG);
+            if (!awaited.getAsBoolean()) {
+                toFail.completeExceptionally(new UnavailableException(LATE));
+                return;
+            }
             if (starting || catalog == null) {
                 toFail.completeExceptionally(new UnavailableException(STARTING));
                 return;

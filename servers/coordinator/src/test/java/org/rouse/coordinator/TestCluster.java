@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.Gossip;
@@ -52,6 +53,9 @@ final class TestCluster {
     Class<? extends Throwable> expectedError = PlantedError.class;
 
     int containedErrors;
+
+    /** How much longer a message takes, by its sender and mailbox. */
+    ToLongBiFunction<String, String> delayUs = (from, mailbox) -> 0;
 
     /** How far the nodes' date and time are ahead. */
     long wallAheadUs;
@@ -276,7 +280,7 @@ final class TestCluster {
                     && !loses.test(mailbox)
                     && !losesTo.test(node, mailbox)
                     && !(node.equals(withholdsDirectoryFrom) && bringsDirectory(mailbox, message))) {
-                to.after(200, () -> to.mailboxes
+                to.after(200 + delayUs.applyAsLong(name, mailbox), () -> to.mailboxes
                         .getOrDefault(mailbox, (from, bytes) -> to.unclaimed.add(bytes))
                         .receive(name, message));
             }

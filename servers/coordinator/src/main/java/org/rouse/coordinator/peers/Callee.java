@@ -16,12 +16,14 @@ public final class Callee {
     private static final int MOST_CALLS = 200_000;
 
     private final String group;
+    private final Loop loop;
 
     private final Set<Origin> open = new HashSet<>();
     private @Nullable Service service;
 
     public Callee(String group, Loop loop, GuardedTransport transport) {
         this.group = group;
+        this.loop = loop;
         Post<Return> returns = new Post<>(transport, RETURNS + group, Return.parser());
         new Post<>(transport, CALLS + group, Call.parser())
                 .listen(loop, (from, call) -> called(from, call, reply -> returns.send(from, reply)));
@@ -43,9 +45,12 @@ public final class Callee {
         if (open.contains(origin)) {
             back.accept(reply.setWorking(true).build());
         } else if (service == null || !service.isLeading()) {
-            back.accept(reply.setAgain(true).build());
-        } else if (!call.hasQuestion()) {
-            back.accept(reply.setAgain(true).setLeading(true).build());
+            back.accept(reply.setAgain(true).setStampUs(loop.nowUs()).build());
+        } else if (!call.hasQuestion() || isStale(call)) {
+            back.accept(reply.setAgain(true)
+                    .setLeading(true)
+                    .setStampUs(loop.nowUs())
+                    .build());
         } else {
             open.add(origin);
             if (open.size() > MOST_CALLS) {
@@ -54,6 +59,11 @@ public final class Callee {
                 service.answer(call.getQuestion(), result -> finish(origin, result, back));
             }
         }
+    }
+
+    /** Its caller may have given it up. */
+    private boolean isStale(Call call) {
+        return call.hasStampUs() && Math.abs(loop.nowUs() - call.getStampUs()) >= LeaderCaller.PATIENCE_US;
     }
 
     private void finish(Origin origin, Result result, Consumer<Return> back) {

@@ -23,14 +23,15 @@ import org.rouse.rules.Limits;
  * either --no sign of a leader for 3 s, or the call's own limit--> answered "unavailable"
  * </pre>
  *
- * Every question is safe to repeat, so a call may reach several leaders. The first result is the answer.
+ * Every question is safe to repeat, so a call may reach several leaders. The first result is the answer. An operator's order is
+ * not safe to carry out late, so it begins with a reminder, and goes with the stamp that this draws.
  */
 public final class LeaderCaller {
     private static final int MOST_CALLS = 50_000;
     private static final long LEAST_DEADLINE_MS = 1_000;
     private static final long TICK_US = 50_000;
     private static final long REMIND_US = 500_000;
-    private static final long PATIENCE_US = 3_000_000;
+    static final long PATIENCE_US = 3_000_000;
     private static final long STALE_LEADER_US = 1_000_000;
 
     private final String group;
@@ -107,9 +108,26 @@ public final class LeaderCaller {
         String to = leader;
         call.sent = to != null;
         call.askedUs = loop.nowUs();
-        if (to != null) {
+        if (to != null && isOrder(call.question)) {
+            call.awaitsStamp = true;
+            send(to, Call.newBuilder().setId(call.id).build());
+        } else if (to != null) {
             send(to, Call.newBuilder().setId(call.id).setQuestion(aged(call)).build());
         }
+    }
+
+    private static boolean isOrder(Question question) {
+        return switch (question.getKindCase()) {
+            case SHARD ->
+                question.getShard().hasDisable()
+                        || question.getShard().hasMend()
+                        || question.getShard().hasAcknowledge();
+            case CATALOG ->
+                !question.getCatalog().hasVersions()
+                        && !question.getCatalog().hasSource()
+                        && !question.getCatalog().hasActions();
+            case INSTALL, KIND_NOT_SET -> false;
+        };
     }
 
     /** Encoding and parsing its calls to itself took a quarter of a busy leader's loop. */
@@ -144,10 +162,18 @@ public final class LeaderCaller {
         if (reply.hasResult()) {
             waiting.remove(call.id);
             call.answer.accept(reply.getResult());
+        } else if (isOrder(call.question) && isOver(call)) {
+            // This node has stood still, and the next tick gives the call up.
+            call.awaitsStamp = false;
         } else if (reply.hasWorking()) {
             call.encouragedUs = loop.nowUs();
         } else if (from.equals(leader)) {
-            call.sent = false;
+            call.sent = call.awaitsStamp;
+            if (call.awaitsStamp) {
+                call.awaitsStamp = false;
+                Call.Builder order = Call.newBuilder().setId(call.id).setQuestion(call.question);
+                send(from, (reply.hasStampUs() ? order.setStampUs(reply.getStampUs()) : order).build());
+            }
             if (reply.getLeading()) {
                 call.encouragedUs = loop.nowUs();
             }
@@ -165,9 +191,8 @@ public final class LeaderCaller {
         ticking = false;
         long nowUs = loop.nowUs();
         String to = leader;
-        long patienceUs = PATIENCE_US + (to == null ? 0 : transport.delays(to).answerUs());
         for (Waiting call : new ArrayList<>(waiting.values())) {
-            if (nowUs >= call.limitUs || nowUs - call.encouragedUs >= patienceUs) {
+            if (isOver(call)) {
                 waiting.remove(call.id);
                 call.answer.accept(unavailable(whyUnanswered(call)));
             } else if (!call.sent) {
@@ -178,6 +203,12 @@ public final class LeaderCaller {
             }
         }
         keepTicking();
+    }
+
+    private boolean isOver(Waiting call) {
+        String to = leader;
+        long patienceUs = PATIENCE_US + (to == null ? 0 : transport.delays(to).answerUs());
+        return loop.nowUs() >= call.limitUs || loop.nowUs() - call.encouragedUs >= patienceUs;
     }
 
     private String whyUnanswered(Waiting call) {
@@ -197,6 +228,7 @@ public final class LeaderCaller {
         long encouragedUs;
         long askedUs;
         boolean sent;
+        boolean awaitsStamp;
 
         Waiting(long id, Question question, long nowUs, long limitUs, Consumer<Result> answer) {
             this.id = id;
