@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -27,7 +26,6 @@ import org.rouse.client.Status;
  */
 public final class Bridge implements RouseClient.Watcher {
     private static final long LOOK_EVERY_MS = 1_000;
-    private static final int MOST_ALARMS = 1_000;
     /** Giving up on the stream would lose its place. */
     private static final Duration STREAM_PATIENCE = Duration.ofDays(3650);
 
@@ -37,11 +35,11 @@ public final class Bridge implements RouseClient.Watcher {
     private final Consumer<String> log;
     private final Map<String, Readings> readings = new HashMap<>();
     private final UnconfirmedEvents outbox;
+    private final AlarmList alarms;
 
     /** The buildings whose outcomes an earlier run of the bridge may have been publishing. */
     private final Set<String> startedLate = ConcurrentHashMap.newKeySet();
 
-    private @Nullable Map<String, Shown> shown;
     private String state = "";
     private String trouble = "";
 
@@ -51,6 +49,7 @@ public final class Bridge implements RouseClient.Watcher {
         this.log = log;
         broker = new Broker(settings, log);
         outbox = new UnconfirmedEvents(broker);
+        alarms = new AlarmList(broker);
         orders = acceptsTransactions ? new PublishedTransactions(cluster, broker, log) : null;
     }
 
@@ -88,17 +87,17 @@ public final class Bridge implements RouseClient.Watcher {
 
     @Override
     public boolean outcome(Answer answer) {
-        return publishEvent("outcomes/" + answer.building(), answer);
+        return publishEvent(() -> outbox.outcome(answer.building(), answer));
     }
 
     @Override
     public boolean missed(String building, long count) {
-        return publishEvent("missed/" + building, Map.of("missed", count));
+        return publishEvent(() -> outbox.missed(building, Map.of("missed", count)));
     }
 
     @Override
     public boolean following(String building) {
-        return !startedLate.remove(building) || publishEvent("missed/" + building, new Gap(0, true));
+        return !startedLate.remove(building) || publishEvent(() -> outbox.missed(building, new Gap(0, true)));
     }
 
     static Thread daemon(Runnable task) {
@@ -114,23 +113,13 @@ public final class Bridge implements RouseClient.Watcher {
         }
         readings.values().forEach(Readings::startAgain);
         outbox.sendAgain();
-        shown = null;
+        alarms.startAgain();
         state = "";
     }
 
     private void look(Status status) {
-        Map<String, OpenAlarm> open = OpenAlarm.of(status);
-        Map<String, Shown> now = new HashMap<>();
-        open.forEach((key, alarm) -> now.put(key, new Shown(alarm.text(), alarm.count())));
-        if (!now.equals(shown)) {
-            shown = now;
-            broker.publish(
-                    "alarms",
-                    Payloads.write(new Alarms(
-                            open.size(),
-                            open.values().stream().limit(MOST_ALARMS).toList())),
-                    true);
-        }
+        outbox.sendAgain();
+        alarms.show(OpenAlarm.of(status));
         Set<String> gone = new HashSet<>(readings.keySet());
         for (Status.Building building : status.buildings()) {
             gone.remove(building.name());
@@ -157,7 +146,7 @@ public final class Bridge implements RouseClient.Watcher {
         trouble = why;
     }
 
-    private boolean publishEvent(String topic, Object event) {
+    private boolean publishEvent(Runnable publish) {
         try {
             while (!broker.isConnected()) {
                 Thread.sleep(LOOK_EVERY_MS / 10);
@@ -166,13 +155,9 @@ public final class Bridge implements RouseClient.Watcher {
             Thread.currentThread().interrupt();
             return false;
         }
-        outbox.send(topic, Payloads.write(event));
+        publish.run();
         return true;
     }
 
     private record Gap(long missed, boolean uncounted) {}
-
-    private record Shown(String text, long count) {}
-
-    private record Alarms(int total, List<OpenAlarm> alarms) {}
 }

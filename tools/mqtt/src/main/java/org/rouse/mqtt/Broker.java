@@ -53,6 +53,13 @@ final class Broker {
     private final AtomicLong lost = new AtomicLong();
     private final AtomicLong connections = new AtomicLong();
 
+    enum Fate {
+        TAKEN,
+        REFUSED,
+        /** With its connection, which some brokers break over a message that is too large. */
+        LOST
+    }
+
     Broker(BrokerSettings settings, Consumer<String> log) throws IOException {
         this(settings, log, PATIENCE);
     }
@@ -100,6 +107,9 @@ final class Broker {
                 .cleanStart(true)
                 .keepAlive(KEEP_ALIVE_S)
                 .restrictions()
+                // The library hands an alias on before it finds a message too large, and then sends others to the wrong
+                // topic.
+                .sendTopicAliasMaximum(0)
                 .maximumPacketSize(LARGEST_PACKET_BYTES)
                 .applyRestrictions()
                 .send();
@@ -133,21 +143,20 @@ final class Broker {
     /** Waits while too many are unacknowledged. One that the broker refuses or never gets is counted. */
     void publish(String topic, byte[] payload, boolean retained) {
         deleting.remove(topic);
-        publish(topic, payload, retained, () -> {});
+        publish(topic, payload, retained, fate -> {});
     }
 
-    /** The same, and runs {@code settled} unless the message was lost with the connection, and so is worth sending again. */
-    void publish(String topic, byte[] payload, boolean retained, Runnable settled) {
+    /** The same, and tells what became of it, on a thread that may not wait. */
+    void publish(String topic, byte[] payload, boolean retained, Consumer<Fate> then) {
         Mqtt5Publish message = message(topic, payload, retained);
         room.acquireUninterruptibly();
         var unused = client.publish(message).whenComplete((result, failure) -> {
             room.release();
             Throwable error = failure != null ? failure : result.getError().orElse(null);
-            if (!(error instanceof MqttSessionExpiredException
+            boolean broke = error instanceof MqttSessionExpiredException
                     || error instanceof MqttClientStateException
-                    || error instanceof ConnectionClosedException)) {
-                settled.run();
-            }
+                    || error instanceof ConnectionClosedException;
+            then.accept(error == null ? Fate.TAKEN : broke ? Fate.LOST : Fate.REFUSED);
             if (error != null && Long.bitCount(lost.incrementAndGet()) == 1) {
                 log.accept("Messages that the broker has not taken: " + lost + ", the last on " + prefix + topic + " ("
                         + error.getMessage() + ").");
@@ -159,7 +168,11 @@ final class Broker {
     void delete(String topic) {
         Object order = new Object();
         deleting.put(topic, order);
-        publish(topic, new byte[0], true, () -> deleting.remove(topic, order));
+        publish(topic, new byte[0], true, fate -> {
+            if (fate != Fate.LOST) {
+                deleting.remove(topic, order);
+            }
+        });
     }
 
     private Mqtt5Publish message(String topic, byte[] payload, boolean retained) {

@@ -12,12 +12,14 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.client.NoAnswerException;
 import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Transaction;
+import org.rouse.platform.Stillness;
 
 /** Runs what is published on {@code transactions/KEY}. The key makes a message that comes twice run once. */
 final class PublishedTransactions {
@@ -26,11 +28,13 @@ final class PublishedTransactions {
     private static final int AT_ONCE = 32;
     private static final int MOST_WAITING = 256;
     private static final int LONGEST_KEY = 200;
+    private static final Duration LOOK_EVERY = Duration.ofMillis(200);
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
 
     private final RouseClient cluster;
     private final Broker broker;
     private final Consumer<String> log;
+    private final Stillness stillness;
     private final AtomicLong dropped = new AtomicLong();
     private final ThreadPoolExecutor workers = new ThreadPoolExecutor(
             AT_ONCE, AT_ONCE, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(MOST_WAITING), Bridge::daemon);
@@ -44,6 +48,12 @@ final class PublishedTransactions {
     private record Problem(String error, @Nullable String message) {}
 
     PublishedTransactions(RouseClient cluster, Broker broker, Consumer<String> log) {
+        this(cluster, broker, log, new Stillness(LONGEST_WAIT.toNanos() / 1_000));
+        Bridge.daemon(this::watchTheClocks).start();
+    }
+
+    PublishedTransactions(RouseClient cluster, Broker broker, Consumer<String> log, Stillness stillness) {
+        this.stillness = stillness;
         this.cluster = cluster;
         this.broker = broker;
         this.log = log;
@@ -59,17 +69,25 @@ final class PublishedTransactions {
             drop("a key has at most " + LONGEST_KEY + " characters");
             return;
         }
-        long receivedNs = System.nanoTime();
+        long receivedUs = stillness.look();
         try {
             workers.execute(
-                    () -> broker.publish("answers/" + key, Payloads.write(answer(key, payload, receivedNs)), false));
+                    () -> broker.publish("answers/" + key, Payloads.write(answer(key, payload, receivedUs)), false));
         } catch (RejectedExecutionException full) {
             drop("too many wait already");
         }
     }
 
-    private Object answer(String key, byte[] payload, long receivedNs) {
-        if (System.nanoTime() - receivedNs > LONGEST_WAIT.toNanos()) {
+    private void watchTheClocks() {
+        while (true) {
+            stillness.look();
+            LockSupport.parkNanos(LOOK_EVERY.toNanos());
+        }
+    }
+
+    /** One that is read just after the bridge has stood still may have lain in the socket all that time. */
+    private Object answer(String key, byte[] payload, long receivedUs) {
+        if (stillness.spoils(receivedUs) || stillness.look() - receivedUs > LONGEST_WAIT.toNanos() / 1_000) {
             return new Problem("unavailable", "it waited too long at the bridge; publish it again");
         }
         try {

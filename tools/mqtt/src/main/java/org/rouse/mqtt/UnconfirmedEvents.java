@@ -3,11 +3,19 @@ package org.rouse.mqtt;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps each event until the broker has acknowledged it. Those that a connection lost go first on the next, in order. */
+/**
+ * Keeps each event until the broker has acknowledged it. Those that a connection lost go first on the next, in order. An outcome that
+ * the broker will not take is published as missed.
+ */
 final class UnconfirmedEvents {
+    /** So many connections in a row have broken with one event first in line, which is then taken for the cause. */
+    private static final int MOST_BREAKS = 3;
+
     private final Broker broker;
     private final Map<Long, Event> unsettled = new ConcurrentSkipListMap<>();
+    private volatile boolean anyRefused;
     private long serial;
     private long connection;
 
@@ -15,24 +23,60 @@ final class UnconfirmedEvents {
         this.broker = broker;
     }
 
-    synchronized void send(String topic, byte[] payload) {
+    void outcome(String building, Object outcome) {
+        send("outcomes/" + building, Payloads.write(outcome), building);
+    }
+
+    void missed(String building, Object gap) {
+        send("missed/" + building, Payloads.write(gap), null);
+    }
+
+    /** Repeats on a new connection what the last one lost, and tells of what was refused. */
+    synchronized void sendAgain() {
+        if (!broker.isConnected()) {
+            return;
+        }
+        long present = broker.connection();
+        if (present != connection) {
+            connection = present;
+            List<Event> waiting = List.copyOf(unsettled.values());
+            if (!waiting.isEmpty() && ++waiting.get(0).breaks >= MOST_BREAKS && waiting.get(0).building != null) {
+                refuse(waiting.get(0));
+            }
+            waiting.stream().filter(event -> !event.refused).forEach(this::publish);
+        }
+        if (anyRefused) {
+            anyRefused = false;
+            unsettled.values().stream().filter(event -> event.refused).toList().forEach(this::giveUp);
+        }
+    }
+
+    private synchronized void send(String topic, byte[] payload, @Nullable String building) {
         sendAgain();
-        Event event = new Event(++serial, topic, payload);
+        Event event = new Event(++serial, topic, payload, building);
         unsettled.put(event.serial, event);
         publish(event);
     }
 
-    /** Does nothing unless there is a new connection. */
-    synchronized void sendAgain() {
-        long present = broker.connection();
-        if (present != connection && broker.isConnected()) {
-            connection = present;
-            List.copyOf(unsettled.values()).forEach(this::publish);
-        }
+    private void publish(Event event) {
+        broker.publish(event.topic, event.payload, false, fate -> {
+            if (fate == Broker.Fate.TAKEN) {
+                unsettled.remove(event.serial);
+            } else if (fate == Broker.Fate.REFUSED) {
+                refuse(event);
+            }
+        });
     }
 
-    private void publish(Event event) {
-        broker.publish(event.topic, event.payload, false, () -> unsettled.remove(event.serial));
+    private void refuse(Event event) {
+        event.refused = true;
+        anyRefused = true;
+    }
+
+    private void giveUp(Event event) {
+        if (unsettled.remove(event.serial) != null && event.building != null) {
+            missed(event.building, Map.of("missed", 1));
+        }
     }
 
     private static final class Event {
@@ -40,10 +84,17 @@ final class UnconfirmedEvents {
         final String topic;
         final byte[] payload;
 
-        Event(long serial, String topic, byte[] payload) {
+        /** Null unless it is an outcome. */
+        final @Nullable String building;
+
+        int breaks;
+        volatile boolean refused;
+
+        Event(long serial, String topic, byte[] payload, @Nullable String building) {
             this.serial = serial;
             this.topic = topic;
             this.payload = payload;
+            this.building = building;
         }
     }
 }

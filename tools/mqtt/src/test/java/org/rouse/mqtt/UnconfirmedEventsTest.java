@@ -9,23 +9,31 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.rouse.client.OpenAlarm;
+import org.rouse.client.RouseClient;
+import org.rouse.platform.Stillness;
 
 @Timeout(120)
 class UnconfirmedEventsTest {
     private static final byte[] CONNACK = {0x20, 3, 0, 0, 0};
+    /** Packets of at most 1,024 bytes, and ten topic aliases. */
+    private static final byte[] CONNACK_WITH_LIMITS = {0x20, 11, 0, 0, 8, 0x27, 0, 0, 4, 0, 0x22, 0, 10};
 
     @Test
     void whatABrokenConnectionLeftUnacknowledgedGoesFirstOnTheNext() throws Exception {
         try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            URI url = URI.create("mqtt://127.0.0.1:" + server.getLocalPort());
-            Broker broker = new Broker(new BrokerSettings(url, null, null, null, "p"), line -> {});
+            Broker broker = brokerAt(server);
             UnconfirmedEvents outbox = new UnconfirmedEvents(broker);
             try (Socket first = connect(broker, server)) {
-                outbox.send("outcomes/b1", "one".getBytes(ISO_8859_1));
-                outbox.send("outcomes/b1", "two".getBytes(ISO_8859_1));
+                outbox.outcome("b1", "one");
+                outbox.outcome("b1", "two");
                 readThrough("two", first.getInputStream());
             }
             while (broker.isConnected()) {
@@ -33,7 +41,7 @@ class UnconfirmedEventsTest {
             }
 
             try (Socket second = connect(broker, server)) {
-                outbox.send("outcomes/b1", "three".getBytes(ISO_8859_1));
+                outbox.outcome("b1", "three");
 
                 assertThat(readThrough("three", second.getInputStream())).containsSubsequence("one", "two", "three");
             }
@@ -43,8 +51,7 @@ class UnconfirmedEventsTest {
     @Test
     void aDeletionThatAConnectionLostIsMadeOnTheNextUnlessItsTopicIsInUseAgain() throws Exception {
         try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            URI url = URI.create("mqtt://127.0.0.1:" + server.getLocalPort());
-            Broker broker = new Broker(new BrokerSettings(url, null, null, null, "p"), line -> {});
+            Broker broker = brokerAt(server);
             try (Socket first = connect(broker, server)) {
                 broker.delete("readings/gone");
                 broker.delete("readings/back");
@@ -65,11 +72,91 @@ class UnconfirmedEventsTest {
         }
     }
 
+    @Test
+    void anOutcomeThatBreaksEachConnectionIsPublishedAsMissed() throws Exception {
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Broker broker = brokerAt(server);
+            UnconfirmedEvents outbox = new UnconfirmedEvents(broker);
+            for (int tries = 0; tries < 3; tries++) {
+                try (Socket broken = connect(broker, server)) {
+                    outbox.outcome("b1", tries == 0 ? "huge" : "small");
+                    readThrough("huge", broken.getInputStream());
+                }
+                while (broker.isConnected()) {
+                    Thread.sleep(10);
+                }
+            }
+
+            try (Socket sound = connect(broker, server)) {
+                outbox.outcome("b1", "last");
+
+                assertThat(readThrough("last", sound.getInputStream()))
+                        .contains("small", "p/missed/b1")
+                        .doesNotContain("huge");
+            }
+        }
+    }
+
+    @Test
+    void whatIsOverTheBrokersLimitIsPublishedAsMissedOrCutDownAndNoTopicHasAnAlias() throws Exception {
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Broker broker = brokerAt(server);
+            UnconfirmedEvents outbox = new UnconfirmedEvents(broker);
+            AlarmList alarms = new AlarmList(broker);
+            Map<String, OpenAlarm> open = new TreeMap<>();
+            for (int alarm = 0; alarm < 100; alarm++) {
+                open.put("a" + alarm, new OpenAlarm(null, "b1", "silent", "b1/d" + alarm, "it is silent", null, 1));
+            }
+            try (Socket limited = connect(broker, server, CONNACK_WITH_LIMITS)) {
+                outbox.outcome("b1", "x".repeat(2_000));
+                outbox.outcome("b1", "one");
+                outbox.outcome("b1", "two");
+                InputStream in = limited.getInputStream();
+                StringBuilder got = new StringBuilder();
+                while (got.indexOf("p/missed/b1") < 0 || got.indexOf("\"total\":100") < 0) {
+                    outbox.sendAgain();
+                    alarms.show(open);
+                    Thread.sleep(10);
+                    got.append(new String(in.readNBytes(in.available()), ISO_8859_1));
+                }
+
+                assertThat(got).containsSubsequence("p/outcomes/b1", "one", "p/outcomes/b1", "two");
+            }
+        }
+    }
+
+    @Test
+    void anOrderThatIsReadJustAfterTheBridgeStoodStillIsNotRun() throws Exception {
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Broker broker = brokerAt(server);
+            AtomicLong nowUs = new AtomicLong();
+            RouseClient cluster =
+                    new RouseClient(List.of(URI.create("http://127.0.0.1:" + server.getLocalPort())), "token");
+            PublishedTransactions orders = new PublishedTransactions(
+                    cluster, broker, line -> {}, new Stillness(5_000_000, nowUs::get, nowUs::get));
+            try (Socket link = connect(broker, server)) {
+                nowUs.set(40_000_000);
+                orders.receive("k", "put b1/door (1)".getBytes(ISO_8859_1));
+
+                assertThat(readThrough("again", link.getInputStream())).contains("p/answers/k", "waited too long");
+            }
+        }
+    }
+
+    private static Broker brokerAt(ServerSocket server) throws IOException {
+        URI url = URI.create("mqtt://127.0.0.1:" + server.getLocalPort());
+        return new Broker(new BrokerSettings(url, null, null, null, "p"), line -> {});
+    }
+
     private static Socket connect(Broker broker, ServerSocket server) throws Exception {
+        return connect(broker, server, CONNACK);
+    }
+
+    private static Socket connect(Broker broker, ServerSocket server, byte[] connack) throws Exception {
         FutureTask<Socket> accepted = new FutureTask<>(() -> {
             Socket socket = server.accept();
             readThrough("offline", socket.getInputStream());
-            socket.getOutputStream().write(CONNACK);
+            socket.getOutputStream().write(connack);
             return socket;
         });
         new Thread(accepted).start();
