@@ -8,6 +8,7 @@ from .node import Stuck
 
 LISTED_TUPLES = 32  # The most that a row of /v1/devices shows.
 ROOMS_A_PROBE = 7
+LINES_A_DEVICE = 16  # The most that one request may have.
 
 
 class Stock:
@@ -36,16 +37,15 @@ class Stock:
     def probe(self, client, zones):
         """A list shows only the coordinators' mirror. A commit means that the devices vouched for it."""
         for first in range(0, len(zones), ROOMS_A_PROBE):
-            lines = [
-                f'rd {device} ("{name}", {value})'
+            by_device = [
+                [f'rd {device} ("{name}", {value})' for name, value in self._device_bags[device] if name != "ppm"]
                 for devices in zones[first : first + ROOMS_A_PROBE]
                 for device in devices
-                for name, value in self._device_bags[device]
-                if name != "ppm"
             ]
-            answers = (client.transact(self._record.stamp(), "probe", lines, 10_000, "normal") for _ in range(3))
-            if not any((last := answer).get("outcome") == "committed" for answer in answers):
-                self._record.note("trouble", what=f"devices did not vouch for their bags in three tries: {last}")
+            for lines in within_limit(by_device):
+                answers = (client.transact(self._record.stamp(), "probe", lines, 10_000, "normal") for _ in range(3))
+                if not any((last := answer).get("outcome") == "committed" for answer in answers):
+                    self._record.note("trouble", what=f"devices did not vouch for their bags in three tries: {last}")
 
     def read_past(self, client, building):
         """Notes the building's history, and its devices' health and holds."""
@@ -66,6 +66,12 @@ class Stock:
         for page in _history(client, building, since=since, until=until):
             for body in page["decisions"]:
                 self._record.note("recalled", body=body)
+
+
+def within_limit(lines_by_device):
+    """Every line, in as few requests as the limit on one device's lines allows."""
+    for first in range(0, max(map(len, lines_by_device)), LINES_A_DEVICE):
+        yield [line for lines in lines_by_device for line in lines[first : first + LINES_A_DEVICE]]
 
 
 def _history(client, building, **query):
