@@ -9,7 +9,12 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** A UDP socket whose datagrams arrive on a loop. What cannot be sent is dropped and counted. */
 public final class UdpPort implements AutoCloseable {
-    private static final int DATAGRAMS_A_TURN = 256;
+    /**
+     * More than the socket holds, so only a flood ends a turn's reading. With fewer, a loop whose turns are long would fall behind
+     * its socket, read nothing but what is too old to use, and see no sign of that in its turns.
+     */
+    private static final int DATAGRAMS_A_TURN = 16_384;
+
     private static final int BUFFER_BYTES = 4 << 20;
 
     private final DatagramChannel channel;

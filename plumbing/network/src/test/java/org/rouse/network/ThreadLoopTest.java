@@ -78,6 +78,27 @@ class ThreadLoopTest {
     }
 
     @Test
+    void aLoopReadsAllThatHasGatheredInALongTurnBeforeItsNext() throws Exception {
+        int sent = 300;
+        try (ThreadLoop loop = ThreadLoop.start("test");
+                UdpPort port = UdpPort.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+            AtomicInteger read = new AtomicInteger();
+            CompletableFuture<Integer> readInOneTurn = new CompletableFuture<>();
+            port.listen(loop, (from, datagram) -> {
+                if (read.getAndIncrement() == 0) {
+                    loop.execute(() -> readInOneTurn.complete(read.get()));
+                }
+            });
+            loop.execute(() -> {
+                for (int datagram = 0; datagram < sent; datagram++) {
+                    port.send(port.address(), new byte[1]);
+                }
+            });
+            assertThat(readInOneTurn.get(30, SECONDS)).isEqualTo(sent);
+        }
+    }
+
+    @Test
     void nothingRunsAfterATaskThrows() throws Exception {
         CompletableFuture<Throwable> failure = new CompletableFuture<>();
         List<String> ran = new ArrayList<>();

@@ -88,13 +88,7 @@ class StrainTest {
         "1100, true"
     })
     void anOutcomeReachesASleeperThoughTheGatewayFreezesDuringEachCall(long periodMs, boolean commits) {
-        for (int value = 1; value <= 5; value++) {
-            Transaction earlier = cell.command(0, 1, value);
-            cell.runUntil(earlier::isApplied, 5 * SECOND);
-        }
-        Transaction command = cell.command(0, 1, 6);
-        command.held = true;
-        cell.clock.advance(2 * SECOND);
+        Transaction command = lockUntilAsleep();
         int unlocks = cell.lines(DeviceLine.Event.UNLOCK).size();
 
         long periodUs = periodMs * 1_000;
@@ -106,6 +100,30 @@ class StrainTest {
         assertThat(cell.lines(DeviceLine.Event.UNLOCK))
                 .as("the locks that have ended")
                 .hasSizeGreaterThan(unlocks);
+    }
+
+    @Test
+    void anOutcomeReachesASleeperThoughTheGatewayIsFarBehind() {
+        Transaction command = lockUntilAsleep();
+        int unlocks = cell.lines(DeviceLine.Event.UNLOCK).size();
+
+        runsUs = dueUs -> dueUs + 30_000;
+        cell.clock.advance(SECOND / 2);
+        cell.fromRadio = task -> cell.clock.after(150_000, task);
+        cell.shard.decide(command, true);
+        cell.clock.advance(2 * SECOND);
+        assertThat(cell.lines(DeviceLine.Event.UNLOCK)).hasSizeGreaterThan(unlocks);
+    }
+
+    private Transaction lockUntilAsleep() {
+        for (int value = 1; value <= 5; value++) {
+            Transaction earlier = cell.command(0, 1, value);
+            cell.runUntil(earlier::isApplied, 5 * SECOND);
+        }
+        Transaction command = cell.command(0, 1, 6);
+        command.held = true;
+        cell.clock.advance(2 * SECOND);
+        return command;
     }
 
     private final class LateLoop implements Loop {

@@ -57,6 +57,20 @@ class CrowdedCellTest {
     }
 
     @Test
+    void aRulesLaterFiringsDoNotPassOthersThatWait() {
+        campus.install("rule badge\nwhen\nget a/reader (\"v\", ?id)\ndo\nput a/fan (\"v\", 1)\nend");
+        campus.pass(300);
+        gateway.mute.add("a/fan");
+        IntStream.range(0, CROWD).forEach(index -> gateway.mute.add("a/damper-" + index));
+        gateway.sample("a/reader", 1);
+        campus.pass(10);
+        burst(Urgency.NORMAL);
+        gateway.sample("a/reader", 2, 3);
+        campus.pass(100);
+        assertThat(gateway.told).containsOnlyOnce("prepare a/fan");
+    }
+
+    @Test
     void aGatewayThatIsShortOfTimeIsGivenFewRoundsButEverySafetyOneAndThenAllTheRest() {
         gateway.strain = 9;
         campus.pass(300);

@@ -47,8 +47,13 @@ public final class Strain {
         if (!timing && loop.nowUs() - timedUs >= LEAST_APART_US) {
             timing = true;
             timedUs = loop.nowUs();
-            loop.after(0, () -> loop.execute(() -> loop.after(0, this::turned)));
+            loop.after(0, () -> afterTheQueue(() -> loop.after(0, this::turned)));
         }
+    }
+
+    /** A loop goes through its queue twice for each time that it reads its sockets. */
+    private void afterTheQueue(Runnable task) {
+        loop.execute(() -> loop.execute(task));
     }
 
     private void turned() {

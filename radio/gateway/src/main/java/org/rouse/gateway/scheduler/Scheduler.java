@@ -112,7 +112,11 @@ public final class Scheduler implements RadioPolicy {
                 timer.cancel();
             }
             timerUs = atUs;
-            timer = loop.after(atUs - loop.nowUs(), this::queuePlan);
+            long inUs = atUs - loop.nowUs();
+            timer = inUs > 0 ? loop.after(inUs, this::queuePlan) : null;
+            if (inUs <= 0) {
+                queuePlan();
+            }
         }
     }
 

@@ -26,8 +26,8 @@ import org.rouse.shard.proto.Progress;
  * so no vote ages and no device stays locked meanwhile. One that has waited too long to finish is shed before it costs a frame.
  *
  * <p>A transaction takes its turn in the cell of its last device in this building. A device that is being asked
- * already does not count, since one frame or one vote then serves both. {@code safety} transactions and follow-ups never
- * wait, but their rounds count.
+ * already does not count, since one frame or one vote then serves both. But a rule's later firings do not pass others that wait.
+ * {@code safety} transactions and follow-ups never wait, but their rounds count.
  *
  * <p>Each level of a gateway's strain halves the room in its cell, and past one round at a time it doubles a gap between them.
  * Every device then counts, since each part costs the gateway time.
@@ -165,7 +165,7 @@ public final class ChannelTurns {
             DeviceSpec device = tenure.plan().devices().get(script.homeBags().get(index));
             if (device != null
                     && (last == null || last.getCell().equals(device.getCell()))
-                    && (!isBeingAsked.test(device.getName()) || cells.strain(device.getCell()) > 0)) {
+                    && counts(device, transaction)) {
                 last = last == null ? device : last;
                 costUs += VotingTime.likelyUs(cells.path(device));
             }
@@ -177,6 +177,13 @@ public final class ChannelTurns {
                         channels.computeIfAbsent(last.getCell(), Channel::new),
                         last.getName(),
                         Math.min(costUs, MOST_UNDER_WAY_US / 2));
+    }
+
+    private boolean counts(DeviceSpec device, HomeTransaction transaction) {
+        Channel channel = channels.get(device.getCell());
+        return !isBeingAsked.test(device.getName())
+                || cells.strain(device.getCell()) > 0
+                || (!transaction.isFirstInLine() && channel != null && !channel.waiting.isEmpty());
     }
 
     private void callNext(Channel channel) {

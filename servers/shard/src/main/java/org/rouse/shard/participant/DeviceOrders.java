@@ -31,6 +31,12 @@ import org.rouse.tuples.Value;
 
 /** What the shard tells devices. Whatever rests on a fact, a floor included, leaves only once that is committed. */
 final class DeviceOrders {
+    /**
+     * A gateway takes a commit that it inherits for delivered, and waits seconds for its acknowledgement. One this old has had that
+     * chance, and each further change of gateway would give it another.
+     */
+    private static final long UNDELIVERED_AFTER_US = 4_000_000;
+
     private final Tenure tenure;
     private final Cells cells;
     private final BagClaims claims;
@@ -96,14 +102,9 @@ final class DeviceOrders {
         }
         int width =
                 tenure.state().pending().getOrDefault(part.getTxn(), Set.of()).size();
-        commit(
-                device,
-                part.getNumber(),
-                effort(
-                        part.getTxn(),
-                        part.getUrgency(),
-                        width,
-                        !tenure.state().staged().on(device.getName()).isEmpty()));
+        boolean awaited = tenure.steadyUs() - part.getSinceSteadyUs() >= UNDELIVERED_AFTER_US
+                || !tenure.state().staged().on(device.getName()).isEmpty();
+        commit(device, part.getNumber(), effort(part.getTxn(), part.getUrgency(), width, awaited));
     }
 
     /** Makes sure that no part is ever given a number that the device has taken by itself. */
