@@ -1,9 +1,17 @@
-# In a new cluster, a key's pending part shows `applied` (open)
+# In a new cluster, a key's pending part showed `applied`
 
-**Showed.** A backup is taken while a part is pending, and restored into empty coordinators. A look-up of the key, which is kept for 11 minutes, says `applied` before the device has joined.
+**Found by.** The review of the fixes to parts' states.
 
-**Cause.** The backup has the commit's effect in the device's bag, and the key's decision, but no pending part. A part that is not pending counts as applied.
+**Showed.** A backup is taken while a part is pending, and restored into empty coordinators. A look-up of the key said `applied` before the device had joined.
 
-**Not fixed.** The part would have to be pending again, in whichever building it is, with its home waiting for word of it. Calling it `dropped` would be wrong in a running cluster that has applied it since. There was no time for the first.
+**Cause.** The backup had the commit's effect in the device's bag, and the key's decision, but no pending part. A part that is not pending counts as applied.
 
-**Test.** `RestoredPartsTest`, as an expected failure.
+**Rejected.** Making the part pending again. The new cluster has told the device a floor above its number by then, so an acknowledgement would prove nothing.
+And calling it `dropped` everywhere would be wrong in a running cluster that has applied it since.
+
+**Fix.** Each saved answer names the devices, in any building, that had yet to apply their parts at the backup's moment. A shard that does not know the key logs those as `dropped`,
+which says that the device may or may not have acted. A running cluster says the same of a part that is pending at a restore. A shard that knows the key keeps its own account.
+
+**Cost.** A field in the backup. Such a part stays `dropped` although the device takes the saved value at `resume`, and raises no alarm; `compare` shows the output.
+
+**Tests.** `RestoredPartsTest`.

@@ -126,7 +126,8 @@ final class ShardLeader {
 
         warrants = new Warrants(tenure, host);
         submissions = new Submissions(tenure, home, warrants, ledger::keys);
-        pages = new StorePages(tenure, peers, submissions::answers);
+        pages = new StorePages(
+                tenure, peers, submissions::answers, key -> ledger.keys().find(key) != null);
         mender = new Mender(tenure, cells, healthBag, participant::hasForeignBranches, pages, this::heardInPause);
         leases = new Leases(tenure, cells, mender);
         release = host.release();

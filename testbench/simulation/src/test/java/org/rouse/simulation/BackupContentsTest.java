@@ -136,20 +136,47 @@ class BackupContentsTest {
     }
 
     @Test
-    @KnownBug(name = "backup-from-the-future", failsWith = "the term after the second restore")
     void anEpochThatBeganWhileTheClocksWereAheadIsNotRepeatedByASecondRestore() {
         shop.stepClocks(Duration.ofDays(40));
         beginAnEpoch();
         byte[] backup = shop.backUp();
         shop.stepClocks(Duration.ofDays(-40));
+
+        assertASecondRestoreGoesOn(backup, Duration.ZERO);
+    }
+
+    @Test
+    void norLongAfterwardsIfTheClocksWereRightAgainAtTheBackup() {
+        shop.stepClocks(Duration.ofDays(40));
+        beginAnEpoch();
+        shop.stepClocks(Duration.ofDays(-40));
+
+        assertASecondRestoreGoesOn(shop.backUp(), Duration.ofDays(41));
+    }
+
+    @Test
+    @KnownBug(name = "backup-from-the-future", failsWith = "the term after the second restore")
+    void norOnceTheClocksHavePassedABackupsWrongDate() {
+        shop.stepClocks(Duration.ofDays(40));
+        beginAnEpoch();
+        byte[] backup = shop.backUp();
+        shop.stepClocks(Duration.ofDays(-10));
+
+        assertASecondRestoreGoesOn(backup, Duration.ofDays(11));
+    }
+
+    private void assertASecondRestoreGoesOn(byte[] backup, Duration between) {
         shop.loseCoordinators(Action.WIPE);
         assertServesAfterRestoring(backup);
         long term = termOfACommit();
         shop.loseCoordinators(Action.WIPE);
+        shop.stepClocks(between);
         shop.restore(backup);
         shop.resume();
 
         assertThat(termOfACommit()).as("the term after the second restore").isGreaterThan(term);
+        shop.assertServes();
+        shop.assertNothingRepeated();
     }
 
     @Test

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.PartState;
 import org.rouse.messages.proto.ShardRequest;
@@ -57,7 +56,6 @@ class RestoredPartsTest {
     }
 
     @Test
-    @KnownBug(name = "restored-key-shows-applied", failsWith = "the fan has not acted")
     void aPartThatWasPendingAtTheBackupIsNotAppliedInANewClusterBeforeItsDeviceHasJoined() {
         commitAsPowerFails("b1/fan", "put b1/fan (\"speed\", 80)");
         assertThat(parts()).containsOnlyOnce(APPLIED);
@@ -65,6 +63,28 @@ class RestoredPartsTest {
 
         assertThat(shop.moves()).doesNotContain("b1/fan 80");
         assertThat(parts().get(1)).as("the fan has not acted").isNotEqualTo(APPLIED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b1/door (\"mode\", 3)", "b2/shelf (\"box\", 3)"})
+    void norIsOneThatWaitedForItInAnyBuilding(String later) {
+        commitAsPowerFails("b1/fan", "put b1/fan (\"speed\", 80); then; put " + later);
+        restoreInANewCluster();
+        shop.restartLeaderOf("b1");
+
+        assertThat(parts()).containsExactly(APPLIED, DROPPED, DROPPED);
+    }
+
+    @Test
+    void aPartThatWasAppliedAfterTheBackupStaysAppliedInTheRunningCluster() {
+        commitAsPowerFails("b1/fan", "put b1/fan (\"speed\", 80)");
+        byte[] backup = shop.backUp();
+        shop.campus.fault(Target.DEVICE, "b1/fan", Action.KILL, false);
+        shop.pass(60);
+
+        shop.restore(backup);
+
+        assertThat(parts()).containsExactly(APPLIED, APPLIED);
     }
 
     /** The device fails between its vote and the decision, which waits for the lamp. */

@@ -35,13 +35,13 @@ public final class SiteLoader {
 
     /** For a site that has been in force. What the checks have since come to refuse is only a warning. */
     public static Site loadStored(SiteFiles files) {
+        return loadStored(files, SiteWeight.ANY_HEAP);
+    }
+
+    /** The same, for one that was in force elsewhere, and so may not fit this heap. */
+    public static Site loadStored(SiteFiles files, long heapBytes) {
         SiteFindings warnings = new SiteFindings();
-        return load(
-                files,
-                Runnable::run,
-                new SiteWeight(files, SiteWeight.ANY_HEAP, true),
-                new SiteFindings(warnings),
-                warnings);
+        return load(files, Runnable::run, new SiteWeight(files, heapBytes, true), new SiteFindings(warnings), warnings);
     }
 
     private static Site load(

@@ -20,13 +20,15 @@ final class SiteWeight {
 
     private final long heapBytes;
     private final long mostBytes;
+    private final int discount;
     private long forFiles;
     private long items;
     private long bytes;
 
-    /** A site that has been in force has shown that it fits, so only its items are counted. */
+    /** A site that has been in force may be past today's limit on text, and needs less room to spare. */
     SiteWeight(SiteFiles files, long heapBytes, boolean stored) {
         this.heapBytes = heapBytes;
+        discount = stored ? 2 : 1;
         mostBytes = stored ? Long.MAX_VALUE : MOST_BYTES;
         files.files()
                 .forEach((name, text) -> forFiles +=
@@ -49,7 +51,7 @@ final class SiteWeight {
             return "the site expands to over " + (MOST_BYTES >> 20)
                     + " MiB of bags and lines; narrow its globs, or shorten its strings";
         }
-        return forFiles + items * FOR_AN_ITEM + bytes * FOR_AN_EXPANDED_BYTE > heapBytes
+        return (forFiles + items * FOR_AN_ITEM + bytes * FOR_AN_EXPANDED_BYTE) / discount > heapBytes
                 ? "the site is too large for a coordinator's heap of " + (heapBytes >> 20)
                         + " MiB; make it smaller, or give the coordinators more heap"
                 : null;

@@ -21,6 +21,7 @@ import org.rouse.site.SiteDevice;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
 import org.rouse.site.StoreBag;
+import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
@@ -33,17 +34,33 @@ final class BackupCheck {
 
     private static final int MOST_COUNT = 1 << 19;
 
+    // Of heap, until the check is over.
+    private static final int BYTES_FOR_AN_ID = 24;
+    private static final int BYTES_FOR_A_NAME = 300;
+
     private final Map<String, Integer> pagesByBuilding = new HashMap<>();
     private final Map<String, LongStream.Builder> idsByBag = new HashMap<>();
 
+    private final Map<String, Long> tupleBytesByBuilding = new HashMap<>();
+    private final long heapBytes;
+    private long notedBytes;
+
+    BackupCheck(long heapBytes) {
+        this.heapBytes = heapBytes;
+    }
+
     void add(StorePage page) {
+        if (page.getNumber() == 0) {
+            keep(page.getBuilding());
+        }
         require(
                 pagesByBuilding.merge(page.getBuilding(), 1, Integer::sum) == page.getNumber() + 1,
                 "its pages are out of order");
         try {
             for (StorePage.Bag bag : page.getBagsList()) {
                 require(Names.building(bag.getName()).equals(page.getBuilding()), "a bag is in the wrong building");
-                note(bag.getName(), bag.getEntriesList());
+                long bytes = note(bag.getName(), bag.getEntriesList());
+                requireRoom(tupleBytesByBuilding.merge(page.getBuilding(), bytes, Long::sum) <= heapBytes, heapBytes);
             }
         } catch (IllegalArgumentException wrong) {
             throw unusable(String.valueOf(wrong.getMessage()));
@@ -55,7 +72,7 @@ final class BackupCheck {
                 backup.getSerializedSize() <= MOST_REST_BYTES,
                 "its site and devices take over " + (MOST_REST_BYTES >> 20) + " MiB");
         try {
-            Site site = SiteLoader.loadStored(SiteFiles.of(backup.getFilesMap()));
+            Site site = SiteLoader.loadStored(SiteFiles.of(backup.getFilesMap()), heapBytes);
             require(
                     backup.getBuildingsList().stream()
                             .map(BuildingImage::getBuilding)
@@ -110,9 +127,36 @@ final class BackupCheck {
                 .forEach(fired -> fired.getSignature().getFieldsList().forEach(Protos::value));
     }
 
-    private void note(String bag, List<EntryData> entries) {
+    /** Gives the heap that the tuples would take in a shard. */
+    private long note(String bag, List<EntryData> entries) {
+        if (!idsByBag.containsKey(bag)) {
+            keep(bag);
+        }
+        grow((long) BYTES_FOR_AN_ID * entries.size());
         LongStream.Builder ids = idsByBag.computeIfAbsent(bag, name -> LongStream.builder());
-        entries.forEach(entry -> ids.add(Protos.entry(entry).id()));
+        long bytes = 0;
+        for (EntryData data : entries) {
+            Entry entry = Protos.entry(data);
+            ids.add(entry.id());
+            bytes += entry.tuple().heapBytes();
+        }
+        return bytes;
+    }
+
+    private void keep(String name) {
+        grow(BYTES_FOR_A_NAME + 2L * name.length());
+    }
+
+    private void grow(long bytes) {
+        notedBytes += bytes;
+        requireRoom(notedBytes <= heapBytes / 4, heapBytes);
+    }
+
+    static void requireRoom(boolean fits, long heapBytes) {
+        if (!fits) {
+            throw new MistakeException("the backup is too large for a coordinator's heap of " + (heapBytes >> 20)
+                    + " MiB, or is damaged; nothing was changed. Give the coordinators more heap, and restore again");
+        }
     }
 
     private static void checkIds(String bag, LongStream.Builder ids) {

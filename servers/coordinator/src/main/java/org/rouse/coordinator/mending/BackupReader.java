@@ -1,7 +1,6 @@
 package org.rouse.coordinator.mending;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.ExtensionRegistryLite;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,16 +14,23 @@ import org.rouse.messages.proto.BackupPiece;
 /** Reads a backup's file once, from its start. It throws {@link MistakeException} for a file that is not one. */
 public final class BackupReader implements AutoCloseable {
     private final InputStream file;
+    private final long heapBytes;
     private @Nullable CodedInputStream pieces;
 
     public BackupReader(InputStream file) {
+        this(file, Runtime.getRuntime().maxMemory());
+    }
+
+    /** It refuses what a coordinator with this heap could not restore, before that has taken the room. */
+    public BackupReader(InputStream file, long heapBytes) {
         this.file = file;
+        this.heapBytes = heapBytes;
     }
 
     /** Reads to the end, and accepts only a whole backup that fits its own site. */
     public Backup checkWhole() {
         try (file) {
-            BackupCheck check = new BackupCheck();
+            BackupCheck check = new BackupCheck(heapBytes);
             BackupPiece piece = next();
             for (; piece.hasPage(); piece = next()) {
                 check.add(piece.getPage());
@@ -43,7 +49,11 @@ public final class BackupReader implements AutoCloseable {
     public synchronized BackupPiece next() {
         try {
             pieces().resetSizeCounter();
-            return pieces().readMessage(BackupPiece.parser(), ExtensionRegistryLite.getEmptyRegistry());
+            int length = pieces().readRawVarint32();
+            BackupCheck.requireRoom((long) length * PieceWeight.FOR_A_BYTE <= heapBytes / 4, heapBytes);
+            byte[] piece = pieces().readRawBytes(length);
+            BackupCheck.requireRoom(PieceWeight.of(piece) <= heapBytes / 4, heapBytes);
+            return BackupPiece.parseFrom(piece);
         } catch (IOException unreadable) {
             throw damaged();
         }

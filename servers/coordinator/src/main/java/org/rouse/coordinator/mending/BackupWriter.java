@@ -17,7 +17,7 @@ public final class BackupWriter implements AutoCloseable {
 
     static final int BUFFER_BYTES = 64 << 10;
 
-    private final BackupCheck check = new BackupCheck();
+    private final BackupCheck check = new BackupCheck(Long.MAX_VALUE);
     private final OutputStream file;
     private final DataOutputStream out;
     private int format = FORMAT;

@@ -14,6 +14,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.MistakeException;
+import org.rouse.coordinator.SiteRevision;
 import org.rouse.coordinator.UnavailableException;
 import org.rouse.messages.ActionLog;
 import org.rouse.messages.Release;
@@ -27,7 +28,6 @@ import org.rouse.messages.proto.Revocations;
 import org.rouse.messages.proto.StorePage;
 import org.rouse.messages.proto.Unit;
 import org.rouse.shard.clients.Warrants;
-import org.rouse.shard.state.Epoch;
 import org.rouse.site.SiteFiles;
 
 /** Takes a backup of a running cluster, and restores one. */
@@ -52,7 +52,8 @@ public final class Backups {
     /** The same, and first says which format it needs. One from the middle of an upgrade must suit the old release too. */
     public CompletableFuture<Backup> take(
             long wallUs, IntConsumer format, Function<StorePage, CompletableFuture<Void>> pages) {
-        return version().thenCompose(version -> {
+        return coordinator.versions().thenCompose(sites -> {
+            long version = newest(sites);
             if (version == 0) {
                 throw new MistakeException("the cluster has no site, so there is nothing to back up");
             }
@@ -67,6 +68,7 @@ public final class Backups {
                         if (!after.equals(version)) {
                             throw new UnavailableException("the site changed during the backup; ask again");
                         }
+                        backup.setEarliestWallUs(RestoredEpoch.earliestWallUs(sites, images.values(), wallUs));
                         format.accept(formatOf(images.values()));
                         return Shards.all(
                                 images.keySet(), building -> fetch(requireNonNull(images.get(building)), 0, pages));
@@ -109,7 +111,7 @@ public final class Backups {
         Pause pause = Pause.newBuilder()
                 .setBy(who)
                 .setWhy(why)
-                .setEpoch(epochToPass(backup, wallUs) + 1)
+                .setEpoch(RestoredEpoch.toPass(backup, wallUs) + 1)
                 .build();
         return checkVersion(backup)
                 .thenCompose(clusterVersion -> revokeAgain(backup.getRevocations(), clusterVersion, who))
@@ -133,18 +135,6 @@ public final class Backups {
         return failure.getCause() instanceof MistakeException mistake
                 ? new UnavailableException("the restore has left its buildings paused: " + mistake.getMessage())
                 : failure;
-    }
-
-    /**
-     * A clock that is past all that the backup has used is believed, even if the backup bears a later date: an epoch from the
-     * future would be given out again by the next restore. Any other clock may be slow, so the backup's date is passed too.
-     */
-    private static int epochToPass(Backup backup, long wallUs) {
-        int taken = Epoch.at(backup.getTakenWallUs());
-        int used = backup.getBuildingsList().stream()
-                .mapToInt(image -> image.hasOversight() ? image.getOversight().getEpoch() : taken)
-                .reduce(0, Math::max);
-        return Epoch.at(wallUs) > used ? Epoch.at(wallUs) : Math.max(used, taken);
     }
 
     /** What a backup of an earlier release, or from the middle of an upgrade, does not hold. */
@@ -253,10 +243,10 @@ public final class Backups {
     }
 
     private CompletableFuture<Long> version() {
-        return coordinator
-                .versions()
-                .thenApply(versions -> versions.isEmpty()
-                        ? 0
-                        : versions.get(versions.size() - 1).version());
+        return coordinator.versions().thenApply(Backups::newest);
+    }
+
+    private static long newest(List<SiteRevision> sites) {
+        return sites.isEmpty() ? 0 : sites.get(sites.size() - 1).version();
     }
 }

@@ -8,7 +8,9 @@ import org.rouse.messages.proto.EntryData;
 import org.rouse.messages.proto.StorePage;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Settled;
+import org.rouse.shard.state.BuildingMoment;
 import org.rouse.shard.state.UnappliedParts;
+import org.rouse.shard.state.UnfinishedParts;
 import org.rouse.tuples.Entry;
 
 /** The store bags and the answers for keys as they were at one moment, which a backup fetches a page at a time while the shard goes on. */
@@ -20,16 +22,18 @@ final class FrozenStores {
     private final List<Map.Entry<String, List<Entry>>> bags;
     private final List<Iterator<Decided>> answers;
     private final UnappliedParts unapplied;
+    private final UnfinishedParts unfinished;
     private int bag;
     private int position;
     private StorePage latest;
 
     FrozenStores(
-            String building, Map<String, List<Entry>> bags, List<Iterator<Decided>> answers, UnappliedParts unapplied) {
+            String building, BuildingMoment.Saved saved, List<Iterator<Decided>> answers, UnappliedParts unapplied) {
         this.unapplied = unapplied;
         this.answers = answers;
         this.building = building;
-        this.bags = List.copyOf(bags.entrySet());
+        this.bags = List.copyOf(saved.stores().entrySet());
+        unfinished = saved.unfinished();
         latest = next(0);
     }
 
@@ -69,7 +73,8 @@ final class FrozenStores {
                         .setDecision(answer.getDecision())
                         .setLinesHash(answer.getLinesHash())
                         .addAllDropped(parts.getDroppedList())
-                        .addAllSuperseded(parts.getSupersededList());
+                        .addAllSuperseded(parts.getSupersededList())
+                        .addAllPending(unfinished.devicesOf(answer.getDecision()));
             }
         }
         return page.setLast(bag == bags.size() && answers.stream().noneMatch(Iterator::hasNext))

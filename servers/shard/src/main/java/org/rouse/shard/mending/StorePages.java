@@ -3,10 +3,12 @@ package org.rouse.shard.mending;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Cut;
 import org.rouse.messages.proto.CutImage;
+import org.rouse.messages.proto.KeyAnswer;
 import org.rouse.messages.proto.Mend;
 import org.rouse.messages.proto.Mended;
 import org.rouse.messages.proto.ShardReply;
@@ -35,6 +37,7 @@ public final class StorePages {
     private final Tenure tenure;
     private final ShardSender peers;
     private final Supplier<List<Iterator<Decided>>> answers;
+    private final Predicate<String> knowsKey;
     private @Nullable Taken taken;
     private @Nullable FrozenStores frozen;
     private long readyTicket;
@@ -43,7 +46,9 @@ public final class StorePages {
 
     private record Taken(BuildingMoment moment, boolean isWhole, List<Iterator<Decided>> answers) {}
 
-    public StorePages(Tenure tenure, ShardSender peers, Supplier<List<Iterator<Decided>>> answers) {
+    public StorePages(
+            Tenure tenure, ShardSender peers, Supplier<List<Iterator<Decided>>> answers, Predicate<String> knowsKey) {
+        this.knowsKey = knowsKey;
         this.tenure = tenure;
         this.peers = peers;
         this.answers = answers;
@@ -119,10 +124,10 @@ public final class StorePages {
     private void freeze(Taken then, Set<Long> committed, Mended.Builder answer) {
         BuildingMoment.Saved saved = then.moment.save(committed, tenure::uniqueId);
         frozen = new FrozenStores(
-                tenure.building(), saved.stores(), then.answers, tenure.state().unapplied());
+                tenure.building(), saved, then.answers, tenure.state().unapplied());
         ticket = tenure.uniqueId();
         askedUs = tenure.steadyUs();
-        answer.setImage(saved.image()).setTicket(ticket);
+        answer.setImage(saved.image()).setTicket(ticket).setAgeUs(tenure.steadyUs());
         if (!then.isWhole) {
             answer.getImageBuilder().clearOversight();
         }
@@ -148,8 +153,21 @@ public final class StorePages {
                 order, tenure.building(), tenure.state(), tenure.loop().wallUs());
         if (refusal == null) {
             tenure.log()
-                    .record(Fact.newBuilder().setMending(Mending.newBuilder().setOrder(order)));
+                    .record(Fact.newBuilder().setMending(Mending.newBuilder().setOrder(withPendingSettled(order))));
         }
         return refusal;
+    }
+
+    /** A shard that has the key follows its parts itself. For any other, what became of them was lost with the log. */
+    private Mend withPendingSettled(Mend order) {
+        Mend.Builder settled = order.toBuilder();
+        for (KeyAnswer.Builder answer : settled.getLoadPageBuilder().getAnswersBuilderList()) {
+            if (answer.getPendingCount() > 0
+                    && !knowsKey.test(answer.getDecision().getKey())) {
+                answer.addAllDropped(answer.getPendingList());
+            }
+            answer.clearPending();
+        }
+        return settled.build();
     }
 }

@@ -30,7 +30,7 @@ public final class BuildingMoment {
     /** A store bag may be too large to index again, so what is taken from it is only noted. */
     private final Map<String, Set<Long>> taken = new HashMap<>();
 
-    public record Saved(BuildingImage image, Map<String, List<Entry>> stores) {}
+    public record Saved(BuildingImage image, Map<String, List<Entry>> stores, UnfinishedParts unfinished) {}
 
     public BuildingMoment(ShardState state, long term, long steadyUs) {
         this.steadyUs = steadyUs;
@@ -54,6 +54,7 @@ public final class BuildingMoment {
      */
     public Saved save(Set<Long> committed, LongSupplier storeIds) {
         ShardState later = capture.revive();
+        UnfinishedParts unfinished = new UnfinishedParts(later);
         stores.keySet().forEach(bag -> later.shelves.bags.put(bag, new IndexedBag()));
         for (Prepared branch : List.copyOf(later.prepared.values())) {
             if (committed.contains(branch.getToken())) {
@@ -73,7 +74,7 @@ public final class BuildingMoment {
         stores.replaceAll(
                 (bag, before) -> after(before, taken.getOrDefault(bag, Set.of()), later.shelves.entries(bag)));
         return new Saved(
-                BuildingImages.of(later, steadyUs).setOversight(oversight).build(), stores);
+                BuildingImages.of(later, steadyUs).setOversight(oversight).build(), stores, unfinished);
     }
 
     private void carryOut(ShardState later, StagedPart part, LongSupplier storeIds) {
