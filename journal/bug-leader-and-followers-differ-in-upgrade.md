@@ -1,5 +1,7 @@
 # A leader and its followers differed during an upgrade
 
+**Found by.** The author of a fix that needs cluster version 3.
+
 **Showed.** By reading. It was never released.
 
 **Cause.** A leader applies each fact as it proposes it, and did so by the newest cluster version. Its followers went by the entry's. While the cluster was still at version 2, a fact whose effect had changed left them in different states.
@@ -10,4 +12,4 @@
 
 **Test.** `RisingVersionTest` raises the version at many moments around a join, whose effect differs, and compares the leader with its successor.
 
-**What version 2 keeps.** Entries of version 2 must have the effect that they have in 0.2.0, and so its bugs in applying them last until every coordinator is upgraded. The seeded simulation, held at version 2 by a temporary patch, showed two. A wiped device's part shows as applied too early. And a snapshot forgets a gap in a sensor's readings that has yet to be fed to another building, so replicas can differ in that one flag.
+**What version 2 keeps** is in [old-bugs-last-through-an-upgrade](bug-old-bugs-last-through-an-upgrade.md).

@@ -1,5 +1,6 @@
 package org.rouse.shard;
 
+import java.util.function.BooleanSupplier;
 import org.rouse.platform.Loop;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
@@ -12,13 +13,15 @@ import org.rouse.shard.proto.TookOver;
  */
 final class SteadyClock {
     private final Loop loop;
+    private final BooleanSupplier timesAHold;
     private long offsetUs;
     private boolean hasRun;
     private boolean keptUp = true;
     /** What the date and time were ahead of the steady clock at the last entry. */
     private long wallAheadUs;
 
-    SteadyClock(Loop loop) {
+    SteadyClock(Loop loop, BooleanSupplier timesAHold) {
+        this.timesAHold = timesAHold;
         this.loop = loop;
         offsetUs = -loop.nowUs();
     }
@@ -49,14 +52,18 @@ final class SteadyClock {
         keptUp = true;
     }
 
-    /** A new leader's first fact. Version 2 has no way to say that the length of an outage is unknown. */
+    /**
+     * A new leader's first fact. Version 2 ages holds by an outage, so while one is being timed the length is given as unknown,
+     * which 0.2.0 takes for none. Otherwise it is the date's, by which a later leader on 0.2.0 ages events.
+     */
     TookOver.Builder takeOver(int clusterVersion) {
         TookOver.Builder fact = TookOver.newBuilder();
         if (keptUp) {
             return fact;
         }
+        long byDateUs = loop.wallUs() - nowUs() - wallAheadUs;
         return clusterVersion >= 3
                 ? fact.setAfterOutage(true)
-                : fact.setOutageUs(Math.max(0, loop.wallUs() - nowUs() - wallAheadUs));
+                : fact.setOutageUs(timesAHold.getAsBoolean() || byDateUs <= 0 ? -1 : byDateUs);
     }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.Protos;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.BuildingPlan;
@@ -58,7 +57,6 @@ class ReplayedHoldTest {
     }
 
     @Test
-    @KnownBug(name = "hold-ends-early-in-an-upgrade", failsWith = "the end after the take-over")
     void norDoesOneInTheMiddleOfAnUpgrade() {
         assertTakeOverOnAFastClockKeepsTheEnd(2);
     }

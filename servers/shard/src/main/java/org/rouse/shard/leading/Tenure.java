@@ -36,6 +36,7 @@ public final class Tenure {
     private final Suspensions suspensions;
     private final BackupGate gate = new BackupGate(this);
     private final Quarantine quarantine = new Quarantine(this);
+    private final EarlySettlings earlySettlings = new EarlySettlings();
     private long serial;
     private @Nullable String halted;
     private long haltedWallUs;
@@ -104,6 +105,10 @@ public final class Tenure {
 
     public BackupGate gate() {
         return gate;
+    }
+
+    public EarlySettlings earlySettlings() {
+        return earlySettlings;
     }
 
     public Quarantine quarantine() {

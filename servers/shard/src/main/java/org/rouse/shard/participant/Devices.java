@@ -230,6 +230,8 @@ public final class Devices implements Cells.Listener {
             }
             if (tenure.clusterVersion() >= 3 && state.fits()) {
                 noteWhatNoSnapshotCarries(device, state);
+            } else if (tenure.clusterVersion() < 3) {
+                tenure.earlySettlings().note(device.getName(), state.pending().values());
             }
             tenure.log()
                     .record(Fact.newBuilder()
@@ -310,6 +312,7 @@ public final class Devices implements Cells.Listener {
                 ? Math.min(tenure.steadyUs(), state.sampledUs() + sample.getAfterPreviousMs() * 1000)
                 : tenure.steadyUs() - sample.getAgeMs() * 1000;
         backlogs.logged(name, takenUs);
+        boolean lostCount = state.hasLostCount(sample);
         tenure.log()
                 .record(Fact.newBuilder()
                         .setSampled(Sampled.newBuilder()
@@ -321,6 +324,7 @@ public final class Devices implements Cells.Listener {
         }
         if (sample.getNumber() == 1 && state.hasTakenItsSnapshot()) {
             tookSnapshot(device, state);
+            tenure.earlySettlings().end(name).forEach(onApplied);
         }
         tenure.trace()
                 .sampled(name, DeviceTupleIds.sampled(state.incarnation(), sample.getNumber()), tenure.wallUs(takenUs));
@@ -332,14 +336,18 @@ public final class Devices implements Cells.Listener {
         // An event that arrives too late is a match for an instant, and so is recorded as missed.
         tenure.agenda().matchNow();
         if (!state.expiries().isEmpty()) {
-            expire(name);
+            expire(name, lostCount ? Long.MAX_VALUE : tenure.steadyUs());
         }
     }
 
     private void expire(String name) {
+        expire(name, tenure.steadyUs());
+    }
+
+    private void expire(String name, long byUs) {
         Map<Long, Long> expiries = tenure.state().device(name).expiries();
-        if (!expiries.isEmpty() && Collections.min(expiries.values()) <= tenure.steadyUs()) {
-            expiredEvents(name, expiries).forEach(id -> removeEvent(name, id));
+        if (!expiries.isEmpty() && Collections.min(expiries.values()) <= byUs) {
+            expiredEvents(name, expiries, byUs).forEach(id -> removeEvent(name, id));
         }
         if (expiries.isEmpty()) {
             withEvents.remove(name);
@@ -349,16 +357,14 @@ public final class Devices implements Cells.Listener {
     }
 
     /** Oldest first. Ages are rounded and frames delayed, so an event also goes once a younger one of its point is due. */
-    private Collection<Long> expiredEvents(String name, Map<Long, Long> expiries) {
+    private Collection<Long> expiredEvents(String name, Map<Long, Long> expiries, long byUs) {
         ArrayDeque<Long> expired = new ArrayDeque<>();
         Set<Value> points = new HashSet<>();
         List<Entry> entries = tenure.state().shelves().entries(name);
         for (int index = entries.size() - 1; index >= 0; index--) {
             Entry entry = entries.get(index);
             Long dueUs = expiries.get(entry.id());
-            if (dueUs != null
-                    && (dueUs <= tenure.steadyUs()
-                            || points.contains(entry.tuple().get(0)))) {
+            if (dueUs != null && (dueUs <= byUs || points.contains(entry.tuple().get(0)))) {
                 points.add(entry.tuple().get(0));
                 expired.addFirst(entry.id());
             }

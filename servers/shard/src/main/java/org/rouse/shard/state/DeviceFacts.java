@@ -82,8 +82,9 @@ final class DeviceFacts {
         device.loggedSample = sample.getNumber();
         // A device that has had power all along has timed its events itself. Of one that has not, nobody knows their
         // age.
-        boolean lostCount =
-                device.outageUs > 0 && (sample.hasAfterPreviousMs() || sample.getKind() == Sample.Kind.BOOT);
+        boolean lostCount = device.outageUs > 0 && DeviceState.followsARestart(sample);
+        device.untimedOutage &=
+                sample.hasAfterPreviousMs() || (sample.getKind() != Sample.Kind.BOOT && !device.expiries.isEmpty());
         device.sampledUs = sampled.getTakenSteadyUs();
         device.looselyDated = sample.hasAfterPreviousMs();
         if (state.factVersion < 3) {
@@ -252,7 +253,9 @@ final class DeviceFacts {
 
     static void noteOutage(ShardState state, TookOver tookOver) {
         long byUs = tookOver.getOutageUs();
-        if (byUs > 0 || tookOver.getAfterOutage()) {
+        if (byUs < 0) {
+            state.devices.values().forEach(device -> device.untimedOutage = true);
+        } else if (byUs > 0 || tookOver.getAfterOutage()) {
             for (DeviceState device : state.devices.values()) {
                 device.outageUs += Math.max(1, byUs);
                 device.holds = state.factVersion < 3 ? device.holds.olderBy(byUs) : device.holds;

@@ -43,6 +43,8 @@ public final class DeviceState {
     /** Above zero if the steady clock has missed some time that its events may not have been aged by. */
     long outageUs;
 
+    boolean untimedOutage;
+
     long nextNumber = 1;
     /** Its tuple in the bag {@code health}, kept at hand once {@link #knowsShown}. It is in no snapshot. */
     @Nullable
@@ -90,6 +92,7 @@ public final class DeviceState {
         heardInPause = other.heardInPause;
         leased = other.leased;
         outageUs = other.outageUs;
+        untimedOutage = other.untimedOutage;
         nextNumber = other.nextNumber;
         shown = other.shown;
         unreadable = other.unreadable;
@@ -116,6 +119,7 @@ public final class DeviceState {
         heardInPause = image.hasHeardInPause() ? image.getHeardInPause() : null;
         leased = image.getLeased();
         outageUs = image.getOutageUs();
+        untimedOutage = image.getUntimedOutage();
         nextNumber = image.getNextNumber();
         holds = new ActuatorHolds(image.getHoldingsList());
         for (Op hold : image.getHoldsList()) {
@@ -142,6 +146,7 @@ public final class DeviceState {
                 .setQuietSinceSteadyUs(quietSinceUs)
                 .setOverflows(overflows)
                 .setOutageUs(outageUs)
+                .setUntimedOutage(untimedOutage)
                 .setNextNumber(nextNumber)
                 .addAllHoldings(holds.all())
                 .setFitting(fitting)
@@ -171,6 +176,15 @@ public final class DeviceState {
     /** Whether another building's shard may still serve its unit. It is in no roster meanwhile. */
     public boolean awaitsHandover() {
         return awaitsHandover;
+    }
+
+    /** Whether the sample shows that neither the device nor its shard has counted all of its events' time. */
+    public boolean hasLostCount(Sample sample) {
+        return (outageUs > 0 || untimedOutage) && followsARestart(sample);
+    }
+
+    static boolean followsARestart(Sample sample) {
+        return sample.hasAfterPreviousMs() || sample.getKind() == Sample.Kind.BOOT;
     }
 
     /** Whether it has been heard since it took a snapshot of the site's points. */

@@ -2,12 +2,12 @@ package org.rouse.shard.state;
 
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,7 @@ public final class Shelves implements Bags {
     private Set<String> changed = new LinkedHashSet<>();
     private final Map<String, Map<String, Integer>> gaps = new HashMap<>();
     /** Before version 3 a gap goes with the bag's next change. One of its own would move cursors that other shards have logged. */
-    private final Set<String> untoldGaps = new HashSet<>();
+    final Set<String> untoldGaps = new TreeSet<>();
 
     private final Set<String> indexing = new LinkedHashSet<>();
 

@@ -46,6 +46,7 @@ public final class StateImages {
             image.setRoll(state.tokens);
         }
         state.shelves.feed().writeTo(image);
+        image.addAllUntoldGaps(state.shelves.untoldGaps);
         state.takenAbroad.writeTo(image);
         state.spread.writeTo(image);
         state.alarms.writeTo(image);
@@ -63,6 +64,7 @@ public final class StateImages {
         ShardState state = new ShardState();
         state.adopt(plan);
         state.shelves.feed().readFrom(image);
+        state.shelves.untoldGaps.addAll(image.getUntoldGapsList());
         state.committed = image.getCommitted();
         state.aborted = image.getAborted();
         image.getDevicesList().forEach(device -> add(state, device.getName().intern(), new DeviceState(device)));

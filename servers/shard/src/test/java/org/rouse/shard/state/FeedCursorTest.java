@@ -18,7 +18,7 @@ class FeedCursorTest {
     private static final ShardState.Listener NOBODY = new ShardState.Listener() {};
     private static final String SENSOR = "a/co2";
 
-    private final ShardState owner = installed(BuildingPlan.newBuilder()
+    private ShardState owner = installed(BuildingPlan.newBuilder()
             .setBuilding("a")
             .addFollowedBags(SENSOR)
             .addDevices(DeviceSpec.newBuilder()
@@ -32,6 +32,17 @@ class FeedCursorTest {
         assertThat(owner.shelves().feed().cursor()).isEqualTo(before);
 
         sample(reading(2));
+        assertThat(owner.shelves().feed().after(before)).singleElement().matches(BagChange::getFollowsGap);
+    }
+
+    @Test
+    void aSnapshotKeepsAGapThatHasYetToBeFed() {
+        long before = owner.shelves().feed().cursor();
+        sample(Sample.newBuilder().setNumber(1).setKind(Sample.Kind.BOOT));
+
+        owner = new Capture(owner).revive();
+        sample(reading(2));
+
         assertThat(owner.shelves().feed().after(before)).singleElement().matches(BagChange::getFollowsGap);
     }
 
