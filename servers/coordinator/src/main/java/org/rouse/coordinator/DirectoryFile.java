@@ -64,9 +64,9 @@ final class DirectoryFile {
     }
 
     /** Stores the directory and passes it on, unless it is of another cluster, or a newer one is known or turns up first. */
-    void offer(Directory directory) {
+    void offer(Directory directory, long mark) {
         if (directory.getVersion() > newest.getVersion()
-                && (newest.getVersion() == 0 || ClusterIds.areKin(directory.getCluster(), newest.getCluster()))) {
+                && (newest.getVersion() == 0 || ClusterIds.of(newest, mark).isKin(ClusterIds.of(directory, 0)))) {
             newest = directory;
             if (!writing) {
                 write(directory);

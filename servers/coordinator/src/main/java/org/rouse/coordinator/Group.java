@@ -47,6 +47,9 @@ final class Group {
     private volatile @Nullable ReplicatedService service;
     private volatile @Nullable Member member;
     private final Map<String, Long> holdersSince = new HashMap<>();
+    /** Those that the member was started with. They count only while its log is empty. */
+    private List<String> founders = List.of();
+
     private long directoryVersion;
     private long appliedBytes;
 
@@ -71,6 +74,13 @@ final class Group {
             holdersSince.keySet().retainAll(newer.getHoldersList());
             newer.getHoldersList().forEach(holder -> holdersSince.putIfAbsent(holder, version));
             boolean holds = newer.getHoldersList().contains(self());
+            if (member != null
+                    && holds
+                    && member.status().lastIndex() == 0
+                    && !newer.getFoundersList().equals(founders)) {
+                member.stop();
+                member = null;
+            }
             if (member == null && (holds || onDisk)) {
                 open(newer);
             }
@@ -204,6 +214,7 @@ final class Group {
 
     private void open(Placement place) {
         ReplicatedService fresh = services.get();
+        founders = place.getFoundersList();
         boolean founder = place.getFoundersList().contains(self())
                 && !place.getDepartedList().contains(self());
         List<String> others =

@@ -83,6 +83,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     private final Group.Node shared;
     private final GatewayDesk desk;
     private final DirectoryFile file;
+    private final DiskMark mark;
     private final SplittableRandom random;
     private final Set<String> onDisk;
     private final long[] loadByLoop;
@@ -121,6 +122,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         onDisk = new HashSet<>(shared.replicas().groupsOnDisk());
         desk = new GatewayDesk(loop, transport);
         file = new DirectoryFile(resources.disk(), loop, this::adopt, listener::fatal);
+        mark = new DiskMark(resources.disk(), loop, listener::fatal);
     }
 
     /** Blocks while it reads the disk. */
@@ -128,16 +130,31 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         Directory first;
         try {
             first = Objects.requireNonNullElse(file.load(), founding);
+            mark.load();
         } catch (Disk.WriteException e) {
             listener.fatal(DirectoryFile.cannotWrite(e));
             return;
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read this node's copy of the directory", e);
         }
-        loop.execute(() -> {
+        Runnable begin = () -> {
             adopt(first);
             peers.start();
-        });
+        };
+        if (needsMark(first)) {
+            long appliedUs =
+                    Catalog.siteAppliedUs(shared.replicas().onDisk(Directories.CATALOG), first.getSiteVersion());
+            loop.execute(() -> mark.make(() -> appliedUs != 0 ? appliedUs : randomId(), begin));
+        } else {
+            loop.execute(begin);
+        }
+    }
+
+    private boolean needsMark(Directory stored) {
+        return stored.getVersion() > 0
+                && stored.getCluster() == 0
+                && mark.get() == 0
+                && release.newestVersion() >= ClusterVersions.LINEAGE;
     }
 
     Loop loop() {
@@ -235,6 +252,9 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
             listener.fatal(release.tooOldFor(ClusterVersions.of(newer), "the cluster"));
             return;
         }
+        if (needsMark(newer)) {
+            mark.make(this::randomId, peers::announce);
+        }
         transport.belongTo(newer.getCluster());
         coordinators = newer.getCoordinatorsList().stream().map(Seat::getNode).collect(Collectors.toSet());
         Map<String, StoredToken> tokens = new HashMap<>();
@@ -327,6 +347,11 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     }
 
     @Override
+    public long mark() {
+        return mark.get();
+    }
+
+    @Override
     public boolean isStopping() {
         return stopping;
     }
@@ -382,7 +407,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
 
     @Override
     public void offered(Directory offer) {
-        loop.execute(() -> file.offer(offer));
+        loop.execute(() -> file.offer(offer, mark.get()));
     }
 
     @Override

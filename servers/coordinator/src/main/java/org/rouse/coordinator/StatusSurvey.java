@@ -82,6 +82,9 @@ final class StatusSurvey {
         List<ClusterStatus.Node> nodes = new ArrayList<>();
         for (Seat seat : directory.getCoordinatorsList()) {
             String node = seat.getNode();
+            if (node.equals(hosting.self()) && Directories.hasLeft(directory, node)) {
+                continue;
+            }
             long replicas = buildings.values().stream()
                     .filter(building -> building.members().contains(node))
                     .count();

@@ -109,7 +109,6 @@ class FirstStartTest {
     }
 
     @Test
-    @KnownBug(name = "founder-dies-before-its-shard-begins", failsWith = "the new building has no leader")
     void aBuildingServesThoughOneOfItsFirstMembersDiesAsItIsPlaced() {
         TestOperator site = new TestOperator(3, 3, 1);
         site.cluster.loses = "raft/b2"::equals;
@@ -123,6 +122,80 @@ class FirstStartTest {
         assertThat(site.put(1, "b2", "first").getUnavailable())
                 .as("the new building has no leader")
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,1", "3,2", "3,3", "5,1", "5,4"})
+    void aFirstSiteServesThoughAMinorityHasJustDiedAndTheyJoinLater(int coordinators, int firstDead) {
+        int[] all = IntStream.rangeClosed(1, coordinators).toArray();
+        int[] dead = IntStream.range(firstDead, firstDead + coordinators / 2).toArray();
+        int via = dead[dead.length - 1] % coordinators + 1;
+        TestOperator site = new TestOperator(coordinators, coordinators, 1);
+        site.wipe(all);
+        site.start(all);
+        site.waitS(5);
+        site.kill(dead);
+
+        site.apply(via, Sites.of(2, ""));
+        site.commit(via, "b2", "first");
+        site.start(dead);
+
+        site.cluster.runUntil(() -> site.cluster.status(via).margin().failuresToSpare() == dead.length, 60);
+        assertThat(site.notes(firstDead, "b2")).isOne();
+    }
+
+    @Test
+    void aDeathAtAnyMomentOfABuildingsFoundingLosesNothing() {
+        long ledAfterUs = foundingUs();
+        for (int dead = 1; dead <= 3; dead++) {
+            for (long afterUs = Math.max(0, ledAfterUs - 4_000); afterUs < ledAfterUs + 2_000; afterUs += 400) {
+                int via = dead % 3 + 1;
+                TestOperator site = killWhileFounding(dead, afterUs);
+                boolean served = TestOperator.isCommitted(site.put(via, "b2", "first"));
+
+                site.start(dead);
+                site.cluster.runUntil(() -> site.cluster.status(via).margin().failuresToSpare() == 1, 60);
+
+                assertThat(site.notes(dead, "b2")).isEqualTo(served ? 1 : 0);
+            }
+        }
+    }
+
+    @Test
+    @KnownBug(name = "founder-dies-before-its-shard-begins", failsWith = "the new building has no leader")
+    void aBuildingServesThoughOneOfItsFirstMembersDiesInTheMiddleOfItsFirstCommit() {
+        TestOperator site = killWhileFounding(3, foundingUs());
+
+        assertThat(site.put(1, "b2", "first").getUnavailable())
+                .as("the new building has no leader")
+                .isEmpty();
+    }
+
+    /** From a building's placing until it has a leader. */
+    private static long foundingUs() {
+        TestOperator site = placeABuilding();
+        long placedUs = site.cluster.clock.nowUs();
+        while (site.cluster.node(1).leaderOf("b2") == null) {
+            site.cluster.clock.advance(100);
+        }
+        return site.cluster.clock.nowUs() - placedUs;
+    }
+
+    private static TestOperator placeABuilding() {
+        TestOperator site = new TestOperator(3, 3, 1);
+        var unused = site.cluster.node(1).apply(Sites.of(2, ""), "ann", "a new building");
+        while (!site.cluster.node(1).buildings().contains("b2")) {
+            site.cluster.clock.advance(100);
+        }
+        return site;
+    }
+
+    private static TestOperator killWhileFounding(int dead, long afterUs) {
+        TestOperator site = placeABuilding();
+        site.cluster.clock.advance(afterUs);
+        site.kill(dead);
+        site.waitS(5);
+        return site;
     }
 
     @Test

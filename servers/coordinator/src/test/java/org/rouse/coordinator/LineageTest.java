@@ -11,7 +11,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.proto.Gossip;
 import org.rouse.coordinator.proto.Heartbeat;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.BackupPiece;
 import org.rouse.messages.proto.GatewayDirectory;
@@ -19,6 +18,8 @@ import org.rouse.replication.disk.simulated.SimulatedDisk;
 
 /** Empty and old disks, and those of another cluster, start no second past and spoil nobody's. */
 class LineageTest {
+    private static final Release OLD = new Release("0.2.0", 2, Release.CURRENT.since());
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3})
     void aMemberOfTheLostClusterStandsApartFromTheRestoredOneUntilItIsEmptied(int restarts) {
@@ -308,7 +309,6 @@ class LineageTest {
     }
 
     @Test
-    @KnownBug(name = "old-release-disk-names-no-cluster", failsWith = "the answer through the foreign disk")
     void anotherClustersDiskFromBeforeTheUpgradeStandsApart() {
         TestOperator site = new TestOperator(3, 3, 1);
         SimulatedDisk foreign = foundOnVersion2AndUpgrade(site);
@@ -324,10 +324,71 @@ class LineageTest {
                 .contains("another cluster");
     }
 
+    @Test
+    void norDoesItTakeTheClustersNameWhileItStillRunsTheOldRelease() {
+        TestOperator site = new TestOperator(3, 3, 1);
+        SimulatedDisk foreign = foundOnVersion2AndUpgrade(site);
+        foundOnVersion2AndUpgrade(site);
+        site.kill(3);
+        site.cluster.swapDisk(3, foreign);
+        site.cluster.start(3, OLD);
+        site.waitS(10);
+        assertThat(site.cluster.status(1).coordinators().get(2).up()).isFalse();
+
+        site.kill(3);
+        site.start(3);
+        site.waitS(10);
+
+        assertThat(site.put(3, "b1", "foreign").getUnavailable()).contains("another cluster");
+    }
+
+    /** The fourth and fifth hold no catalog, so only their marks show whose their disks are. */
+    @Test
+    void aPowerCutAtAnyMomentOfTheUpgradeShutsNoMemberOut() {
+        for (int ms = 0; ms < 1_000; ms += ms < 10 ? 1 : 30) {
+            TestOperator site = new TestOperator(5, 3, 1);
+            site.wipe(1, 2, 3, 4, 5);
+            List.of(1, 2, 3, 4, 5).forEach(node -> site.cluster.start(node, OLD));
+            site.waitS(3);
+            site.apply(1, Sites.of(2, ""));
+            List.of(1, 2, 3, 4).forEach(site::restart);
+            site.kill(5);
+            site.start(5);
+            site.waitS(ms / 1000.0);
+            site.kill(1, 2, 3, 4, 5);
+
+            site.start(1, 2, 3, 4, 5);
+            site.waitS(5);
+
+            assertThat(site.cluster.status(5).clusterVersion()).isEqualTo(Release.NEWEST_VERSION);
+            assertThat(site.cluster.status(1).coordinators()).allMatch(ClusterStatus.Node::up);
+        }
+    }
+
+    @Test
+    void aMemberWithoutTheCatalogThatMissedTheUpgradeIsKnownByItsMark() {
+        TestOperator site = new TestOperator(4, 3, 1);
+        site.wipe(1, 2, 3, 4);
+        List.of(1, 2, 3, 4).forEach(node -> site.cluster.start(node, OLD));
+        site.waitS(3);
+        site.apply(1, Sites.of(1, ""));
+        List.of(4, 3, 2).forEach(site::restart);
+        SimulatedDisk missed = site.cluster.disk(4).copy();
+        site.restart(1);
+        site.kill(4);
+        site.cluster.swapDisk(4, missed);
+
+        site.start(4);
+        site.waitS(5);
+
+        assertThat(site.cluster.status(4).clusterVersion()).isEqualTo(Release.NEWEST_VERSION);
+        site.commit(4, "b1", "its own");
+    }
+
     /** Gives the third node's disk from before the upgrade. */
     private static SimulatedDisk foundOnVersion2AndUpgrade(TestOperator site) {
         site.wipe(1, 2, 3);
-        List.of(1, 2, 3).forEach(node -> site.cluster.start(node, new Release("0.2.0", 2, Release.CURRENT.since())));
+        List.of(1, 2, 3).forEach(node -> site.cluster.start(node, OLD));
         site.waitS(3);
         site.apply(1, Sites.of(1, ""));
         site.waitS(1);

@@ -45,6 +45,11 @@ public final class ReplicaNode {
         return log.groups();
     }
 
+    /** For a group that has yet to be started. It blocks, and is empty if the disk has nothing of the group. */
+    public StoredCopy onDisk(String group) {
+        return StoredCopy.of(log.read(group));
+    }
+
     /**
      * Starts this node's member from what is on disk. The founders matter only while the disk holds nothing of the
      * group: it is founded if they hold nothing either, and the first of them usually leads. A node that has once

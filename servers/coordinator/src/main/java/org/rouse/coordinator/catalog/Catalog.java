@@ -2,6 +2,7 @@ package org.rouse.coordinator.catalog;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -14,8 +15,10 @@ import org.rouse.coordinator.proto.CatalogSnapshot;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
+import org.rouse.coordinator.proto.StoredSite;
 import org.rouse.platform.Loop;
 import org.rouse.replication.Replica;
+import org.rouse.replication.StoredCopy;
 
 /** One member of the catalog: the replicated state, and while it leads, a {@link CatalogLeader} for that term. */
 public final class Catalog implements ReplicatedService {
@@ -32,6 +35,27 @@ public final class Catalog implements ReplicatedService {
         this.background = background;
         this.host = host;
         state = new CatalogState(founding);
+    }
+
+    /** When the newest site up to this version was applied, by a copy that is not running; or zero. */
+    public static long siteAppliedUs(StoredCopy copy, long siteVersion) {
+        List<StoredSite> sites = new ArrayList<>();
+        try {
+            sites.addAll(CatalogSnapshot.parseFrom(ByteString.copyFrom(copy.snapshot()))
+                    .getSitesList());
+            for (ByteString entry : copy.entries()) {
+                CatalogFact fact = CatalogFact.parseFrom(entry);
+                if (fact.hasSite()) {
+                    sites.add(fact.getSite().getSite());
+                }
+            }
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("the catalog's log cannot be read", e);
+        }
+        return sites.stream()
+                .filter(site -> site.getVersion() <= siteVersion)
+                .mapToLong(StoredSite::getAtUs)
+                .reduce(0, (earlier, later) -> later);
     }
 
     @Override

@@ -353,16 +353,16 @@ final class CatalogLeader {
             }
         }
         if (proposed == null && queue.isEmpty()) {
-            Directory tidy = Lineage.withFoundings(
-                    isMoving() ? tidied(state.directory()) : state.directory(),
-                    building -> host.leaderTerm(building) > 0);
+            Directory tidy = Lineage.withFoundings(isMoving() ? tidied(state.directory()) : state.directory(), host);
             if (!tidy.equals(state.directory())) {
                 change(0, directory -> tidy, null, result -> {});
             }
         }
-        int known = ClusterVersions.knownToAll(state.directory(), host);
-        if (proposed == null && queue.isEmpty() && known > ClusterVersions.of(state.directory())) {
-            change(0, directory -> Lineage.upgraded(directory, known, host), null, result -> {});
+        if (proposed == null && queue.isEmpty()) {
+            Directory upgraded = Lineage.upgraded(state, host);
+            if (!upgraded.equals(state.directory())) {
+                change(0, directory -> upgraded, null, result -> {});
+            }
         }
         Map<String, Long> loads = loadWatch.look(state.directory(), loop.nowUs());
         if (loads != null) {

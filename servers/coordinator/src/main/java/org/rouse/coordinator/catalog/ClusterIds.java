@@ -1,11 +1,24 @@
 package org.rouse.coordinator.catalog;
 
+import java.util.List;
+import org.rouse.coordinator.proto.Directory;
+import org.rouse.coordinator.proto.Heartbeat;
+
 /**
- * A cluster's identity. It is odd if it was drawn at the founding, even if at the upgrade to {@link ClusterVersions#LINEAGE}, and zero
- * before that. A disk from before an upgrade names no cluster, so it may be of any that has been upgraded, and of no other.
+ * What a disk can show of the cluster that it belongs to.
+ *
+ * @param cluster odd if it was drawn at the founding, even if at the upgrade to {@link ClusterVersions#LINEAGE}, and zero before that
+ * @param ownMarks the disks from before the upgrade that the cluster knows for its own
+ * @param mark that of a disk from before the upgrade, or zero if it has none
  */
-public final class ClusterIds {
-    private ClusterIds() {}
+public record ClusterIds(long cluster, List<Long> ownMarks, long mark) {
+    public static ClusterIds of(Directory directory, long mark) {
+        return new ClusterIds(directory.getCluster(), directory.getOwnMarksList(), mark);
+    }
+
+    public static ClusterIds of(Heartbeat beat) {
+        return new ClusterIds(beat.getCluster(), beat.getOwnMarksList(), beat.getMark());
+    }
 
     static long atFounding(long random) {
         return random | 1;
@@ -15,7 +28,16 @@ public final class ClusterIds {
         return (random | 2) & ~1L;
     }
 
-    public static boolean areKin(long one, long other) {
-        return one == other || ((one == 0 || other == 0) && ((one | other) & 1) == 0);
+    static boolean isOfAnUpgrade(long cluster) {
+        return cluster != 0 && cluster % 2 == 0;
+    }
+
+    public boolean isKin(ClusterIds other) {
+        return cluster == other.cluster || owns(other) || other.owns(this);
+    }
+
+    /** An early build of 0.3.0 listed no marks. Its catalog lists them once it has heard from every coordinator. */
+    private boolean owns(ClusterIds disk) {
+        return disk.cluster == 0 && isOfAnUpgrade(cluster) && (ownMarks.isEmpty() || ownMarks.contains(disk.mark));
     }
 }

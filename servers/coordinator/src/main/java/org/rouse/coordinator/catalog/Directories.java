@@ -83,7 +83,7 @@ public final class Directories {
     }
 
     /** A founding takes more than a majority of the founders, so a majority that is short of that begins by itself. */
-    private static Placement foundedByTheLiving(Placement shard, Predicate<String> isUp) {
+    static Placement foundedByTheLiving(Placement shard, Predicate<String> isUp) {
         List<String> up = shard.getFoundersList().stream().filter(isUp).toList();
         return up.size() == shard.getFoundersCount() / 2 + 1
                 ? shard.toBuilder().clearFounders().addAllFounders(up).build()
@@ -195,13 +195,18 @@ public final class Directories {
         return next.build();
     }
 
+    /** Whether the node is leaving and holds nothing. That is the last that it hears, since nobody speaks to a former member. */
+    public static boolean hasLeft(Directory directory, String node) {
+        return directory.getCoordinatorsList().stream()
+                        .anyMatch(seat -> seat.getLeaving() && seat.getNode().equals(node))
+                && placements(directory).stream()
+                        .noneMatch(group -> group.getHoldersList().contains(node));
+    }
+
     /** Forgets the leaving nodes that hold nothing, once they need no more news. */
     static Directory withoutLeavers(Directory directory, Predicate<String> isInformed) {
         List<Seat> seats = directory.getCoordinatorsList().stream()
-                .filter(seat -> !seat.getLeaving()
-                        || !isInformed.test(seat.getNode())
-                        || placements(directory).stream()
-                                .anyMatch(group -> group.getHoldersList().contains(seat.getNode())))
+                .filter(seat -> !hasLeft(directory, seat.getNode()) || !isInformed.test(seat.getNode()))
                 .toList();
         List<String> removed = directory.getCoordinatorsList().stream()
                 .filter(seat -> !seats.contains(seat) && ClusterVersions.of(directory) >= ClusterVersions.LINEAGE)

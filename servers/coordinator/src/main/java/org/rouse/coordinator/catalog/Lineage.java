@@ -4,13 +4,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.plans.CompiledSite;
 import org.rouse.coordinator.plans.Packing;
 import org.rouse.coordinator.proto.Directory;
+import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.Placement;
+import org.rouse.coordinator.proto.Seat;
 import org.rouse.coordinator.proto.SiteChange;
 import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.coordinator.proto.StoredSite;
@@ -42,29 +44,67 @@ final class Lineage {
         return first.build();
     }
 
-    static Directory upgraded(Directory directory, int version, CatalogHost host) {
-        Directory.Builder next = directory.toBuilder().setClusterVersion(version);
-        if (version >= ClusterVersions.LINEAGE && directory.getCluster() == 0) {
-            next.setCluster(ClusterIds.atUpgrade(host.randomId()));
+    /** At the newest version that every coordinator knows. The identity waits until each has shown what its disk is known by. */
+    static Directory upgraded(CatalogState state, CatalogHost host) {
+        Directory directory = state.directory();
+        int version = ClusterVersions.knownToAll(directory, host);
+        if (version < ClusterVersions.LINEAGE || directory.getVersion() == 0) {
+            return directory;
         }
-        return next.build();
+        Directory.Builder next =
+                directory.toBuilder().setClusterVersion(Math.max(version, ClusterVersions.of(directory)));
+        long cluster = directory.getCluster();
+        if (cluster != 0 && (!ClusterIds.isOfAnUpgrade(cluster) || directory.getOwnMarksCount() > 0)) {
+            return next.build();
+        }
+        Set<Long> marks = new TreeSet<>();
+        state.sites().forEach(site -> marks.add(site.getAtUs()));
+        for (Seat seat : directory.getCoordinatorsList()) {
+            Heartbeat beat = Objects.requireNonNullElse(host.heartbeat(seat.getNode()), Heartbeat.getDefaultInstance());
+            marks.add(beat.getCluster() == 0 ? beat.getMark() : beat.getCluster());
+        }
+        return marks.contains(0L)
+                ? directory
+                : next.setCluster(cluster != 0 ? cluster : ClusterIds.atUpgrade(host.randomId()))
+                        .addAllOwnMarks(marks)
+                        .build();
     }
 
-    /** Notes which shards have had a leader. */
-    static Directory withFoundings(Directory directory, Predicate<String> hasBeenLed) {
+    /** Notes which shards have had a leader, and leaves those that cannot begin to their living founders. */
+    static Directory withFoundings(Directory directory, CatalogHost host) {
         if (ClusterVersions.of(directory) < ClusterVersions.LINEAGE) {
             return directory;
         }
         Directory next = directory;
         for (int i = 0; i < directory.getShardsCount(); i++) {
             Placement shard = directory.getShards(i);
-            if (!shard.getFounded() && hasBeenLed.test(shard.getGroup())) {
-                next = next.toBuilder()
-                        .setShards(i, shard.toBuilder().setFounded(true))
-                        .build();
+            if (!shard.getFounded()) {
+                Placement noted = host.leaderTerm(shard.getGroup()) > 0
+                        ? shard.toBuilder().setFounded(true).build()
+                        : withoutDeadFounders(shard, host);
+                next = next.toBuilder().setShards(i, noted).build();
             }
         }
         return next;
+    }
+
+    /**
+     * A first commit is on the disks of a recovery quorum, which shares two members with a majority. So a majority with empty logs
+     * shows that there has been none. Nor can one follow under the former founders without their terms and logs showing it.
+     */
+    private static Placement withoutDeadFounders(Placement shard, CatalogHost host) {
+        Placement fewer = Directories.foundedByTheLiving(shard, node -> host.heartbeat(node) != null);
+        boolean isAsPlaced = shard.getDepartedCount() == 0 && shard.getFoundersCount() >= shard.getWantedCount();
+        return isAsPlaced && fewer.getFoundersList().stream().allMatch(node -> hasEmptyLog(host.heartbeat(node), shard))
+                ? fewer
+                : shard;
+    }
+
+    private static boolean hasEmptyLog(@Nullable Heartbeat beat, Placement shard) {
+        return beat != null
+                && beat.getLeaderlessList().stream()
+                        .anyMatch(
+                                replica -> replica.getGroup().equals(shard.getGroup()) && replica.getLastIndex() == 0);
     }
 
     /** The nodes' copy may be newer than the forced log's, and then has revocations and moves that must not be undone. */

@@ -3,7 +3,6 @@ package org.rouse.coordinator.peers;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.rouse.coordinator.catalog.ClusterIds;
 
 /**
  * Ends each message between the coordinators of a cluster that has an identity. Two foundings use the same names, certificates,
@@ -25,14 +24,12 @@ record ClusterSeal(long cluster) {
                         .array();
     }
 
-    /** Null if the message is of another cluster. */
+    /** Null if the message is of another cluster, or only one end has yet taken up the identity that an upgrade drew. */
     byte @Nullable [] remove(byte[] message) {
         int end = message.length - BYTES;
         if (end < 0 || !Arrays.equals(message, end, end + MARK.length, MARK, 0, MARK.length)) {
-            return ClusterIds.areKin(0, cluster) ? message : null;
+            return cluster == 0 ? message : null;
         }
-        return ClusterIds.areKin(ByteBuffer.wrap(message).getLong(end + MARK.length), cluster)
-                ? Arrays.copyOf(message, end)
-                : null;
+        return ByteBuffer.wrap(message).getLong(end + MARK.length) == cluster ? Arrays.copyOf(message, end) : null;
     }
 }

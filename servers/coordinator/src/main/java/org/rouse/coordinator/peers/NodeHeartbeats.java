@@ -55,6 +55,9 @@ public final class NodeHeartbeats {
     public interface Node {
         Directory directory();
 
+        /** That of its disk, or zero. */
+        long mark();
+
         Release release();
 
         boolean isStopping();
@@ -129,10 +132,10 @@ public final class NodeHeartbeats {
                 }
             });
         }
-        return new PeerSurvey(node.directory(), others, loop.nowUs() >= listenedUs);
+        return new PeerSurvey(node.directory(), node.mark(), others, loop.nowUs() >= listenedUs);
     }
 
-    /** Empty unless this node's disk is of another cluster than most of its peers'. Any thread may ask. */
+    /** Empty unless this node's disk is of another cluster than most of its peers', or it has been removed. Any thread may ask. */
     public String whyApart() {
         return whyApart;
     }
@@ -193,6 +196,8 @@ public final class NodeHeartbeats {
                         .setRelease(node.release().name())
                         .setNewestVersion(node.release().newestVersion())
                         .setCluster(directory.getCluster())
+                        .addAllOwnMarks(directory.getOwnMarksList())
+                        .setMark(directory.getCluster() == 0 ? node.mark() : 0)
                         .setApart(!whyApart.isEmpty())
                         .addAllLeaderless(node.leaderless())
                         .addAllCopying(node.copying())
@@ -214,9 +219,9 @@ public final class NodeHeartbeats {
         String foreigners = String.join(", ", census.foreigners());
         whyApart = census.isOutnumbered()
                 ? self + " has the disk of another cluster than " + foreigners
-                        + ", as after a restore, and takes no part."
+                        + ", as after a restore, or one from before the upgrade that they cannot tell from such. It takes no part."
                         + " Stop it, move its data folder aside, and start it again"
-                : "";
+                : whyRemoved(census);
         transport.setApart(!whyApart.isEmpty());
         if (!foreigners.isEmpty() && census.hasListened() && loop.nowUs() >= complainAtUs) {
             complainAtUs = loop.nowUs() + COMPLAIN_US;
@@ -230,11 +235,17 @@ public final class NodeHeartbeats {
         }
     }
 
+    private String whyRemoved(PeerSurvey census) {
+        return census.hasListened() && census.others().isEmpty() && Directories.hasLeft(census.own(), self)
+                ? self + " has been removed from the cluster, and holds nothing. Stop it, and ask another coordinator"
+                : "";
+    }
+
     private void received(String from, Gossip gossip) {
         if (gossip.hasHeartbeat()) {
             heardBeat(from, gossip.getHeartbeat());
 
-        } else if (gossip.hasSendDirectory() && transport.isMember(from)) {
+        } else if (gossip.hasSendDirectory() && transport.isMember(from) && mayHaveDirectory(from, gossip)) {
             post.send(from, Gossip.newBuilder().setDirectory(node.directory()).build());
         } else if (gossip.hasForce() && heartbeat(from) != null) {
             node.force(gossip.getForce());
@@ -244,10 +255,15 @@ public final class NodeHeartbeats {
         }
     }
 
+    /** A node of 0.2.0 would store the directory of any cluster, and pass for its member ever after. */
+    private boolean mayHaveDirectory(String asker, Gossip ask) {
+        return ask.getChecksCluster() || node.directory().getCluster() == 0 || heartbeat(asker) != null;
+    }
+
     private void heardBeat(String from, Heartbeat beat) {
 
         Directory own = node.directory();
-        boolean foreign = PeerSurvey.isForeign(own, beat);
+        boolean foreign = PeerSurvey.isForeign(own, node.mark(), beat);
         boolean inside = !foreign && transport.isMember(from);
         (inside ? heard : outsiders).put(from, new Heard(beat, loop.nowUs()));
         (inside ? outsiders : heard).remove(from);
@@ -264,7 +280,12 @@ public final class NodeHeartbeats {
                 && (own.getVersion() > 0 || census().isWorthJoining(beat))) {
             fetchingFrom = from;
             mayFetchUs = loop.nowUs() + BEAT_US;
-            post.send(from, Gossip.newBuilder().setSendDirectory(true).build());
+            post.send(
+                    from,
+                    Gossip.newBuilder()
+                            .setSendDirectory(true)
+                            .setChecksCluster(true)
+                            .build());
         }
     }
 

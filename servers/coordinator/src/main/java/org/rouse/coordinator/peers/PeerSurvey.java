@@ -12,19 +12,20 @@ import org.rouse.coordinator.proto.Leaderless;
  * What the other nodes that are up say at one moment, of whichever cluster they are.
  *
  * @param own this node's directory
+ * @param mark that of this node's disk, or zero
  * @param hasListened whether this node has run for long enough to have heard each that sends to it
  */
-public record PeerSurvey(Directory own, SortedMap<String, Heartbeat> others, boolean hasListened) {
+public record PeerSurvey(Directory own, long mark, SortedMap<String, Heartbeat> others, boolean hasListened) {
     /** A node without a directory is of no cluster yet, and so foreign to none. */
-    static boolean isForeign(Directory own, Heartbeat beat) {
+    static boolean isForeign(Directory own, long mark, Heartbeat beat) {
         return own.getVersion() > 0
                 && beat.getDirectoryVersion() > 0
-                && !ClusterIds.areKin(beat.getCluster(), own.getCluster());
+                && !ClusterIds.of(own, mark).isKin(ClusterIds.of(beat));
     }
 
     public SortedMap<String, Heartbeat> kin() {
         SortedMap<String, Heartbeat> kin = new TreeMap<>(others);
-        kin.values().removeIf(beat -> isForeign(own, beat));
+        kin.values().removeIf(beat -> isForeign(own, mark, beat));
         return kin;
     }
 
@@ -51,12 +52,12 @@ public record PeerSurvey(Directory own, SortedMap<String, Heartbeat> others, boo
     List<String> foreigners() {
         return own.getCoordinatorsList().stream()
                 .map(seat -> seat.getNode())
-                .filter(node -> others.containsKey(node) && isForeign(own, others.get(node)))
+                .filter(node -> others.containsKey(node) && isForeign(own, mark, others.get(node)))
                 .toList();
     }
 
     boolean isOutnumbered() {
-        return foreigners().size() > members(own.getCluster());
+        return foreigners().size() > members(ClusterIds.of(own, mark));
     }
 
     /** For a node without a directory: whether to take this node's. It goes by a leader, or else by the greater number. */
@@ -67,12 +68,12 @@ public record PeerSurvey(Directory own, SortedMap<String, Heartbeat> others, boo
         return beat.getLeadsCount() > 0
                 || (hasListened
                         && others.values().stream()
-                                .allMatch(other -> members(other.getCluster()) <= members(beat.getCluster())));
+                                .allMatch(other -> members(ClusterIds.of(other)) <= members(ClusterIds.of(beat))));
     }
 
-    private long members(long cluster) {
+    private long members(ClusterIds cluster) {
         return others.values().stream()
-                .filter(beat -> beat.getDirectoryVersion() > 0 && ClusterIds.areKin(beat.getCluster(), cluster))
+                .filter(beat -> beat.getDirectoryVersion() > 0 && cluster.isKin(ClusterIds.of(beat)))
                 .count();
     }
 }

@@ -54,7 +54,7 @@ public final class GroupStore {
         firstUnwrittenIndex = base.getFirstIndex() + base.getEntriesCount();
         // An earlier member of this process may have left changes that are not yet synced.
         changed = true;
-        return new StoredLog(base.getStanding(), log.readSnapshot(base.getSnapshotFile()), base.getEntriesList());
+        return log.read(group);
     }
 
     public void append(Entry entry) {

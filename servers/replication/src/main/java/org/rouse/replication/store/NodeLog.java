@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rouse.replication.disk.Disk;
 import org.rouse.replication.proto.Batch;
@@ -61,6 +62,12 @@ public final class NodeLog {
     /** Whether this node has ever removed its copy of the group. */
     public synchronized boolean hasLeft(String group) {
         return contents.groups.containsKey(LEFT + group);
+    }
+
+    /** Blocks while it reads the snapshot. */
+    public StoredLog read(String group) {
+        Change base = Objects.requireNonNullElse(base(group), Change.getDefaultInstance());
+        return new StoredLog(base.getStanding(), readSnapshot(base.getSnapshotFile()), base.getEntriesList());
     }
 
     void remove(String group) {
