@@ -141,20 +141,13 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
             adopt(first);
             peers.start();
         };
-        if (needsMark(first)) {
+        if (mark.isOwed(first, release)) {
             long appliedUs =
                     Catalog.siteAppliedUs(shared.replicas().onDisk(Directories.CATALOG), first.getSiteVersion());
             loop.execute(() -> mark.make(() -> appliedUs != 0 ? appliedUs : randomId(), begin));
         } else {
             loop.execute(begin);
         }
-    }
-
-    private boolean needsMark(Directory stored) {
-        return stored.getVersion() > 0
-                && stored.getCluster() == 0
-                && mark.get() == 0
-                && release.newestVersion() >= ClusterVersions.LINEAGE;
     }
 
     Loop loop() {
@@ -252,7 +245,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
             listener.fatal(release.tooOldFor(ClusterVersions.of(newer), "the cluster"));
             return;
         }
-        if (needsMark(newer)) {
+        if (mark.isOwed(newer, release)) {
             mark.make(this::randomId, peers::announce);
         }
         transport.belongTo(newer.getCluster());

@@ -49,6 +49,15 @@ final class ShardService implements ReplicatedService {
             install(question.getInstall(), result);
             return;
         }
+        if (question.hasRunningPlan()) {
+            BuildingPlan plan = shard.installedPlan();
+            background.execute(() -> {
+                Result packed =
+                        Result.newBuilder().setRunningPlan(Packing.pack(plan)).build();
+                loop.execute(() -> result.accept(packed));
+            });
+            return;
+        }
         ShardRequest request = question.getShard();
         Consumer<ShardReply> reply = answer -> result.accept(Result.newBuilder()
                 .setShard(within(request.getMostBytes(), answer))

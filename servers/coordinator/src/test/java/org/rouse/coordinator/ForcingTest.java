@@ -1,14 +1,23 @@
 package org.rouse.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.rouse.coordinator.TestCluster.name;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.coordinator.mending.Repairs;
+import org.rouse.messages.proto.BuildingImage;
+import org.rouse.messages.proto.Mend;
 import org.rouse.messages.proto.Recall;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Unit;
+import org.rouse.site.SiteFiles;
 
 /** A forced recovery loses only what the lost members alone held, and everything above the log hears of it. */
 class ForcingTest {
@@ -113,6 +122,68 @@ class ForcingTest {
         site.waitS(5);
 
         assertThat(site.hasBag(1, building + "/new")).isTrue();
+    }
+
+    @Test
+    void devicesKeepTheAddressesAndUnitsThatLostVersionsOfTheSiteGaveThem() {
+        TestOperator site = new TestOperator(6, 3, 2);
+        String building = site.buildingOn(4, 5, 6);
+        site.waitS(1);
+        site.kill(3);
+        site.apply(1, withFans(building, "theatre"));
+        site.apply(1, withFans(building, "theatre", "kitchen"));
+        site.cluster.await(new Repairs(site.cluster.node(1)).replace(building + "/lamp", 2, "ann"));
+        List<Unit> before = units(site, building);
+        site.kill(1, 2);
+        site.start(3);
+        site.waitS(5);
+        site.force(3);
+        site.waitS(2);
+
+        site.apply(3, withFans(building, "theatre", "kitchen", "attic"));
+
+        assertThat(units(site, building))
+                .containsAll(before)
+                .hasSize(4)
+                .extracting(Unit::getAddress)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aForcedCatalogTakesNoSiteWhileABuildingCannotTellWhatItRuns() {
+        TestOperator site = new TestOperator(6, 3, 2);
+        String building = site.buildingOn(4, 5, 6);
+        site.waitS(1);
+        site.kill(1, 2, 4, 5);
+        site.waitS(5);
+        site.force(3);
+        site.waitS(2);
+
+        assertThatThrownBy(() -> site.apply(3, withFans(building, "attic")))
+                .hasMessageContaining("only " + building + " can tell");
+    }
+
+    private static SiteFiles withFans(String building, String... fans) {
+        Map<String, String> files = new HashMap<>(Sites.of(2, "").files());
+        for (String fan : fans) {
+            files.merge(SiteFiles.DEVICES, building + "/" + fan + "," + building + "/gw,10,yes\n", String::concat);
+            files.merge(SiteFiles.POINTS, building + "/" + fan + ",speed,actuator,number,0,100,0\n", String::concat);
+        }
+        return SiteFiles.of(files);
+    }
+
+    private static List<Unit> units(TestOperator site, String building) {
+        ShardRequest.Builder image =
+                ShardRequest.newBuilder().setMend(Mend.newBuilder().setImage(true));
+        return site
+                .cluster
+                .await(site.cluster.send(4, building, image))
+                .getMended()
+                .getImage()
+                .getDevicesList()
+                .stream()
+                .map(BuildingImage.Device::getUnit)
+                .toList();
     }
 
     @ParameterizedTest

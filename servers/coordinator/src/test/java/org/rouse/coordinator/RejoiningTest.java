@@ -19,7 +19,9 @@ class RejoiningTest {
     @Test
     @KnownBug(name = "rejoin-by-snapshots-is-slow", failsWith = "rejoined on a busy machine")
     void itRejoinsInFiveSecondsOnABusyMachine() {
-        assertThat(hasRejoinedAfter(5, 400_000)).as("rejoined on a busy machine").isTrue();
+        assertThat(hasRejoinedAfter(5, 400_000))
+                .as("rejoined on a busy machine")
+                .isTrue();
     }
 
     private static boolean hasRejoinedAfter(double seconds, long syncUs) {

@@ -94,7 +94,11 @@ public final class Shard implements Replica.Machine {
 
     /** The version of the site that is committed here. */
     public long installedVersion() {
-        return ledger.state().plan().source().getVersion();
+        return installedPlan().getVersion();
+    }
+
+    public BuildingPlan installedPlan() {
+        return ledger.state().plan().source();
     }
 
     /** Why that version of the site is not installed here, if it has met an internal error. */

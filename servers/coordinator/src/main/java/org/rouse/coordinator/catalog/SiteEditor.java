@@ -14,6 +14,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.rouse.coordinator.peers.LeaderCaller;
 import org.rouse.coordinator.plans.CompiledSite;
+import org.rouse.coordinator.plans.LostAddresses;
 import org.rouse.coordinator.plans.Packing;
 import org.rouse.coordinator.plans.PlanCompiler;
 import org.rouse.coordinator.plans.Refit;
@@ -82,13 +83,31 @@ final class SiteEditor {
         if (edit == null) {
             return;
         }
+        if (Lineage.isUnsettled(state)) {
+            RunningPlans.ask(
+                    host,
+                    Lineage.plansOfAllShards(state),
+                    plans -> goOn(edit, () -> compileFrom(edit, plans)),
+                    why -> goOn(edit, () -> refuse(edit, why)));
+        } else {
+            compileFrom(edit, state.plans());
+        }
+    }
+
+    private void goOn(Edit edit, Runnable next) {
+        if (!stopped) {
+            leader.errors.guard(edit.answer, next);
+        }
+    }
+
+    private void compileFrom(Edit edit, List<StoredPlan> plans) {
         Directory directory = state.directory();
         long version = directory.getSiteVersion() + 1;
         boolean unsettled = Lineage.isUnsettled(state);
         boolean onlyUnits = !unsettled && edit.site.getUnitsCount() > 0 && hasFilesInForce(edit);
         boolean stored = hasBeenInForce(edit);
         long heapBytes = host.heapBytes();
-        List<StoredPlan> plans = unsettled ? Lineage.plansOfAllShards(state) : state.plans();
+        List<StoredPlan> logged = state.plans();
         List<CellEntry> book = state.book();
         background.execute(() -> {
             Runnable next = compile(
@@ -96,12 +115,15 @@ final class SiteEditor {
                     plans,
                     () -> onlyUnits
                             ? refitted(edit, directory, plans, book)
-                            : compiled(edit, stored, heapBytes, version, plans, book, unsettled));
-            loop.execute(() -> {
-                if (!stopped) {
-                    leader.errors.guard(edit.answer, next);
-                }
-            });
+                            : compiled(
+                                    edit,
+                                    stored,
+                                    heapBytes,
+                                    version,
+                                    plans,
+                                    unsettled ? LostAddresses.mend(book, logged, plans) : book,
+                                    unsettled));
+            loop.execute(() -> goOn(edit, next));
         });
     }
 

@@ -11,8 +11,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.rouse.coordinator.Coordinator;
+import org.rouse.coordinator.InstalledSite;
 import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.SiteRevision;
 import org.rouse.coordinator.UnavailableException;
@@ -113,12 +115,13 @@ public final class Backups {
                 .setWhy(why)
                 .setEpoch(RestoredEpoch.toPass(backup, wallUs) + 1)
                 .build();
-        return checkVersion(backup)
-                .thenCompose(clusterVersion -> revokeAgain(backup.getRevocations(), clusterVersion, who))
+        Supplier<CompletableFuture<InstalledSite>> apply =
+                () -> coordinator.apply(SiteFiles.of(backup.getFilesMap()), who, why, 0, units, true);
+        return checkVersion(backup).thenCompose(clusterVersion -> revokeAgain(
+                        backup.getRevocations(), clusterVersion, who)
                 .thenCompose(revoked -> makeShards(buildings, who))
                 .thenCompose(made -> new Repairs(coordinator).pause(buildings, pause))
-                .thenCompose(paused -> coordinator
-                        .apply(SiteFiles.of(backup.getFilesMap()), who, why, 0, units, true)
+                .thenCompose(paused -> (clusterVersion >= 3 ? applyWithLoadsOwed(apply, paused) : apply.get())
                         .thenCompose(applied -> loadPages(pieces, paused))
                         .thenCompose(loaded -> Shards.all(
                                 buildings,
@@ -127,7 +130,32 @@ public final class Backups {
                                         Mend.newBuilder().setBy(who).setLoad(requireNonNull(images.get(building))),
                                         paused,
                                         MOST_TRIES)))
-                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(afterPausing(failure))));
+                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(afterPausing(failure)))));
+    }
+
+    /** No building may resume with the backup's site and without its bags. If the site is refused, each is left as it was found. */
+    private CompletableFuture<InstalledSite> applyWithLoadsOwed(
+            Supplier<CompletableFuture<InstalledSite>> apply, Map<String, Mended> paused) {
+        return version().thenCompose(before -> owe(paused, found -> true)
+                .thenCompose(owed -> apply.get())
+                .exceptionallyCompose(failure -> failure.getCause() instanceof MistakeException
+                        ? version()
+                                .thenCompose(
+                                        after -> owe(paused, found -> found.getLoadOwed() || !after.equals(before)))
+                                .thenCompose(lifted -> CompletableFuture.failedFuture(failure))
+                        : CompletableFuture.failedFuture(failure)));
+    }
+
+    private CompletableFuture<Map<String, Mended>> owe(Map<String, Mended> paused, Predicate<Pause> owes) {
+        return Shards.all(
+                paused.keySet(),
+                building -> insist(
+                        building,
+                        Mend.newBuilder()
+                                .setOweLoad(owes.test(
+                                        requireNonNull(paused.get(building)).getPause())),
+                        paused,
+                        MOST_TRIES));
     }
 
     /** A mistake says that nothing has changed. */

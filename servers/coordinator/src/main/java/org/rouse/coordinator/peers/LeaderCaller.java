@@ -126,7 +126,7 @@ public final class LeaderCaller {
                 !question.getCatalog().hasVersions()
                         && !question.getCatalog().hasSource()
                         && !question.getCatalog().hasActions();
-            case INSTALL, KIND_NOT_SET -> false;
+            case INSTALL, RUNNING_PLAN, KIND_NOT_SET -> false;
         };
     }
 

@@ -25,8 +25,8 @@ import org.rouse.rules.Names;
  * piece of hardware, whatever its name, so a late frame cannot be taken for another device's. A keeper never changes, so no epoch is issued twice.
  */
 final class AddressBook {
-    /** A lost cluster may have given out addresses after its backup. */
-    private static final int SKIPPED_AFTER_A_RESTORE = 1_024;
+    /** A lost cluster may have given out addresses after its backup, or a forced catalog after the end of its log. */
+    static final int SKIPPED_AFTER_A_LOSS = 1_024;
 
     private final SortedMap<String, CellEntry.Builder> cells = new TreeMap<>();
     private final Map<String, DeviceSpec> known = new LinkedHashMap<>();
@@ -132,7 +132,7 @@ final class AddressBook {
         if (unit.getCell().equals(device.getCell())
                 && unit.getReplacements() == device.getReplacements()
                 && inUse.add(Map.entry(device.getCell(), unit.getAddress()))) {
-            cell.setLastAddress(Math.max(cell.getLastAddress(), unit.getAddress() + SKIPPED_AFTER_A_RESTORE));
+            cell.setLastAddress(Math.max(cell.getLastAddress(), unit.getAddress() + SKIPPED_AFTER_A_LOSS));
             return unit.getAddress();
         }
         cell.setLastAddress(cell.getLastAddress() + 1);

@@ -93,7 +93,7 @@ public final class Mender implements Cells.Listener {
             case READY_CUT -> answer.setTicket(pages.ready());
             case CUT -> pages.cut(order.getCut(), answer);
             case IMAGE, CUT_IMAGE -> {
-                if (tenure.state().epoch().pagesLoaded() > 0) {
+                if (tenure.state().epoch().isHalfRestored()) {
                     reply.accept(Overhaul.halfRestored(tenure.building()));
                     return;
                 }
@@ -103,7 +103,7 @@ public final class Mender implements Cells.Listener {
                     pages.freeze(order.getCutImage(), answer);
                 }
             }
-            case FETCH, LOAD_PAGE -> {
+            case FETCH, LOAD_PAGE, OWE_LOAD -> {
                 ShardReply refusal = order.hasFetch() ? pages.fetch(order.getFetch(), answer) : pages.load(order);
                 if (refusal != null) {
                     reply.accept(refusal);

@@ -49,7 +49,10 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply) {
         if (epoch.pause() == null) {
             return order.hasResume() ? done(state) : mistake(building + " has been resumed meanwhile");
         }
-        if (isOutOfTurn(order, epoch.pagesLoaded())) {
+        if (order.hasOweLoad()) {
+            return null;
+        }
+        if (isOutOfTurn(order, epoch.pagesLoaded()) || (order.hasResume() && epoch.isHalfRestored())) {
             return halfRestored(building);
         }
         for (BuildingImage.Device device : order.getLoad().getDevicesList()) {

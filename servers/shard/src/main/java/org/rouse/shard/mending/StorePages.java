@@ -146,14 +146,19 @@ public final class StorePages {
         return null;
     }
 
-    /** Null if the page is in the log. */
+    /** Null if the page, or the word that pages are owed, is in the log. */
     @Nullable
     ShardReply load(Mend order) {
+        if (order.hasOweLoad() && tenure.clusterVersion() < 3) {
+            return Replies.unavailable(tenure.building() + " has yet to take up the new cluster version; try again");
+        }
         ShardReply refusal = Overhaul.refusal(
                 order, tenure.building(), tenure.state(), tenure.loop().wallUs());
         if (refusal == null) {
             tenure.log()
-                    .record(Fact.newBuilder().setMending(Mending.newBuilder().setOrder(withPendingSettled(order))));
+                    .record(Fact.newBuilder()
+                            .setMending(Mending.newBuilder()
+                                    .setOrder(order.hasLoadPage() ? withPendingSettled(order) : order)));
         }
         return refusal;
     }

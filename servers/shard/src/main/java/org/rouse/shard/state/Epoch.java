@@ -44,6 +44,22 @@ public record Epoch(int number, long termOffset, @Nullable Pause pause) {
         return pause == null ? 0 : pause.getPagesLoaded();
     }
 
+    public boolean owesLoad() {
+        return pause != null && pause.getLoadOwed();
+    }
+
+    /** Whether a restore has begun and not ended. */
+    public boolean isHalfRestored() {
+        return owesLoad() || pagesLoaded() > 0;
+    }
+
+    Epoch withLoadOwed(boolean owed) {
+        return new Epoch(
+                number,
+                termOffset,
+                requireNonNull(pause).toBuilder().setLoadOwed(owed).build());
+    }
+
     /** The holds that a restore in this pause has taken from the shard. Their devices keep them until it resumes. */
     public List<Op> droppedHolds() {
         return pause == null ? List.of() : pause.getDroppedHoldsList();

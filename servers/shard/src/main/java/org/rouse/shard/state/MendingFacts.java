@@ -24,6 +24,10 @@ final class MendingFacts {
             load(state, mending.getOrder().getLoadPage());
             return;
         }
+        if (mending.getOrder().hasOweLoad()) {
+            state.epoch = state.epoch.withLoadOwed(mending.getOrder().getOweLoad());
+            return;
+        }
         Epoch epoch = state.epoch;
         if (mending.getOrder().hasPause()) {
             Pause pause = mending.getOrder().getPause();
@@ -34,6 +38,7 @@ final class MendingFacts {
                     pause.toBuilder()
                             .setEpoch(number)
                             .setPagesLoaded(epoch.pagesLoaded())
+                            .setLoadOwed(epoch.owesLoad())
                             .addAllDroppedHolds(epoch.droppedHolds())
                             .build());
             begin(state, epoch);
@@ -44,7 +49,7 @@ final class MendingFacts {
                     .map(Holding::getOp)
                     .forEach(held::add));
             load(state, mending.getOrder().getLoad(), mending.getSteadyUs());
-            epoch = epoch.withPagesLoaded(0);
+            epoch = epoch.withPagesLoaded(0).withLoadOwed(false);
             if (state.factVersion >= 3) {
                 epoch = epoch.withDroppedHolds(
                         held.stream().filter(hold -> isDropped(state, hold)).toList());

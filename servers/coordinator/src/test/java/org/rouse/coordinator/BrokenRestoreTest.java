@@ -1,0 +1,75 @@
+package org.rouse.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.rouse.coordinator.mending.Backups;
+import org.rouse.coordinator.mending.Repairs;
+import org.rouse.messages.proto.Backup;
+import org.rouse.messages.proto.BackupPiece;
+import org.rouse.site.SiteFiles;
+
+/** A restore that ends before its first page. */
+class BrokenRestoreTest {
+    private final TestOperator site = new TestOperator(3, 3, 2);
+
+    @Test
+    void itsBuildingsNeitherResumeNorAreSavedUntilItIsRunAgain() {
+        site.commit(1, "b1", "saved");
+        List<BackupPiece> backup = site.backUp(1);
+        site.wipe(1, 2, 3);
+        site.start(1, 2, 3);
+        site.waitS(5);
+
+        breakOff(rest(backup));
+        site.cluster.await(new Repairs(site.cluster.node(1)).pause(List.of("b1"), "ann", "once more"));
+        site.restart(1);
+
+        assertThatThrownBy(() -> site.resume(1, "b1")).hasMessageContaining("only a part of a backup");
+        assertThatThrownBy(() -> site.backUp(1)).hasMessageContaining("only a part of a backup");
+        site.restore(1, backup);
+        site.resume(1, "b1");
+        assertThat(site.notes(1, "b1")).isOne();
+    }
+
+    @Test
+    void theyResumeAsTheyWereIfItsSiteWasRefused() {
+        Backup refused = withAMistake(rest(site.backUp(1)));
+        site.commit(1, "b1", "later");
+
+        breakOff(refused);
+
+        site.resume(1, "b1");
+        assertThat(site.notes(1, "b1")).isOne();
+    }
+
+    @Test
+    void butNotIfAnEarlierRestoreBrokeOff() {
+        Backup backup = rest(site.backUp(1));
+        breakOff(backup);
+
+        breakOff(withAMistake(backup));
+
+        assertThatThrownBy(() -> site.resume(1, "b1")).hasMessageContaining("only a part of a backup");
+    }
+
+    private void breakOff(Backup backup) {
+        assertThatThrownBy(() -> site.cluster.await(new Backups(site.cluster.node(1))
+                        .restore(
+                                backup,
+                                () -> CompletableFuture.failedFuture(new UnavailableException("cut off")),
+                                "ann")))
+                .hasCauseInstanceOf(UnavailableException.class);
+    }
+
+    private static Backup withAMistake(Backup backup) {
+        return backup.toBuilder().putFiles(SiteFiles.DEVICES, "no table").build();
+    }
+
+    private static Backup rest(List<BackupPiece> backup) {
+        return backup.get(backup.size() - 1).getRest();
+    }
+}
