@@ -136,6 +136,22 @@ class BackupContentsTest {
     }
 
     @Test
+    void anOlderBackupRestoresAfterOneWhoseDateWasAhead() {
+        byte[] older = shop.backUp();
+        shop.stepClocks(Duration.ofDays(40));
+        byte[] misdated = shop.backUp();
+        shop.stepClocks(Duration.ofDays(-40));
+        shop.loseCoordinators(Action.WIPE);
+        assertServesAfterRestoring(misdated);
+        long term = termOfACommit();
+        shop.loseCoordinators(Action.WIPE);
+
+        assertServesAfterRestoring(older);
+
+        assertThat(termOfACommit()).isGreaterThan(term);
+    }
+
+    @Test
     void anEpochThatBeganWhileTheClocksWereAheadIsNotRepeatedByASecondRestore() {
         shop.stepClocks(Duration.ofDays(40));
         beginAnEpoch();
