@@ -162,7 +162,7 @@ class EditUnderWorkTest {
                 "b1/fan",
                 "k",
                 "put b1/lamp (\"on\", 1); then; hold b1/fan (\"speed\", 2) for 1h; then; put b1/notes (1)");
-        site.apply(LAMP + fan + rest + "\n", "", Map.of());
+        site.await(site.apply(site.files(LAMP + fan + rest + "\n", "", Map.of()), rest.startsWith("boolean")));
         site.device("b1/lamp", Action.KILL, false);
         site.pass(60);
 

@@ -203,6 +203,14 @@ class SiteEditTest {
     }
 
     @Test
+    void anEditThatWouldCutATimedHoldShortIsRefused() {
+        shop.commit("hold b1/door (\"mode\", 6) for 168h");
+
+        assertThatThrownBy(() -> shop.apply(shop.edited(MODE, "")))
+                .hasMessageContaining("holds mode of b1/door, and that point would go");
+    }
+
+    @Test
     void aHoldThatIsAbandonedIsAnAlarmUntilItIsReleased() {
         purge();
         shop.apply(shop.files(), true);

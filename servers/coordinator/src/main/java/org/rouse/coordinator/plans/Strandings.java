@@ -24,7 +24,7 @@ import org.rouse.shard.state.Succession;
 
 /**
  * What a change of the site would strand: the holds that it would lose or leave with no rule to end them, and the pending parts
- * that it would cut off. A timed hold ends by itself, but one of wired equipment only while its gateway keeps that.
+ * that it would cut off. A timed hold needs no rule to end it, but one of wired equipment needs its gateway.
  */
 public final class Strandings {
     private static final Set<String> PENDING = Set.of("pending", "overdue");
@@ -136,8 +136,8 @@ public final class Strandings {
             return "the hold would go with its unit to " + after.getName()
                     + " while other hardware takes the name; if that is meant, first rename it to a name that is new";
         }
-        if (hold.getUntilUs() != 0) {
-            return change.leavesItsWire() ? "its present gateway times that hold" : null;
+        if (hold.getUntilUs() != 0 && change.leavesItsWire()) {
+            return "its present gateway times that hold";
         }
         if (after == null) {
             return "the device would leave its building's site; to rename it there, give it its hardware_id";
@@ -146,6 +146,9 @@ public final class Strandings {
         PointSpec is = actuator(after, hold.getPoint());
         if (was != null && (is == null || is.getType() != was.getType())) {
             return "that point would go or change its kind";
+        }
+        if (hold.getUntilUs() != 0) {
+            return null;
         }
         Predicate<HoldClaim> itsOwn = claim -> claim.getPoint().equals(hold.getPoint())
                 && claim.getPriority().name().equalsIgnoreCase(hold.getPriority())
