@@ -183,14 +183,19 @@ public final class Credentials {
 
     /** Issues a new key and certificate, good for serving the API on loopback and under these names and addresses. It ends any earlier one, whose names it keeps if none are given. */
     public Path issueCoordinator(int number, Collection<String> hosts) throws IOException {
+        return issueCoordinator(number, hosts, hasCoordinator(number));
+    }
+
+    /** The same, where the caller knows whether there was an earlier one, whose folder may have been taken away. */
+    public Path issueCoordinator(int number, Collection<String> hosts, boolean renews) throws IOException {
         Set<String> names = new LinkedHashSet<>(hosts);
         Path node = coordinatorFolder(folder, number);
         NodeCredentials.writeFirstTokenHash(node, NodeCredentials.readFirstTokenHash(folder.resolve(AUTHORITY)));
         Identity identity = Identity.coordinator(number);
-        if (hasCoordinator(number)) {
-            if (hosts.isEmpty()) {
-                names.addAll(Authority.hosts(NodeCredentials.readCertificate(node)));
-            }
+        if (hosts.isEmpty() && hasCoordinator(number)) {
+            names.addAll(Authority.hosts(NodeCredentials.readCertificate(node)));
+        }
+        if (renews) {
             certificates.renew(identity.name());
         }
         names.addAll(List.of("localhost", "127.0.0.1", "::1"));

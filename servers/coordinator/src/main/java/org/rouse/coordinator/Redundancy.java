@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +20,15 @@ import org.rouse.coordinator.proto.Placement;
 import org.rouse.coordinator.proto.Seat;
 
 /** How many coordinators the cluster could lose just now, going by what each group's leader says of its voters. */
-final class Redundancy {
+public final class Redundancy {
     /** The groups with no leader, or with one that vouches for no majority. */
     private final List<Placement> stalled = new ArrayList<>();
 
     private final List<Voters> led = new ArrayList<>();
     private final boolean changingLeader;
+
+    /** The nodes that are up, in groups that have no more up than they need. */
+    private final Set<String> lastUp = new HashSet<>();
 
     /** {@code whole} are those of the ready that have all of the history too. */
     private record Voters(int majority, List<String> ready, List<String> whole) {
@@ -38,7 +43,7 @@ final class Redundancy {
     }
 
     /** {@code heartbeats} gives null for a node that is down. */
-    Redundancy(Directory directory, Function<String, @Nullable Heartbeat> heartbeats) {
+    public Redundancy(Directory directory, Function<String, @Nullable Heartbeat> heartbeats) {
         Map<String, Lead> leads = new HashMap<>();
         Map<String, Heartbeat> staying = new HashMap<>();
         for (Seat seat : directory.getCoordinatorsList()) {
@@ -53,6 +58,11 @@ final class Redundancy {
             }
         }
         for (Placement group : Directories.placements(directory)) {
+            List<String> up =
+                    group.getWantedList().stream().filter(staying::containsKey).toList();
+            if (up.size() == group.getWantedCount() / 2 + 1) {
+                lastUp.addAll(up);
+            }
             Lead lead = leads.get(group.getGroup());
             Voters voters = lead == null ? null : voters(lead, staying);
             if (voters == null || voters.spare() < 0) {
@@ -82,6 +92,13 @@ final class Redundancy {
     /** Whichever nodes they hit. */
     int failuresToSpare() {
         return stalled.isEmpty() ? led.stream().mapToInt(Voters::spare).min().orElse(0) : 0;
+    }
+
+    /** Whether some group that has a majority would have none without this node. */
+    public boolean isNeededForAMajority(String node) {
+        return lastUp.contains(node)
+                || (!changingLeader
+                        && led.stream().anyMatch(voters -> voters.ready.contains(node) && voters.spare() < 1));
     }
 
     /** A restart counts as a failure, because the node votes again only after a majority of the others has let it in. It may also come back with an empty disk. */

@@ -53,6 +53,20 @@ class RevocationTest {
     }
 
     @Test
+    void aCoordinatorThatTheMajorityNeedsIsRevokedOnlyOnceTheOtherIsBack() {
+        cluster.kill(3);
+        cluster.clock.advance(10 * SECOND_US);
+        assertThatThrownBy(() -> cluster.await(
+                        cluster.node(1).revokeCertificate(TestCluster.name(2), OptionalInt.of(0), "admin")))
+                .hasMessageContaining("would lose its majority");
+
+        cluster.start(3);
+        cluster.clock.advance(30 * SECOND_US);
+        cluster.await(cluster.node(1).revokeCertificate(TestCluster.name(2), OptionalInt.of(0), "admin"));
+        assertThat(cluster.node(1).certificates()).contains(new SeenCertificate(TestCluster.name(2), 0, true));
+    }
+
+    @Test
     void aLeaderOnAnOldDirectoryKnowsOfTheRevocationFromItsLog() {
         int stale = notLeadingTheCatalog();
         String name = TestCluster.name(stale);

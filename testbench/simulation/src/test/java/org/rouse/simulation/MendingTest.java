@@ -106,6 +106,17 @@ class MendingTest {
     }
 
     @Test
+    void aClusterThatReplacesALostOneHasNoEarlierSiteToRollBackTo() throws IOException {
+        Workshop shop = new Workshop(folder);
+        byte[] backup = shop.backUp();
+        shop.loseCoordinators(Action.WIPE);
+        shop.restore(backup);
+
+        assertThat(shop.await(shop.node().versions())).hasSize(1);
+        assertThatThrownBy(() -> shop.await(shop.node().source(1))).hasMessageContaining("does not keep a version 1");
+    }
+
+    @Test
     void aShardThatHaltedOnOldDisksGoesOnInANewEpoch() throws IOException {
         Workshop shop = new Workshop(folder);
         shop.campus.copyDisks();

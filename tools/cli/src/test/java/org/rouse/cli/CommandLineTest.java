@@ -100,6 +100,19 @@ class CommandLineTest {
     }
 
     @Test
+    void aCoordinatorWhoseFolderWasTakenAwayIsStillRenewed() throws IOException {
+        Path folder = scratch.resolve("credentials");
+        assertThat(rouse("init", folder).code()).isZero();
+        Files.move(Credentials.coordinatorFolder(folder, 3), scratch.resolve("on its machine"));
+
+        assertThat(rouse("init", folder, "--renew", "coordinator-3").err()).contains("--host");
+        assertThat(rouse("init", folder, "--renew", "coordinator-3", "--host", "c3.example.org")
+                        .code())
+                .isZero();
+        assertThat(Credentials.open(folder).renewals("coordinator-3")).isOne();
+    }
+
+    @Test
     void initWithBadInputWritesNothing() {
         Path folder = scratch.resolve("credentials");
         assertThat(rouse("init", folder, "--host", "no such host").code()).isEqualTo(2);

@@ -11,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.rouse.coordinator.Redundancy;
 import org.rouse.coordinator.RevokedException;
 import org.rouse.coordinator.peers.LeaderCaller;
 import org.rouse.coordinator.proto.CatalogFact;
@@ -24,6 +25,7 @@ import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.Seat;
 import org.rouse.coordinator.proto.SiteChange;
 import org.rouse.coordinator.proto.StoredSite;
+import org.rouse.messages.ActionLog;
 import org.rouse.messages.proto.Action;
 import org.rouse.messages.proto.Warrant;
 import org.rouse.platform.Loop;
@@ -216,13 +218,24 @@ final class CatalogLeader {
     private void revokeCertificate(CatalogRequest request, Consumer<Result> answer) {
         String node = request.getRevokeCertificate();
         if (request.hasRenewalsIssued()) {
-            revoke(request, d -> Certificates.withRevoked(d, node, request.getRenewalsIssued(), 0), answer);
+            revoke(request, d -> withRevoked(d, node, request.getRenewalsIssued(), 0), answer);
         } else {
             revoke(
                     request,
-                    d -> Certificates.withRevoked(d, node, 0, RollCall.isLogged(d) ? loop.wallUs() / SECOND_US : 0),
+                    d -> withRevoked(d, node, 0, RollCall.isLogged(d) ? loop.wallUs() / SECOND_US : 0),
                     result -> loop.after(isSuccess(result) ? SECOND_US : 0, () -> answer.accept(result)));
         }
+    }
+
+    private Directory withRevoked(Directory directory, String node, int renewalsIssued, long issuedAfterS) {
+        Directory next = Certificates.withRevoked(directory, node, renewalsIssued, issuedAfterS);
+        if (!Certificates.standing(directory, node).getRevoked()
+                && new Redundancy(directory, host::heartbeat).isNeededForAMajority(node)) {
+            throw new Directories.Objection(
+                    "without " + node + " a shard would lose its majority, since other coordinators are down or"
+                            + " rejoining; bring those back first. To shut it out at once, cut it off from the network");
+        }
+        return next;
     }
 
     private void revoke(CatalogRequest request, UnaryOperator<Directory> edit, Consumer<Result> answer) {
@@ -300,17 +313,25 @@ final class CatalogLeader {
 
     private Result versions() {
         CatalogReply.Builder reply = CatalogReply.newBuilder();
-        state.sites().forEach(site -> reply.addSites(site.toBuilder().clearSource()));
+        shownSites().forEach(site -> reply.addSites(site.toBuilder().clearSource()));
         return reply(reply);
     }
 
     private Result source(long version) {
-        for (StoredSite site : state.sites()) {
+        for (StoredSite site : shownSites()) {
             if (site.getVersion() == version) {
                 return reply(CatalogReply.newBuilder().addSites(site));
             }
         }
         return mistakes(List.of("the catalog does not keep a version " + version + "; list the versions that it has"));
+    }
+
+    /** The empty site that a restore begins with is none to roll back to. */
+    private List<StoredSite> shownSites() {
+        return state.sites().stream()
+                .filter(site -> site.getVersion() == state.directory().getSiteVersion()
+                        || !site.getWhy().equals(ActionLog.AFTER_A_LOST_CLUSTER))
+                .toList();
     }
 
     private void whenSpread(Runnable task) {

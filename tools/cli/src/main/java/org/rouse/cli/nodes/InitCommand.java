@@ -80,6 +80,14 @@ public final class InitCommand implements Callable<Integer> {
         boolean created = !Credentials.exist(folder);
         renewals.check(created ? null : Credentials.open(folder), cells);
         Credentials credentials = created ? Credentials.create(folder, TokenGrant::hash) : Credentials.open(folder);
+        Set<Integer> renewing = created ? Set.of() : Set.copyOf(wanted);
+        for (int number : renewing) {
+            if (hosts.isEmpty() && !credentials.hasCoordinator(number)) {
+                throw Exit.badInput(
+                        "the folder of coordinator-" + number
+                                + " is not here to take its host names from; give them with --host, or --host localhost if it has none");
+            }
+        }
         int count = coordinators != null ? coordinators : created ? USUAL_COORDINATORS : 0;
         for (int number = 1; number <= count; number++) {
             if (!credentials.hasCoordinator(number)) {
@@ -87,7 +95,7 @@ public final class InitCommand implements Callable<Integer> {
             }
         }
         for (int number : wanted) {
-            credentials.issueCoordinator(number, hosts);
+            credentials.issueCoordinator(number, hosts, renewing.contains(number));
         }
         if (!servers.isEmpty()) {
             Credentials.writeServers(Credentials.clientFolder(folder), servers);
