@@ -169,6 +169,20 @@ class DailyWorkTest {
     }
 
     @Test
+    void anExportIsWholeOrSaysThatItWasCutShort() {
+        for (int number = 0; number < 51; number++) {
+            rouse("put", "b01/notes", "(\"exported\", " + number + ")");
+        }
+
+        assertThat(rouse("history", "--csv").out().lines().filter(row -> row.contains("exported")))
+                .hasSize(51);
+        assertThat(rouse("history", "--csv", "--limit", "50")).satisfies(cut -> {
+            assertThat(cut.err()).contains("stops at the newest 50");
+            assertThat(cut.code()).isOne();
+        });
+    }
+
+    @Test
     void aDisabledTemplateIsAnAlarmUntilItIsEnabled() {
         assertThat(rouse("disable", "settle", "--for", "8h").out()).contains("8 rules disabled");
         assertThat(rouse("alarms").out()).containsOnlyOnce("has disabled it");

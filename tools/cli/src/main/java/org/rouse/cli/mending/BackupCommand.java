@@ -38,7 +38,7 @@ public final class BackupCommand implements Callable<Integer> {
         output.result(
                 Map.of("file", file.toString(), "bytes", bytes),
                 () -> "Saved " + Output.count(bytes, "byte") + " to " + file
-                        + ". The history is not in it; export that with 'rouse history --csv'.");
+                        + ". The history is not in it; export that with 'rouse history --since WHEN --csv'.");
         return Exit.FINE;
     }
 }

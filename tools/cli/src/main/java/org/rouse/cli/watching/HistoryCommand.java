@@ -24,9 +24,11 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "history",
         description = "Show past decisions, acknowledgements and edits, and the token behind each, the newest last.",
-        footer = "%nIt exits with 1 if some of that time is no longer kept by any member that answers.")
+        footer =
+                "%nIt exits with 1 if some of that time is no longer kept by any member that answers, or if the limit cuts a --csv short.")
 @SuppressWarnings("NullAway.Init")
 public final class HistoryCommand implements Callable<Integer> {
+    private static final int USUAL = 50;
     private static final int MOST = 200_000;
 
     @Parameters(
@@ -48,13 +50,12 @@ public final class HistoryCommand implements Callable<Integer> {
 
     @Option(
             names = "--limit",
-            defaultValue = "50",
             paramLabel = "N",
-            description = "At most the newest so many (${DEFAULT-VALUE}).")
-    private int limit;
+            description = "At most the newest so many (" + USUAL + ", or " + MOST + " with --csv).")
+    private @Nullable Integer given;
 
     // Gives rows that a spreadsheet opens. It is off because the default reads better in a terminal; turn it on for an
-    // audit. It changes only the output, so no gain was measured. See journal/audit-trail.md.
+    // audit. No gain was measured. See journal/audit-trail.md.
     @Option(names = "--csv", description = "Print a table for a spreadsheet.")
     private boolean csv;
 
@@ -66,6 +67,7 @@ public final class HistoryCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        int limit = given != null ? given : csv ? MOST : USUAL;
         if (limit < 1 || limit > MOST) {
             throw Exit.badInput("--limit is from 1 to " + MOST + "; take more in stretches, with --since and --until");
         }
@@ -89,7 +91,16 @@ public final class HistoryCommand implements Callable<Integer> {
                     "This may not be all: the record up to " + actions.forgottenUntil()
                             + " is not whole. Old acknowledgements and edits make room for new ones, and a backup has no history.");
         }
-        return recalled.missed().isEmpty() && actions.forgottenUntil() == null ? Exit.FINE : Exit.FAILED;
+        boolean cut = recalled.isCut()
+                || recalled.decisions().size() + actions.actions().size() > limit
+                || actions.actions().size() == limit;
+        if (cut) {
+            output.progress("This may not be all: it stops at the newest " + limit
+                    + ". Take the rest with --until, or a higher --limit.");
+        }
+        return recalled.missed().isEmpty() && actions.forgottenUntil() == null && !(cut && csv)
+                ? Exit.FINE
+                : Exit.FAILED;
     }
 
     private static String text(List<AuditEntry> entries) {

@@ -44,6 +44,12 @@ final class Recollection {
         return newest.stream().map(Dated::answer).toList();
     }
 
+    /** Whether the limit may have left older ones out. */
+    boolean isCut() {
+        return walks.stream().anyMatch(walk -> walk.before != 0)
+                || walks.stream().mapToInt(walk -> walk.found.size()).sum() > limit;
+    }
+
     /** How many decisions each building lacks, of the stretch that it was asked for. */
     Map<String, Long> missed() {
         Map<String, Long> missed = new TreeMap<>();
