@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +40,40 @@ class ClientFailoverTest extends ApiFixture {
     void startSecond() throws IOException {
         client = new RouseClient(
                 List.of(server.url(), start(second, false, ApiLimits.DEFAULT).url()), "operator-secret");
+    }
+
+    @Test
+    void afterOneSilentCoordinatorTheOthersAreAskedForTheStatusAllAtOnce() throws Exception {
+        try (ServerSocket first = new ServerSocket(0, 9, InetAddress.getLoopbackAddress());
+                ServerSocket second = new ServerSocket(0, 9, InetAddress.getLoopbackAddress())) {
+            // The second accepts, and keeps its caller waiting for as long as the test lasts.
+            Thread trickle = new Thread(() -> {
+                try (Socket caller = second.accept()) {
+                    caller.getOutputStream()
+                            .write("HTTP/1.1 200 OK\r\nContent-Length: 9999\r\n\r\n"
+                                    .getBytes(StandardCharsets.US_ASCII));
+                    while (!second.isClosed()) {
+                        caller.getOutputStream().write(' ');
+                        Thread.sleep(100);
+                    }
+                } catch (IOException | InterruptedException over) {
+                    // The test has ended.
+                }
+            });
+            trickle.start();
+            cluster.reachesB2 = true;
+            RouseClient client = new RouseClient(
+                    List.of(
+                            URI.create("http://127.0.0.1:" + first.getLocalPort()),
+                            URI.create("http://127.0.0.1:" + second.getLocalPort()),
+                            server.url()),
+                    "viewer-secret");
+
+            assertThat(CompletableFuture.supplyAsync(client::status)
+                            .get(50, TimeUnit.SECONDS)
+                            .buildings())
+                    .hasSize(2);
+        }
     }
 
     @Test

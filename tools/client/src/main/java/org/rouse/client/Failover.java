@@ -2,10 +2,12 @@ package org.rouse.client;
 
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -53,7 +55,7 @@ final class Failover {
      * answers are merged until they make a whole.
      */
     <T> T runForWhole(Attempt<T> attempt, Predicate<T> isWhole, BinaryOperator<T> merge) {
-        T best = run(Duration.ZERO, attempt);
+        T best = runOnAny(attempt);
         if (isWhole.test(best)) {
             return best;
         }
@@ -69,6 +71,32 @@ final class Failover {
             }
         }
         return best;
+    }
+
+    /** For a question that changes nothing. Once a server has been silent, the others are asked all at once. */
+    private <T> T runOnAny(Attempt<T> attempt) {
+        long startedNs = System.nanoTime();
+        Reply<T> answered = run(Duration.ZERO, server -> {
+            int asked = servers.indexOf(server);
+            try {
+                return new Reply<>(asked, attempt.on(server));
+            } catch (SocketTimeoutException silent) {
+                BlockingQueue<Reply<T>> replies = askOthers(asked, attempt);
+                for (int left = servers.size() - 1; left > 0; left--) {
+                    Reply<T> reply = next(replies);
+                    if (reply.answer != null) {
+                        return reply;
+                    }
+                }
+                if (System.nanoTime() - startedNs >= patience.toNanos()) {
+                    throw new NoAnswerException(
+                            "no coordinator answered (" + server + ": " + silent.getMessage() + ")");
+                }
+                throw silent;
+            }
+        });
+        preferred.set(answered.server);
+        return Objects.requireNonNull(answered.answer);
     }
 
     /** A server other than this one that passes the test. */

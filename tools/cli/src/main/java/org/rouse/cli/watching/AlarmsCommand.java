@@ -8,6 +8,11 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Columns;
@@ -71,14 +76,34 @@ public final class AlarmsCommand implements Callable<Integer> {
         return Exit.FINE;
     }
 
+    /** A post may hang, so the alarms are looked at by another thread. */
     private void forward(RouseClient client, Webhook webhook) throws InterruptedException {
+        // Whichever ends first has failed, and ends the command.
+        ExecutorService threads = Executors.newFixedThreadPool(2);
+        CompletionService<Void> jobs = new ExecutorCompletionService<>(threads);
+        var unusedLooks = jobs.submit(() -> repeat(() -> look(client, webhook)));
+        var unusedPosts = jobs.submit(() -> repeat(() -> post(webhook)));
+        try {
+            jobs.take().get();
+        } catch (ExecutionException failed) {
+            throw new IllegalStateException(failed.getCause());
+        } finally {
+            threads.shutdownNow();
+        }
+    }
+
+    private static String post(Webhook webhook) throws InterruptedException {
+        try {
+            webhook.post();
+            return "";
+        } catch (IOException failure) {
+            return String.valueOf(failure.getMessage());
+        }
+    }
+
+    private Void repeat(Callable<String> step) throws Exception {
         for (String trouble = ""; ; Thread.sleep(LOOK_EVERY_MS)) {
-            String now = look(client, webhook);
-            try {
-                webhook.post();
-            } catch (IOException failure) {
-                now = String.valueOf(failure.getMessage());
-            }
+            String now = step.call();
             if (!now.isEmpty() && !now.equals(trouble)) {
                 output.progress("Trying again each second: " + now);
             }

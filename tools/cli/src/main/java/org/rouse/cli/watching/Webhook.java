@@ -16,13 +16,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.OpenAlarm;
 
 /**
  * Tells a URL of each alarm as it opens and clears. What the URL has not accepted is sent again at the next look, even
- * if the alarm has cleared by then.
+ * if the alarm has cleared by then. One thread may look while another posts.
  */
 final class Webhook {
     private static final int MOST_OWED = 10_000;
@@ -38,6 +39,8 @@ final class Webhook {
     /** Those that a post without an answer said had cleared. It may have arrived all the same. */
     private final Set<String> mayThinkCleared = new HashSet<>();
 
+    private record News(Map<String, OpenAlarm> all, String json) {}
+
     Webhook(URI url, Duration patience) {
         if (url.getHost() == null || !List.of("http", "https").contains(url.getScheme())) {
             throw Exit.badInput("a webhook is an http or https URL");
@@ -50,7 +53,7 @@ final class Webhook {
                 .build();
     }
 
-    void saw(Map<String, OpenAlarm> seen) {
+    synchronized void saw(Map<String, OpenAlarm> seen) {
         Map<String, OpenAlarm> now = new LinkedHashMap<>(seen);
         // A building without a leader shows no alarms, which does not mean that they have cleared.
         open.forEach((key, alarm) -> {
@@ -62,13 +65,21 @@ final class Webhook {
     }
 
     /** The cluster could not be asked, which is an alarm too, and clears no other. */
-    void sawNothing(String why, Instant since) {
+    synchronized void sawNothing(String why, Instant since) {
         Map<String, OpenAlarm> now = new LinkedHashMap<>(open);
         now.putIfAbsent(CLUSTER, new OpenAlarm(null, "", "cluster-down", CLUSTER, why, since.toString(), 1));
         follow(now);
     }
 
     void post() throws IOException, InterruptedException {
+        News news = news();
+        if (news != null) {
+            send(news.json);
+            accepted(news);
+        }
+    }
+
+    private synchronized @Nullable News news() {
         Map<String, OpenAlarm> all = new LinkedHashMap<>(owed);
         all.putAll(open);
         List<OpenAlarm> opened = all.entrySet().stream()
@@ -77,13 +88,17 @@ final class Webhook {
                 .toList();
         Map<String, OpenAlarm> cleared = new LinkedHashMap<>(told);
         cleared.keySet().removeAll(all.keySet());
-        if (!opened.isEmpty() || !cleared.isEmpty()) {
-            mayThinkCleared.addAll(cleared.keySet());
-            send(Output.json(Map.of("opened", opened, "cleared", cleared.values())));
-            mayThinkCleared.clear();
-            told = all;
-            owed.clear();
+        if (opened.isEmpty() && cleared.isEmpty()) {
+            return null;
         }
+        mayThinkCleared.addAll(cleared.keySet());
+        return new News(all, Output.json(Map.of("opened", opened, "cleared", cleared.values())));
+    }
+
+    private synchronized void accepted(News news) {
+        mayThinkCleared.clear();
+        told = news.all;
+        owed.entrySet().removeIf(alarm -> !isNews(alarm.getKey(), alarm.getValue()));
     }
 
     private void follow(Map<String, OpenAlarm> now) {

@@ -28,11 +28,13 @@ class WebhookTest {
     private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private volatile int status = 204;
     private volatile boolean stalls;
-    private Webhook webhook;
+    private volatile Runnable whileAnswering = () -> {};
+    private volatile Webhook webhook;
 
     WebhookTest() throws IOException {
         server.createContext("/", exchange -> {
             bodies.add(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+            whileAnswering.run();
             boolean stalling = stalls;
             exchange.sendResponseHeaders(stalling ? 200 : status, stalling ? 10 : -1);
             exchange.getResponseBody().flush();
@@ -77,6 +79,19 @@ class WebhookTest {
         assertThat(bodies).hasSize(3);
         assertThat(bodies.get(1)).contains("b1/fan", "\"cleared\":[]");
         assertThat(bodies.get(2)).contains("b1/fan", "\"opened\":[]");
+    }
+
+    @Test
+    void anAlarmThatComesAndGoesWhileAPostIsUnderWayIsPostedAfterIt() throws Exception {
+        whileAnswering = () -> {
+            webhook.saw(Map.of("fault b1/pump", new OpenAlarm(null, "b1", "fault", "b1/pump", "", null, 1)));
+            webhook.saw(SILENT);
+        };
+        tell(SILENT);
+        whileAnswering = () -> {};
+        tell(SILENT);
+
+        assertThat(bodies).hasSize(2).last().asString().contains("b1/pump");
     }
 
     @Test
