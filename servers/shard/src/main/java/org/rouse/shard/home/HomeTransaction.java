@@ -13,7 +13,6 @@ import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TxnId;
-import org.rouse.messages.proto.Urgency;
 import org.rouse.platform.Loop;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Rank;
@@ -37,19 +36,16 @@ public final class HomeTransaction {
     private static final long POLL_OTHER_SHARD_US = 50_000;
     private static final long POLL_DEVICE_US = 1_000_000;
     private static final long POLL_LARGE_BAG_US = 100_000;
-    private static final int MOST_HOPEFUL_LOOKS = 3;
 
     final TxnId id;
     final Work work;
     private final Home home;
     private final Tenure tenure;
     private final AttemptFacts facts;
+    private final Standing standing;
     // It is a field because Wakeups removes a task by its identity.
     @SuppressWarnings("UnnecessaryLambda")
-    private final Runnable wake = () -> wake(true, false);
-
-    @SuppressWarnings("UnnecessaryLambda") // It is taken off the wake-ups by its identity.
-    private final Runnable wakeByObstacle = () -> wake(true, true);
+    private final Runnable wake = () -> wake(true);
 
     private final Backtracking backtracking = new Backtracking();
 
@@ -62,8 +58,6 @@ public final class HomeTransaction {
     private Map<String, Value> found = Map.of();
 
     private List<String> sent = List.of();
-    private Rank rank;
-    private int hopefulLooks;
     private @Nullable Round round;
     private int rounds;
     private boolean rehearsesAll;
@@ -100,7 +94,7 @@ public final class HomeTransaction {
         course = work.program();
         this.previous = previous;
         facts = new AttemptFacts(tenure, id, work);
-        rank = Rank.of(work.sinceWallUs(), work.urgency(), id);
+        standing = new Standing(work.sinceWallUs(), work.urgency(), id);
         deadline = tenure.agenda().after(work.deadline().toNanos() / 1000, own(this::expire));
         deadlineUs = tenure.steadyUs() + work.deadline().toNanos() / 1000;
         if (previous != null) {
@@ -171,7 +165,7 @@ public final class HomeTransaction {
     }
 
     void start() {
-        tenure.agenda().start(rank, own(this::beginRound));
+        tenure.agenda().start(rank(), own(this::beginRound));
     }
 
     @Nullable
@@ -180,7 +174,7 @@ public final class HomeTransaction {
     }
 
     Rank rank() {
-        return rank;
+        return standing.rank();
     }
 
     Progress obstacle() {
@@ -202,6 +196,17 @@ public final class HomeTransaction {
 
     boolean isFirstInLine() {
         return previous == null;
+    }
+
+    /** Every line can be met. If that gives it its head start back it begins again, since a branch keeps the rank that it came with. */
+    boolean regainsHeadStart() {
+        if (!standing.cameUnstuck(tenure.loop().wallUs())) {
+            return false;
+        }
+        nextCourse = course;
+        endRound();
+        start();
+        return true;
     }
 
     /** Every early line is bound, and the devices are about to be asked. */
@@ -331,8 +336,8 @@ public final class HomeTransaction {
             return;
         }
         stopWaiting();
-        if (previous != null && !previous.rank.isBefore(rank)) {
-            rank = new Rank(previous.rank.atUs(), id);
+        if (previous != null) {
+            standing.comeAfter(previous.rank());
         }
         course = wanted;
         found = wanted == work.program() ? Map.of() : found;
@@ -402,21 +407,14 @@ public final class HomeTransaction {
         home.turns.leave(this);
         backtracking.reset();
         watched = names;
-        names.forEach(name -> tenure.wakeups().add(name, name.equals(obstacle.getBag()) ? wakeByObstacle : wake));
-        poll = tenure.agenda().after(pollUs, () -> wake(false, false));
+        names.forEach(name -> tenure.wakeups().add(name, wake));
+        poll = tenure.agenda().after(pollUs, () -> wake(false));
     }
 
-    /**
-     * It gave up its place when it began to wait. Most looks find it as stuck as before, so it also does without its
-     * head start: with that, each look would push aside those that can commit, even the one that brings its tuple. Only
-     * news of the device that it waits for is worth more, and for {@code safety} the first news of the bag that stopped it.
-     */
-    private void wake(boolean onNews, boolean ofObstacle) {
+    private void wake(boolean onNews) {
         if (poll != null) {
             stopWaiting();
-            boolean hopeful = (onNews && obstacle.getReason() == Reason.UNREACHABLE)
-                    || (ofObstacle && work.urgency() == Urgency.SAFETY && hopefulLooks++ < MOST_HOPEFUL_LOOKS);
-            rank = Rank.of(tenure.loop().wallUs(), hopeful ? work.urgency() : Urgency.COMFORT, id);
+            standing.lookAgain(tenure.loop().wallUs(), onNews && obstacle.getReason() == Reason.UNREACHABLE);
             start();
         }
     }
@@ -426,7 +424,6 @@ public final class HomeTransaction {
             poll.cancel();
             poll = null;
             watched.forEach(name -> tenure.wakeups().remove(name, wake));
-            watched.forEach(name -> tenure.wakeups().remove(name, wakeByObstacle));
         }
     }
 

@@ -113,7 +113,9 @@ final class Round {
         } else if (nextRehearsal < rehearsalsEnd) {
             bind(nextRehearsal++, Advance.Goal.REHEARSE);
         } else if (takes == null) {
-            gatherVotes();
+            if (!transaction.regainsHeadStart()) {
+                gatherVotes();
+            }
         } else if (!transaction.isFirstInLine() || awaitsFeed() || awaitsEarlierBranches()) {
             return;
         } else if (askAgainForOldVotes()) {

@@ -15,7 +15,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.DeviceLine;
 import org.rouse.rules.Priority;
 
@@ -57,9 +56,28 @@ class WaitingTest {
     }
 
     @Test
-    @KnownBug(name = "safety-loses-its-head-start", failsWith = "the permits that are taken")
     void soDoesOneWhoseTupleIsInAnotherBuilding() {
         awaitPermits("b/permits", 12);
+    }
+
+    @Test
+    void andOneWhoseBagHasChangedManyTimesWithoutBringingItsTuple() {
+        for (long atMs = 1_000; atMs < 62_000; atMs += 50) {
+            stage.request(atMs, "other" + atMs, Priority.NORMAL, "put a/permits (2)");
+        }
+        awaitPermits("a/permits", 12);
+    }
+
+    @Test
+    void aSafetyRequestGetsATupleBeforeOneThatHasWaitedLonger() {
+        stage.rules("bag a/permits").actuators("a/fan");
+        stage.request(1_000, "early", Priority.NORMAL, "get a/permits (1)");
+        stage.request(1_100, "urgent", Priority.SAFETY, "get a/permits (1); put a/fan (\"v\", 1)");
+        for (long atMs = 1_200; atMs <= 2_000; atMs += 100) {
+            stage.request(atMs, "k" + atMs, Priority.NORMAL, "put a/permits (" + (atMs == 2_000 ? 1 : 2) + ")");
+        }
+
+        assertThat(stage.play(8).result("urgent").committed()).isTrue();
     }
 
     private void awaitPermits(String bag, int count) {
