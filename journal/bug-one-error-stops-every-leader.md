@@ -17,8 +17,8 @@ replace an operator's.
 **Cost.** One change of leader for each error, and a restore is applied twice on the leader. A rule that met a one-off error, even a `safety` rule, stays off until somebody acknowledges the alarm.
 A 0.2.0 leader sets nothing aside. If the word to a home is lost, its transaction costs another change of leader.
 
-**Not contained.** An error in a tick or in a gateway's message has no input to set aside: no node stops, but if it repeats the building has no
-lasting leader ([open](bug-unblamed-error-leaves-no-leader.md)). An error in applying an entry still halts the node, so that replicas cannot differ.
+**Not contained.** An error in a tick or in a gateway's message had no input to set aside, and has
+[a file of its own](bug-unblamed-error-leaves-no-leader.md). An error in applying an entry still halts the node, so that replicas cannot differ.
 
 **Test.** `InternalErrorTest` plants an exception at each of these places in a cluster with real logs. Only `rouse coordinator` goes on after one; every other host rethrows it.
 On three real processes, a rule that had stopped two 0.2.0 nodes ran after the upgrade. An exception planted in another building's `Binder` then cost one

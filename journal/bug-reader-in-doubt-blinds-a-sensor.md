@@ -4,6 +4,8 @@
 
 **Showed.** A branch had read a smoke sensor and promised, and then its home lost its majority. The sensor stayed locked and held its readings back, so its own building's smoke rule never fired.
 
+**Found by.** The review of 0.2.0.
+
 **Cause.** A promised branch keeps all its claims until it hears the outcome.
 
 **Tried.** The sensor was let go 3 s after its home went quiet, since no commit is proposed on an older vote. That [broke a safety promise](bug-commit-outlives-its-sensor-lock.md), and is undone.
@@ -12,10 +14,18 @@
 disk and sends it to a follower. In the first the follower stores it, so it is committed. In the second that message is lost. Then both machines stop, and come back with the leader's disk in the majority, after any length of time.
 The sensor's shard hears the same in both runs, so if the lock is to end it must let go in both. The next leader finds the same entry in both, and cannot void it: in the first run it may have been acted on. So in the second it commits after the unlock.
 
-**What could get round it.** Neither was tried, as each changes the commit protocol or a promise.
+**That holds wherever the decision is logged.** The argument needs only that the log which decides can lose its majority while the sensor's shard has one. Each way round it was looked at again, and none was built:
 
-- The sensor's shard takes part in the decision: the home commits only on a second word from it, which it may refuse once it has let go. Then that shard's outage blocks the home's locks instead, and each such commit takes another log write.
-- A transaction counts as committed from its proposal. That is a weaker promise.
+| idea | why it fails |
+|---|---|
+| The sensor's shard decides, or has a last word that it may refuse. | That word is then the commit point. A transaction may read sensors in two buildings, and only one can be last. With one sensor, the doubt moves to the home's fans and tokens. |
+| The decision goes to a group of all coordinators. | Three of seven can be one building's whole shard. They go on while that group has no majority. |
+| The entry has a time limit, and followers refuse it late. | A later leader that finds it on one disk of two cannot tell whether the third stored it in time. It must wait for that disk, and so no longer survives the loss of a minority. |
+| A second entry confirms that the first reached a majority in time, and only then does anything act. | This would let the sensor go. But a decision on a majority of disks could then be void, so the commit is the second entry, and that can be as late as the first. Calling the first the commit is the weaker promise below. |
+| The sensor stays locked, and its own rules commit on the reading that it holds back. | If the transaction in doubt commits after such a rule, the room has been acted on as smoky before a `rd` of "no smoke" commits. That is the same wrong answer without the unlock. |
+| A transaction counts as committed from its proposal. | That is a weaker promise. |
+
+So a design with one logged commit point, in which a device keeps what it has vouched for until it hears the outcome, has this wait. It is the blocking of two-phase commit, and ends when the home has a majority again.
 
 **Meanwhile.** After 10 s an `in-doubt` alarm names each bag that is held, the transaction and its home. It is no fix.
 

@@ -1,8 +1,18 @@
-# An error that meets every leader's tick leaves its building without one (open)
+# An error that met every leader's tick left its building without one (partly open)
 
-An internal error in a tick, or in a gateway's message, has no input to set aside. Each leader gives up its term, once a second, and the building
-serves nothing while the error repeats. Its nodes and the other buildings go on. It takes a second bug to bring this about, and none is known.
+**How it showed.** With an exception planted in a tick, each leader gave up its term, once a second. The building served nothing, not even the alarm. It takes a second bug to bring this about, and none is known.
 
-No fix was tried. Leaving out the part of the tick that throws would serve transactions while holds do not end or deadlines do not pass, which is a wrong answer in place of none.
+**Found by.** The author of the fix for [one-error-stops-every-leader](bug-one-error-stops-every-leader.md).
 
-`InternalErrorTest.norDoesItKeepItsBuildingFromServing` is the expected failure.
+**Cause.** A tick, or a gateway's message, had no input to set aside.
+
+**Fix.** Each part of the tick, and the hearing of each cell, is a duty with a name. One whose error repeats is left out by `Duties` for 2 to 64 s at a time, until it works.
+This was first rejected as giving wrong answers. That holds only for some duties, such as the clock. While one of those is left out the shard is halted, and says why.
+
+**Cost.** Two changes of leader before a duty is left out, and about one a minute while the error lasts. After a vital duty's error has ended, the building may stay halted for up to 64 s, unless the alarm is acknowledged.
+
+**Test.** `InternalErrorTest.anErrorThatRepeatsInADutyThatCanWaitDoesNotKeepItsBuildingFromServing`, and the one after it. No test plants an error in the hearing of a cell.
+The test that errors come only once a second now plants its error in the takeover, with the same bounds.
+
+**Still open.** An error in what a leader cannot do without: taking over, logging, or sending. Leaving that out leaves no leader either. Nor is a task named that a duty, a timer or another shard's message only queues,
+unless it is for a rule or a transaction. `InternalErrorTest.norDoesItKeepItsBuildingFromServing` is the expected failure.

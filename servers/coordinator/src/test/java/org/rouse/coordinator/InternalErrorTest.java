@@ -224,20 +224,61 @@ class InternalErrorTest {
     @Test
     void anErrorThatMeetsEveryLeaderStopsNoNodeAndIsTriedOnceASecond() {
         apply("");
-        cluster.plantedError = stack -> stack.contains("HoldEndings.tick");
+        failEachLeaderAsItTakesOver();
         cluster.clock.advance(10 * SECOND_US);
         assertThat(cluster.containedErrors).as("in two buildings").isBetween(10, 24);
 
         cluster.plantedError = null;
         assertCommits("k1", "put b1/notes (1)");
-        assertThat(errors("b1")).hasSize(1);
+        assertThat(errors("b1"))
+                .filteredOn(alarm -> alarm.getText().startsWith("the leader"))
+                .hasSize(1);
     }
 
     @Test
     @KnownBug(name = "unblamed-error-leaves-no-leader", failsWith = "answered while the error lasts")
     void norDoesItKeepItsBuildingFromServing() {
         apply("");
+        failEachLeaderAsItTakesOver();
+        assertAnswered();
+    }
+
+    @Test
+    void anErrorThatRepeatsInADutyThatCanWaitDoesNotKeepItsBuildingFromServing() {
+        apply("");
         cluster.plantedError = stack -> stack.contains("HoldEndings.tick");
+        assertAnswered();
+        cluster.clock.advance(200 * SECOND_US);
+        assertCommits("k2", "put b1/notes (2)");
+        assertThat(cluster.containedErrors).as("in two buildings").isBetween(12, 20);
+        assertThat(errors("b1")).anyMatch(alarm -> alarm.getText().contains("It is left out"));
+
+        cluster.plantedError = null;
+        cluster.clock.advance(80 * SECOND_US);
+        assertThat(errors("b1")).singleElement().matches(alarm -> alarm.getText().startsWith("the ending of holds met"));
+    }
+
+    @Test
+    void oneThatRepeatsInAVitalDutyHaltsItsBuildingWhichSaysWhyAndComesBackByItself() {
+        apply(RULE);
+        cluster.plantedError = stack -> stack.contains("Sweeps.tick");
+        cluster.clock.advance(45 * SECOND_US);
+        CompletableFuture<ShardReply> reply = cluster.submit(1, "b1", "k1", "put b1/notes (3)");
+        assertThat(ask(ShardRequest.newBuilder().setStatus(true)).getStatus().getAlarmsList())
+                .anyMatch(alarm -> alarm.getKind().equals("halted") && alarm.getText().startsWith("the care of locks and events keeps"));
+        assertThat(cluster.await(reply).getUnavailable()).contains("the care of locks and events keeps meeting an internal error");
+
+        cluster.plantedError = null;
+        cluster.clock.advance(70 * SECOND_US);
+        assertCommits("k1", "put b1/notes (3)");
+    }
+
+    /** One error in a tick ends the leader that there is. */
+    private void failEachLeaderAsItTakesOver() {
+        cluster.plantedError = stack -> stack.contains("ClockBag.followPlan") || stack.contains("HoldEndings.tick");
+    }
+
+    private void assertAnswered() {
         cluster.clock.advance(SECOND_US);
         CompletableFuture<ShardReply> reply = cluster.submit(1, "b1", "k1", "put b1/notes (1)");
         cluster.clock.advance(20 * SECOND_US);

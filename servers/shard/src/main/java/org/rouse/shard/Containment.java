@@ -24,6 +24,7 @@ import org.rouse.shard.proto.Progress;
  * <pre>
  * in a request that only reads --> that is answered, and the leader goes on
  * in anything else --> the leader ends with a {@link Mishap}, and its successor finds the input in {@link Quarantine}
+ * in a duty --> the same, and if it repeats, {@link org.rouse.shard.leading.Duties} leaves that out for a while
  * in another shard's transaction --> the same, and its home aborts it and sets it aside
  * </pre>
  */
@@ -117,6 +118,8 @@ final class Containment {
             return Quarantine.alarm(input, cause);
         } else if (culprit instanceof Culprit.Client client) {
             return Quarantine.alarm(client.lines(), cause);
+        } else if (culprit instanceof Culprit.Duty duty) {
+            return tenure.duties().alarm(duty, cause);
         } else if (culprit instanceof Culprit.Request request) {
             return ofRequest(request.kind(), cause);
         } else if (culprit instanceof Culprit.Branch branch) {

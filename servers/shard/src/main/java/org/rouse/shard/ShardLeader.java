@@ -42,6 +42,7 @@ import org.rouse.shard.mending.Overhaul;
 import org.rouse.shard.mending.StorePages;
 import org.rouse.shard.participant.Leases;
 import org.rouse.shard.participant.Participant;
+import org.rouse.shard.proto.Booked;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.PeerBatch;
@@ -154,6 +155,7 @@ final class ShardLeader {
                             .setTookOver(tookOver.setWallUs(tenure.loop().wallUs())));
             tenure.log().afterCommit(() -> serving = true);
             participant.inherit();
+            tenure.rations().inherit(device -> tenure.state().device(device).booked());
             // The matches that the last leader left are seen before the clock, or anything else, can end them.
             firings.followPlan();
             tenure.agenda().matchNow();
@@ -209,7 +211,9 @@ final class ShardLeader {
     }
 
     void fromGateway(String gateway, FromGateway message) {
-        tenure.agenda().run(() -> cells.receive(gateway, message, leases));
+        tenure.agenda()
+                .run(() -> deferrable(
+                        "the hearing of the cell " + message.getCell(), () -> cells.receive(gateway, message, leases)));
     }
 
     void fromNode(String node, PeerBatch batch) {
@@ -264,6 +268,8 @@ final class ShardLeader {
             reply.accept(Replies.unavailable("the shard of " + tenure.building() + " has no site yet"));
         } else if (request.hasSubmit() && tenure.isPaused()) {
             reply.accept(Replies.unavailable(tenure.building() + " takes no transactions: " + tenure.halted()));
+        } else if ((request.hasSubmit() || request.hasRead() || request.hasDump()) && tenure.duties().lapse() != null) {
+            reply.accept(Replies.unavailable(tenure.building() + " is halted: " + tenure.duties().lapse()));
         } else {
             switch (request.getKindCase()) {
                 case SUBMIT -> submissions.submit(request.getSubmit(), request.getWarrant(), reply);
@@ -356,23 +362,38 @@ final class ShardLeader {
         handovers.followPlan();
     }
 
+    private void logBooks(Booked.Builder booked) {
+        if (tenure.clusterVersion() >= 3) {
+            tenure.log().recordLazily(Fact.newBuilder().setBooked(booked));
+        }
+    }
+
+    private void vital(String what, Runnable work) {
+        tenure.duties().run(new Culprit.Duty(what, true), work);
+    }
+
+    private void deferrable(String what, Runnable work) {
+        tenure.duties().run(new Culprit.Duty(what, false), work);
+    }
+
     private void tick() {
         tenure.lateness().tickBegins();
-        tenure.suspensions().look();
-        cells.tick();
-        clock.tick();
-        healthBag.tick();
-        participant.tick();
-        home.tick();
-        health.tick();
-        followUps.tick();
-        holdEndings.tick();
-        feeds.tick();
-        mender.tick();
-        changeover.tick();
-        handovers.tick();
-        tenure.log().keepTime();
-        tenure.indexer().poll();
+        vital("the watch for a suspended machine", tenure.suspensions()::look);
+        vital("the care of gateways' sessions", cells::tick);
+        vital("the clock", clock::tick);
+        vital("the bag health", healthBag::tick);
+        vital("the care of locks and events", participant::tick);
+        vital("the care of rounds and deliveries", home::tick);
+        deferrable("the watch for alarms", health::tick);
+        deferrable("the work after then", followUps::tick);
+        deferrable("the ending of holds", holdEndings::tick);
+        vital("the following of other buildings' bags", feeds::tick);
+        deferrable("the work on a new epoch", mender::tick);
+        deferrable("the change to a new site", changeover::tick);
+        deferrable("the handing over of devices", handovers::tick);
+        deferrable("the logging of waste", () -> tenure.rations().tick(this::logBooks));
+        vital("the keeping of time", tenure.log()::keepTime);
+        deferrable("the indexing of bags", tenure.indexer()::poll);
         tenure.lateness().ticked(TICK_US);
         // A timer goes ahead of the messages that wait, and the tick must not take those for silence.
         tenure.loop().after(TICK_US, () -> tenure.loop()

@@ -2,12 +2,15 @@ package org.rouse.shard.battery;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Figures;
 import org.rouse.messages.proto.Spending;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.shard.proto.Booked;
 import org.rouse.tuples.BatteryRation;
 
 /**
@@ -46,6 +49,20 @@ final class Ration {
 
     private static final int KEEPS_FAILING = 4;
 
+    /** Failures say nothing of a try that has this many times as long as any of them had. */
+    private static final double MORE_TIME = 1.5;
+
+    /** No exchange with a device costs it less. */
+    private static final double LEAST_PART_UC = Figures.PART_UC / 4;
+
+    /** Whoever has spent it, rules on readings are at their slowest before commands are refused. */
+    private static final double MOST_EXCUSED = BatteryRation.SPENT - BatteryRation.SLOWEST - 5 * DOUBLES_EVERY;
+
+    /** Less waste than this, such as one brief failure, is not worth a fact. */
+    private static final double LEAST_LOGGED_WASTE = 0.002;
+
+    private static final int MOST_LOGGED_CAUSES = 32;
+
     private static final long FORGOTTEN_AFTER_US = 7_200_000_000L;
     private static final long NO_TURN = Long.MIN_VALUE;
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
@@ -67,6 +84,8 @@ final class Ration {
         double waste;
 
         double lastWasted;
+        long mostTimeUs;
+        boolean inherited;
         long failedUs = LONG_AGO;
         long countedUs = LONG_AGO;
         long wantedUs = LONG_AGO;
@@ -102,6 +121,13 @@ final class Ration {
     /** The most that urgent rules on readings can have added to the level since it reached that at which rules are slowed. */
     private double urgentShare;
 
+    /** The least that events and clients' commands have added to the level. Rules on readings are not slowed for that. */
+    private double commands;
+
+    private long commandUs = LONG_AGO;
+    private double loggedCommands;
+    private boolean hasUnloggedWaste;
+
     private double waste;
     private long settledUs;
     private long failedUs = LONG_AGO;
@@ -118,12 +144,74 @@ final class Ration {
         dayUc = allowanceUa > 0 ? allowanceUa * DAY_US / 1e6 : Double.POSITIVE_INFINITY;
         level = Math.max(0, level - BatteryRation.FALL * days);
         urgentShare = Math.max(0, urgentShare - BatteryRation.FALL * days);
+        commands = Math.max(0, commands - BatteryRation.FALL * days);
         waste = Math.max(0, waste - 24 * WASTE * days);
         return this;
     }
 
     void heard(Spending spending) {
         level = Math.min(Integer.toUnsignedLong(spending.getLevel()) / 1000.0, BatteryRation.MUTE);
+        commands = Math.min(commands, level);
+    }
+
+    /** Goes on from what an earlier leader has logged. */
+    static Ration of(Booked booked, long nowUs) {
+        Ration ration = new Ration();
+        long aheadUs = Math.max(0, booked.getSteadyUs() - nowUs);
+        ration.settledUs = booked.getSteadyUs() - aheadUs;
+        ration.waste = booked.getWaste();
+        ration.commands = booked.getCommands();
+        ration.loggedCommands = booked.getCommands();
+        for (Booked.Failing failing : booked.getFailingList()) {
+            Cause cause = new Cause(failing.getUrgent());
+            cause.failures = failing.getFailures();
+            cause.counted = failing.getCounted();
+            cause.waste = failing.getWaste();
+            cause.lastWasted = failing.getLastWasted();
+            cause.mostTimeUs = failing.getMostTimeUs();
+            cause.failedUs = failing.getFailedSteadyUs() - aheadUs;
+            cause.inherited = true;
+            cause.wantedUs = cause.failedUs;
+            cause.waitsUntilUs = cause.failedUs + QUIET_US;
+            ration.causes.put(failing.getCause(), cause);
+        }
+        return ration;
+    }
+
+    /** Whether the next leader would go wrong without a new {@link #book}. */
+    boolean hasNews() {
+        return hasUnloggedWaste || commands - loggedCommands >= DOUBLES_EVERY / 2;
+    }
+
+    Booked.Builder book() {
+        hasUnloggedWaste = false;
+        loggedCommands = commands;
+        List<Booked.Failing> failing = new ArrayList<>();
+        causes.forEach((key, cause) -> {
+            if (cause.failures > 0) {
+                failing.add(Booked.Failing.newBuilder()
+                        .setCause(key)
+                        .setUrgent(cause.urgent)
+                        .setFailures(cause.failures)
+                        .setCounted(cause.counted)
+                        .setWaste(cause.waste)
+                        .setLastWasted(cause.lastWasted)
+                        .setFailedSteadyUs(cause.failedUs)
+                        .setMostTimeUs(cause.mostTimeUs)
+                        .build());
+            }
+        });
+        return Booked.newBuilder()
+                .setSteadyUs(settledUs)
+                .setWaste(waste)
+                .setCommands(commands)
+                .addAllFailing(failing.subList(Math.max(0, failing.size() - MOST_LOGGED_CAUSES), failing.size()));
+    }
+
+    /** Zero unless the cause failed so many times under earlier leaders, and has not been tried since. */
+    double inheritedWaste(Spender spender, int leastFailures) {
+        Cause cause = causes.get(spender.cause());
+        return cause == null || !cause.inherited || cause.failures < leastFailures ? 0 : cause.wasteAt(settledUs);
     }
 
     /** The device will not take another part. */
@@ -148,11 +236,14 @@ final class Ration {
         cause.waste = Math.min(cause.wasteAt(settledUs) + cost, 1);
         cause.lastWasted = cause.underWay.merge(txn, cost, Double::sum);
         cause.failedUs = settledUs;
+        cause.inherited = false;
+        cause.mostTimeUs = Math.max(cause.mostTimeUs, spender.timeUs());
         cause.waitsUntilUs = settledUs + QUIET_US;
         if (cause.underWay.size() > MOST_UNDER_WAY) {
             cause.underWay.remove(cause.underWay.keySet().iterator().next());
         }
         waste = Math.min(waste + cost, 1);
+        hasUnloggedWaste |= waste >= LEAST_LOGGED_WASTE;
         return cost;
     }
 
@@ -160,19 +251,24 @@ final class Ration {
     void committed(Spender spender, TxnId txn, boolean paid) {
         Cause cause = reached(spender);
         double refund = requireNonNullElse(cause.underWay.remove(txn), 0.0);
+        hasUnloggedWaste |= cause.failures > 0 && waste >= LEAST_LOGGED_WASTE;
         waste = Math.max(0, waste - refund);
         cause.waste = Math.max(0, cause.waste - refund);
         cause.failures = 0;
         cause.counted = 0;
+        cause.mostTimeUs = 0;
         cause.owed = false;
         cause.turnUs = NO_TURN;
         if (paid && spender.onReadings()) {
-            paidUpUs = Math.max(paidUpUs, settledUs) + pauseUs(level);
+            paidUpUs = Math.max(paidUpUs, settledUs) + pauseUs(levelForReadings());
             if (spender.urgent() && level >= BatteryRation.SLOWED) {
                 urgentShare = Math.min(urgentShare + DEAREST_PART * Figures.PART_UC / dayUc, 1);
                 urgentPaidUpUs = Math.max(urgentPaidUpUs, settledUs)
-                        + pauseUs(Math.min(level, BatteryRation.SLOWED + urgentShare));
+                        + pauseUs(Math.min(levelForReadings(), BatteryRation.SLOWED + urgentShare));
             }
+        } else if (paid && level > 0 && settledUs - commandUs >= TOGETHER_US) {
+            commandUs = settledUs;
+            commands += LEAST_PART_UC / dayUc;
         }
     }
 
@@ -186,10 +282,11 @@ final class Ration {
         boolean owed = cause != null && cause.owed;
         long turnUs =
                 cause != null && cause.turnUs != NO_TURN ? cause.turnUs : spender.urgent() ? urgentPaidUpUs : paidUpUs;
-        long slowedUs = spender.onReadings() && level >= BatteryRation.SLOWED && !owed ? turnUs - settledUs : 0;
+        long slowedUs = spender.onReadings() && levelForReadings() >= BatteryRation.SLOWED && !owed ? turnUs - settledUs : 0;
         double limit = spender.urgent() ? BatteryRation.RESERVE_SPENT : BatteryRation.SPENT;
         long spentUs = owed ? 0 : (long) ((level - limit) / BatteryRation.FALL * DAY_US);
-        long waitUs = Math.max(spentUs, Math.max(slowedUs, cause == null ? 0 : pacedUs(cause)));
+        long pacedUs = cause == null || spender.timeUs() > MORE_TIME * cause.mostTimeUs ? 0 : pacedUs(cause);
+        long waitUs = Math.max(spentUs, Math.max(slowedUs, pacedUs));
         if (waitUs <= 0) {
             return Rations.Ruling.GO;
         }
@@ -204,7 +301,11 @@ final class Ration {
     }
 
     boolean isIdle() {
-        return level == 0 && waste == 0;
+        return level == 0 && waste == 0 && commands == 0;
+    }
+
+    private double levelForReadings() {
+        return level - Math.min(commands, MOST_EXCUSED);
     }
 
     /** Those that still keep failing take turns, and leave what may be wasted to the urgent ones. */

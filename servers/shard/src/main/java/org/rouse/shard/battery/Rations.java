@@ -3,14 +3,19 @@ package org.rouse.shard.battery;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Spending;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.shard.proto.Booked;
 
 /**
  * Decides which attempts may reach this building's devices. The allowance rations waste, not work:
@@ -21,11 +26,12 @@ import org.rouse.messages.proto.TxnId;
  * events and commands       end with "budget", as it nears three
  * </pre>
  *
- * <p>An urgent attempt after a quiet minute always goes, and what others have spent does not stop its repeats. Nothing here is
- * logged: a new leader hears each level again within a few parts.
+ * <p>An urgent attempt after a quiet minute always goes, and what others have spent does not stop its repeats. A new leader
+ * hears each level again within a few parts. What only a leader can tell, such as waste, is logged.
  */
 public final class Rations {
     private static final long OVERSPENDS_FOR_US = 3_600_000_000L;
+    private static final long LOG_EVERY_US = 1_000_000;
 
     /**
      * What becomes of an attempt.
@@ -47,9 +53,38 @@ public final class Rations {
 
     private final Map<String, Overspending> overspending = new TreeMap<>();
 
+    /** The devices of which the log has yet to be told. */
+    private final Set<String> unlogged = new LinkedHashSet<>();
+
+    private long nextLogUs;
+
     public Rations(LongSupplier steadyUs, Supplier<Map<String, DeviceSpec>> devices) {
         this.steadyUs = steadyUs;
         this.devices = devices;
+    }
+
+    /** Takes up what earlier leaders have booked. */
+    public void inherit(Function<String, @Nullable Booked> logged) {
+        for (String device : devices.get().keySet()) {
+            Booked booked = logged.apply(device);
+            if (booked != null) {
+                byDevice.put(device, Ration.of(booked, steadyUs.getAsLong()));
+            }
+        }
+    }
+
+    /** Hands the log the books that have changed, once a second. */
+    public void tick(Consumer<Booked.Builder> log) {
+        if (unlogged.isEmpty() || steadyUs.getAsLong() < nextLogUs) {
+            return;
+        }
+        nextLogUs = steadyUs.getAsLong() + LOG_EVERY_US;
+        for (String device : unlogged) {
+            if (devices.get().containsKey(device)) {
+                log.accept(byDevice.getOrDefault(device, new Ration()).book().setDevice(device));
+            }
+        }
+        unlogged.clear();
     }
 
     public void heard(DeviceSpec device, Spending spending) {
@@ -69,7 +104,9 @@ public final class Rations {
 
     /** A new unit, or one with empty flash, starts afresh. */
     public void joined(DeviceSpec device) {
-        byDevice.remove(device.getName());
+        if (byDevice.remove(device.getName()) != null) {
+            unlogged.add(device.getName());
+        }
         overspending.remove(device.getName());
     }
 
@@ -80,7 +117,16 @@ public final class Rations {
      */
     public double failed(
             DeviceSpec device, Spender spender, TxnId txn, long tookUs, Listening listening, boolean counts) {
-        return open(device).failed(spender, txn, tookUs, listening, counts);
+        Ration ration = open(device);
+        double cost = ration.failed(spender, txn, tookUs, listening, counts);
+        noteNews(device, ration);
+        return cost;
+    }
+
+    /** What the cause wasted on it under earlier leaders. Zero unless it failed so often, and has not been tried since. */
+    public double inheritedWaste(DeviceSpec device, Spender spender, int leastFailures) {
+        Ration ration = find(device);
+        return ration == null ? 0 : ration.inheritedWaste(spender, leastFailures);
     }
 
     /** Whether all causes together have wasted as much on it as may be wasted at once. */
@@ -94,6 +140,7 @@ public final class Rations {
         Ration ration = find(device);
         if (ration != null) {
             ration.committed(spender, txn, paid);
+            noteNews(device, ration);
         }
     }
 
@@ -120,6 +167,12 @@ public final class Rations {
                 .removeIf(device -> steadyUs.getAsLong() - device.getValue().heardUs > OVERSPENDS_FOR_US
                         || !devices.get().containsKey(device.getKey()));
         return Collections.unmodifiableMap(overspending);
+    }
+
+    private void noteNews(DeviceSpec device, Ration ration) {
+        if (ration.hasNews()) {
+            unlogged.add(device.getName());
+        }
     }
 
     private Ration open(DeviceSpec device) {

@@ -108,7 +108,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
                 .filter(Objects::nonNull)
                 .distinct()
                 .toList();
-        spender = Spender.of(rule.name().hashCode(), followsAState(), Protos.urgency(rule.priority()));
+        spender = Spender.of(Long.hashCode(id), followsAState(), Protos.urgency(rule.priority()), rule.deadline().toNanos() / 1000);
         changed = watched.isEmpty() ? "" : watched.get(0);
     }
 
@@ -185,6 +185,11 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
                 ? null
                 : tenure.agenda().after(disabled.getUntilSteadyUs() - tenure.steadyUs(), () -> firings.review(this));
         return disabled == null && pace.permits(tenure.rations().waitUs(bags, spender));
+    }
+
+    @Override
+    public final OptionalInt cause() {
+        return OptionalInt.of(spender.cause());
     }
 
     @Override

@@ -43,6 +43,11 @@ public record Work(
             return OptionalInt.empty();
         }
 
+        /** Its cause for the batteries, if it is a rule. An edit makes another, which the old one's failures do not hold back. */
+        default OptionalInt cause() {
+            return OptionalInt.empty();
+        }
+
         /** What to log with its commit, now that its variables have turned out so. */
         default Decided.Builder withValues(Decided.Builder cause, Map<String, Value> values) {
             return cause;
@@ -65,7 +70,7 @@ public record Work(
     /** Equal for the attempts whose failures count together against a battery. */
     int causeOn(List<Line> lines) {
         if (isRule()) {
-            return cause.getDecision().getRule().hashCode();
+            return owner.cause().orElse(cause.getDecision().getRule().hashCode());
         }
         return 31 * lines.stream().map(Line::bag).distinct().toList().hashCode() + urgency.getNumber();
     }

@@ -27,6 +27,9 @@ public sealed interface Culprit {
     /** Something that would come again to the next leader. {@code what} tells it from all others. */
     record Input(String subject, String what) implements Culprit {}
 
+    /** Work that no request or rule has asked for. It is {@code vital} if answers could be wrong without it, and not only late. */
+    record Duty(String what, boolean vital) implements Culprit {}
+
     /** A client's transaction, which is owed an outcome. */
     record Client(Decided cause) implements Culprit {
         /** The same under any key. */

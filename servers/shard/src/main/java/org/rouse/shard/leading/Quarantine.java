@@ -47,11 +47,15 @@ public final class Quarantine {
 
     /** The alarm that sets the input aside, if one of these does. */
     public static @Nullable Alarm of(Culprit.Input input, Collection<Alarm> alarms) {
-        return alarms.stream()
-                .filter(alarm -> alarm.getKind().equals(RaisedAlarms.ERROR)
-                        && alarm.getText().startsWith(input.what() + MET))
-                .findFirst()
-                .orElse(null);
+        return alarms.stream().filter(alarm -> names(alarm, input)).findFirst().orElse(null);
+    }
+
+    List<Alarm> alarms(Culprit.Input input) {
+        return errors.stream().filter(alarm -> names(alarm, input)).toList();
+    }
+
+    boolean isOpen(Alarm alarm) {
+        return errors.stream().anyMatch(open -> open.getText().equals(alarm.getText()));
     }
 
     public boolean isEmpty() {
@@ -78,7 +82,11 @@ public final class Quarantine {
         return errors.size() != before.size();
     }
 
-    private static Alarm alarm(String subject, String what, String cause, String advice) {
+    private static boolean names(Alarm alarm, Culprit.Input input) {
+        return alarm.getKind().equals(RaisedAlarms.ERROR) && alarm.getText().startsWith(input.what() + MET);
+    }
+
+    static Alarm alarm(String subject, String what, String cause, String advice) {
         return Alarm.newBuilder()
                 .setKind(RaisedAlarms.ERROR)
                 .setSubject(subject)

@@ -37,6 +37,7 @@ public final class Tenure {
     private final BackupGate gate = new BackupGate(this);
     private final Quarantine quarantine = new Quarantine(this);
     private final EarlySettlings earlySettlings = new EarlySettlings();
+    private final Duties duties;
     private long serial;
     private @Nullable String halted;
     private long haltedWallUs;
@@ -55,6 +56,7 @@ public final class Tenure {
         this.building = building;
         this.logTerm = term;
         this.term = term + state.epoch().termOffset();
+        haltedWallUs = loop.wallUs();
         Pause pause = state.epoch().pause();
         if (pause != null) {
             halted = pause.getBy() + " has paused it (" + pause.getWhy() + "); see 'rouse compare' and 'rouse resume'";
@@ -64,6 +66,7 @@ public final class Tenure {
         this.steadyOffsetUs = steadyUs - loop.nowUs();
         this.state = state;
         this.heap = heap;
+        this.duties = new Duties(this);
         this.rations = new Rations(this::steadyUs, () -> state.plan().devices());
         this.lateness = new Lateness(this::steadyUs);
         this.suspensions = new Suspensions(this::steadyUs, loop::wallUs);
@@ -113,6 +116,10 @@ public final class Tenure {
 
     public Quarantine quarantine() {
         return quarantine;
+    }
+
+    public Duties duties() {
+        return duties;
     }
 
     public boolean isPaused() {
@@ -194,7 +201,7 @@ public final class Tenure {
     }
 
     public @Nullable String halted() {
-        return halted;
+        return halted != null ? halted : duties.lapse();
     }
 
     public long haltedWallUs() {
@@ -207,6 +214,6 @@ public final class Tenure {
     }
 
     private boolean mayStart() {
-        return halted == null && log.hasRoom();
+        return halted() == null && log.hasRoom();
     }
 }

@@ -187,6 +187,7 @@ final class Ballots {
                 }
             }
             case NOK -> {
+                part.foundNoFit |= caughtUp;
                 Progress.Status status = caughtUp ? Progress.Status.FAILED : Progress.Status.UNMET;
                 voidVote(
                         part,

@@ -20,7 +20,6 @@ import org.rouse.rules.RuleText;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.battery.Rations;
-import org.rouse.shard.battery.Spender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Progress;
 import org.rouse.tuples.Condition;
@@ -244,7 +243,7 @@ final class Binder {
 
     /** What an earlier commit has promised is never refused or held back. */
     private @Nullable Progress rationed(Branch branch, DeviceSpec device) {
-        Rations.Ruling ruling = tenure.rations().rule(device, Spender.of(branch.request), branch.txn);
+        Rations.Ruling ruling = tenure.rations().rule(device, branch.spender(), branch.txn);
         if (ruling.waitUs() == 0 || branch.request.getFollowUp()) {
             return null;
         }

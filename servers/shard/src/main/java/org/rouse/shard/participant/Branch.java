@@ -19,6 +19,7 @@ import org.rouse.messages.proto.Urgency;
 import org.rouse.platform.Loop;
 import org.rouse.rules.Line;
 import org.rouse.rules.matching.Effect;
+import org.rouse.shard.battery.Spender;
 import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Proposals;
 import org.rouse.shard.leading.Rank;
@@ -59,6 +60,8 @@ final class Branch {
     Advance following;
 
     long requestedUs;
+    /** What was left of its deadline when it came. */
+    long timeUs;
     /** The reads whose values go to actuators, as they were bound, by variable. */
     final Map<String, Effect.Read> pins = new LinkedHashMap<>(0);
     /** Its home has been told what the sensors vouched for, and builds on it until it asks again. */
@@ -236,6 +239,10 @@ final class Branch {
                 }
             }
         }
+    }
+
+    Spender spender() {
+        return Spender.of(request.getCause(), request.getOnReadings(), urgency, timeUs);
     }
 
     Culprit culprit() {

@@ -48,6 +48,9 @@ final class NumberedPart {
     /** The device holds back a reading that is newer than the one it voted on, so its vote can no longer be renewed. */
     boolean drifted;
 
+    /** The device has said that its bag does not fit, though the log has all its samples. */
+    boolean foundNoFit;
+
     /** Whether further readers may use its vote. */
     boolean open;
 

@@ -61,7 +61,7 @@ final class PartEndings {
         if (!part.hasAnswered()) {
             reach.unanswered(part);
         }
-        Spender spender = Spender.of(claim.branch.request);
+        Spender spender = claim.branch.spender();
         if (commit) {
             tenure.rations().committed(part.device, spender, claim.branch.txn, claim.paid);
         } else if (claim.paid && (part.hasAnswered() || tenure.steadyUs() - part.firstAskedUs < UNANSWERED_US)) {

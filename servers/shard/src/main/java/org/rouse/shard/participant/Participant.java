@@ -164,6 +164,7 @@ public final class Participant {
                         "the shard of " + tenure.building() + " is halted or too busy"));
                 return;
             }
+            branch.timeUs = request.getLeftUs();
             branches.put(branch.txn, branch);
         }
         branch.heardUs = tenure.steadyUs();

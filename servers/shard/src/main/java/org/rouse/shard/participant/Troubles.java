@@ -1,17 +1,19 @@
 package org.rouse.shard.participant;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.matching.Effect;
-import org.rouse.shard.battery.Spender;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Progress;
@@ -30,10 +32,17 @@ final class Troubles {
     private static final double US_TO_DRAIN_A_DAY = 3_600e6 / WASTE;
     private static final int KEEPS_FAILING = 3;
 
+    /** A trouble that only eases is worth new tries until they have wasted this much. */
+    private static final double WASTE_ON_EASING = 2 * WASTE;
+
     /** The trouble is over after this long without a sign of it. That doubles each time that it proves wrong. */
     private static final long FIRST_CALM_US = 2_000_000;
 
     private static final long LONGEST_CALM_US = 7_000_000;
+
+    /** An attempt that has waited for the calm until it has less time left would spend a dear try on missing its deadline. */
+    private static final long LEAST_TIME_FOR_A_TRY_US = 1_000_000;
+
     private static final long QUIET_US = 60_000_000;
     private static final long FORGOTTEN_AFTER_US = 7_200_000_000L;
     private static final int MOST_CAUSES = 16_384;
@@ -56,7 +65,9 @@ final class Troubles {
         RIVAL,
         READING,
         /** {@link Reach} waits for a device that is silent, so this waits only for its cell to have room. */
-        RADIO
+        RADIO,
+        /** After a power cut of both, a shard expires the events that their device goes on timing, and cannot vouch against. */
+        LEFTOVERS
     }
 
     /** {@code effects} are what a restless sensor was to vouch for. */
@@ -68,6 +79,10 @@ final class Troubles {
 
     /** The failures of one rule since its last commit. */
     private static final class Trouble {
+        final Easing easing;
+        /** The first failure of another kind does not show that it was wrong to try. */
+        final Set<Kind> kinds = EnumSet.noneOf(Kind.class);
+
         Blame blame;
         Urgency urgency = Urgency.NORMAL;
         int failures;
@@ -85,8 +100,20 @@ final class Troubles {
 
         boolean readingFits = true;
 
-        Trouble(Blame blame) {
+        /** When the events that it was first refused for will have expired at the device too. */
+        long leftoversEndUs = Long.MIN_VALUE;
+
+        Trouble(Blame blame, long nowUs) {
             this.blame = blame;
+            easing = new Easing(nowUs);
+        }
+
+        void seen(long nowUs) {
+            seenUs = nowUs;
+            easing.sign(nowUs);
+            if (isDear(nowUs) && easing.hasEased() && wasteAt(nowUs) < WASTE_ON_EASING) {
+                failures = 0;
+            }
         }
 
         double wasteAt(long nowUs) {
@@ -111,7 +138,7 @@ final class Troubles {
             return null;
         }
         long nowUs = tenure.steadyUs();
-        boolean urgent = Spender.of(branch.request).urgent();
+        boolean urgent = branch.spender().urgent();
         if (urgent && nowUs - trouble.wantedUs >= QUIET_US) {
             forget(branch.request.getCause());
             return null;
@@ -121,12 +148,17 @@ final class Troubles {
             return null;
         }
         String bag = trouble.blame.bag;
-        boolean calm = nowUs - trouble.seenUs >= trouble.calmUs;
+        boolean tooLate = branch.round > 1 && branch.timeUs < LEAST_TIME_FOR_A_TRY_US;
+        boolean calm = nowUs - trouble.seenUs >= trouble.calmUs && !tooLate;
         return switch (trouble.blame.kind) {
             case RIVAL -> calm ? null : held(branch, Reason.BUDGET, bag, "it keeps having to give way here");
             case READING -> calm ? null : held(branch, Reason.NOK, bag, "its reading changes faster than devices vote");
             case RADIO ->
                 urgent || !isCrowded(bag) ? null : held(branch, Reason.BUDGET, bag, "the cell is too busy for votes");
+            case LEFTOVERS ->
+                nowUs >= trouble.leftoversEndUs
+                        ? null
+                        : held(branch, Reason.NOK, bag, "the device still has events from before a power cut");
         };
     }
 
@@ -146,13 +178,18 @@ final class Troubles {
         }
         long nowUs = tenure.steadyUs();
         Trouble known = forget(cause);
-        Trouble trouble = known != null ? known : new Trouble(blame);
+        Trouble trouble = known != null ? known : begin(branch, blame);
         boolean wasDear = trouble.isDear(nowUs);
+        boolean isNewKind = trouble.kinds.add(blame.kind);
+        trouble.easing.failed();
+        if (blame.kind == Kind.LEFTOVERS && (known == null || isNewKind)) {
+            trouble.leftoversEndUs = nowUs + longestExpiryUs(blame.bag);
+        }
         trouble.calmUs = wasDear ? Math.min(2 * trouble.calmUs, LONGEST_CALM_US) : trouble.calmUs;
         trouble.blame = blame;
         trouble.urgency = branch.urgency;
         trouble.failures++;
-        trouble.waste = trouble.wasteAt(nowUs) + charge.book(wasDear);
+        trouble.waste = trouble.wasteAt(nowUs) + charge.book(wasDear && !isNewKind);
         trouble.failedUs = nowUs;
         trouble.wantedUs = nowUs;
         trouble.seenUs = nowUs;
@@ -173,11 +210,37 @@ final class Troubles {
                             .anyMatch(
                                     effect -> effect instanceof Effect.Read read && BagClaim.isOfPoint(read, reading));
             if (concerns && !reading.tuple().equals(trouble.reading)) {
-                trouble.seenUs = blame.pins || !fits || !trouble.readingFits ? tenure.steadyUs() : trouble.seenUs;
+                if (blame.pins || !fits || !trouble.readingFits) {
+                    trouble.seen(tenure.steadyUs());
+                }
                 trouble.reading = reading.tuple();
                 trouble.readingFits = fits;
             }
         }
+    }
+
+    /** What it wasted under earlier leaders counts, or each of them would allow it as much again. */
+    private Trouble begin(Branch branch, Blame blame) {
+        Trouble trouble = new Trouble(blame, tenure.steadyUs());
+        trouble.failedUs = tenure.steadyUs();
+        for (BagClaim claim : branch.claims.values()) {
+            if (claim.device != null) {
+                double wasted = tenure.rations().inheritedWaste(claim.device, branch.spender(), KEEPS_FAILING);
+                trouble.waste = Math.max(trouble.waste, wasted);
+            }
+        }
+        if (trouble.waste > 0) {
+            trouble.failures = KEEPS_FAILING;
+            trouble.kinds.add(blame.kind);
+        }
+        return trouble;
+    }
+
+    private long longestExpiryUs(String bag) {
+        DeviceSpec device = tenure.plan().devices().get(bag);
+        return device == null
+                ? 0
+                : 1000 * device.getPointsList().stream().mapToLong(PointSpec::getExpiresMs).max().orElse(0);
     }
 
     /** One of its own priority is a rival only while somebody has to give way. */
@@ -186,7 +249,7 @@ final class Troubles {
             if (trouble.blame.kind == Kind.RIVAL
                     && (bag.equals(branch.gaveWayIn)
                             || DeviceLines.level(branch.urgency) > DeviceLines.level(trouble.urgency))) {
-                trouble.seenUs = tenure.steadyUs();
+                trouble.seen(tenure.steadyUs());
             }
         }
     }
@@ -203,6 +266,9 @@ final class Troubles {
         for (BagClaim claim : branch.claims.values()) {
             boolean withdrew =
                     end != null && end.getReason() == Reason.NOK && end.getBag().equals(claim.bag);
+            if (withdrew && claim.part != null && claim.part.foundNoFit && wantsNoEvent(claim)) {
+                return new Blame(Kind.LEFTOVERS, claim.bag);
+            }
             if (claim.senses && (withdrew || (claim.part != null && claim.part.laterSample > 0))) {
                 return new Blame(Kind.READING, claim.bag, List.copyOf(claim.effects), claim.pins());
             }
@@ -213,6 +279,15 @@ final class Troubles {
             }
         }
         return null;
+    }
+
+    private static boolean wantsNoEvent(BagClaim claim) {
+        DeviceSpec device = claim.device;
+        return device != null
+                && claim.effects.stream()
+                        .filter(Effect.Absent.class::isInstance)
+                        .anyMatch(effect -> device.getPoints(DeviceLines.point(device, effect)).getRole()
+                                == PointSpec.Role.EVENT);
     }
 
     private boolean isCrowded(String bag) {

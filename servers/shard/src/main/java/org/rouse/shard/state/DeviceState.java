@@ -13,6 +13,7 @@ import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
 import org.rouse.rules.Fitness;
+import org.rouse.shard.proto.Booked;
 import org.rouse.shard.proto.DeviceImage;
 import org.rouse.shard.proto.Fitting;
 import org.rouse.shard.proto.HeardInPause;
@@ -39,6 +40,9 @@ public final class DeviceState {
 
     /** Without the device's name, which may change. */
     Leased leased = Leased.getDefaultInstance();
+
+    @Nullable
+    Booked booked;
 
     /** Above zero if the steady clock has missed some time that its events may not have been aged by. */
     long outageUs;
@@ -91,6 +95,7 @@ public final class DeviceState {
         overflows = other.overflows;
         heardInPause = other.heardInPause;
         leased = other.leased;
+        booked = other.booked;
         outageUs = other.outageUs;
         untimedOutage = other.untimedOutage;
         nextNumber = other.nextNumber;
@@ -118,6 +123,7 @@ public final class DeviceState {
         overflows = image.getOverflows();
         heardInPause = image.hasHeardInPause() ? image.getHeardInPause() : null;
         leased = image.getLeased();
+        booked = image.hasBooked() ? image.getBooked() : null;
         outageUs = image.getOutageUs();
         untimedOutage = image.getUntimedOutage();
         nextNumber = image.getNextNumber();
@@ -157,6 +163,9 @@ public final class DeviceState {
         }
         if (!leased.getGateway().isEmpty()) {
             image.setLeased(leased);
+        }
+        if (booked != null) {
+            image.setBooked(booked);
         }
         leftStanding.forEach(tuple -> image.addLeftStanding(Protos.data(tuple)));
         expiries.forEach((id, atUs) ->
@@ -285,6 +294,11 @@ public final class DeviceState {
     /** An overflow that follows the boot of a join tells of events which the device dropped when it became blank. */
     public static boolean tellsOfDroppedEvents(Sample sample, int clusterVersion) {
         return clusterVersion >= 3 && sample.getKind() == Sample.Kind.OVERFLOW && sample.getNumber() == 2;
+    }
+
+    /** Null if no leader has had anything to book against its battery. */
+    public @Nullable Booked booked() {
+        return booked;
     }
 
     public long overflows() {

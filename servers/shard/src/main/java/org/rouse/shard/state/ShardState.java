@@ -109,6 +109,9 @@ public final class ShardState {
             case LEASED ->
                 device(fact.getLeased().getDevice()).leased =
                         fact.getLeased().toBuilder().clearDevice().build();
+            case BOOKED ->
+                device(fact.getBooked().getDevice()).booked =
+                        fact.getBooked().toBuilder().clearDevice().build();
             case MARKED -> mark(fact.getMarked());
             case RESTED ->
                 rests.replace(fact.getRested().getRule(), fact.getRested().getSinceSteadyUs());

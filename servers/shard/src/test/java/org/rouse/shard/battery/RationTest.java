@@ -3,13 +3,14 @@ package org.rouse.shard.battery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Spending;
 import org.rouse.messages.proto.TxnId;
 
 class RationTest {
     private static final long SECOND_US = 1_000_000;
-    private static final Spender RULE = new Spender(-1, true, false);
-    private static final Spender SAFETY = new Spender(-2, true, true);
+    private static final Spender RULE = new Spender(-1, true, false, 5 * SECOND_US);
+    private static final Spender SAFETY = new Spender(-2, true, true, 5 * SECOND_US);
 
     private final Ration ration = new Ration();
     private long nowUs;
@@ -18,7 +19,7 @@ class RationTest {
     @Test
     void aRuleWaitsOnlyForItsOwnWasteOnceTheOthersHaveStopped() {
         for (int client = 0; client < 50; client++) {
-            fail(new Spender(client, false, false), 1_000);
+            fail(new Spender(client, false, false, 5 * SECOND_US), 1_000);
         }
         for (int attempt = 0; attempt < 4; attempt++) {
             fail(RULE, 50);
@@ -27,11 +28,33 @@ class RationTest {
     }
 
     @Test
+    @KnownBug(name = "long-lockout", failsWith = "the wait for its next try")
+    void aRuleIsBackWithinTenSecondsOfAnEndThatNothingShows() {
+        while (ration.rule(RULE, null).waitUs() == 0) {
+            fail(RULE, 5_000);
+        }
+        assertThat(ration.rule(RULE, null).waitUs()).as("the wait for its next try").isLessThan(10 * SECOND_US);
+    }
+
+    @Test
+    void eachLongerDeadlineIsWorthOneTry() {
+        int tries = 0;
+        for (long timeUs = 10_000; timeUs < 25 * SECOND_US; timeUs += 10_000) {
+            Spender client = new Spender(1, false, false, timeUs);
+            if (ration.rule(client, next()).waitUs() == 0) {
+                fail(client, 5_000);
+                tries++;
+            }
+        }
+        assertThat(tries).isBetween(20, 30);
+    }
+
+    @Test
     void rulesThatKeepFailingShareWhatMayBeWastedInAnHour() {
         double wasted = 0;
         while (nowUs < 3_600 * SECOND_US) {
             for (int cause = 0; cause < 3; cause++) {
-                Spender spender = new Spender(cause, false, cause == 0);
+                Spender spender = new Spender(cause, false, cause == 0, 5 * SECOND_US);
                 pass(1_000);
                 wasted += ration.rule(spender, next()).waitUs() == 0 ? fail(spender, 1_000) : 0;
             }
@@ -56,7 +79,7 @@ class RationTest {
     @Test
     void aRuleThatAlwaysFailsJustAfterAnotherIsPacedToo() {
         for (int attempt = 0; attempt < 50; attempt++) {
-            fail(new Spender(attempt, false, false), 5_000);
+            fail(new Spender(attempt, false, false, 5 * SECOND_US), 5_000);
             pass(50);
             ration.failed(RULE, next(), 50_000, Listening.USUAL, true);
         }

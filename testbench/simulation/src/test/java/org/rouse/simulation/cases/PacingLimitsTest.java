@@ -14,6 +14,8 @@ import org.rouse.rules.Priority;
 class PacingLimitsTest {
     private static final String BOTH = "put a/latch (\"v\", 1)\nput a/far (\"v\", 1)";
 
+    private static final long CLIENTS_END_MS = 235_000;
+
     private final Stage stage;
 
     PacingLimitsTest(@TempDir Path folder) {
@@ -21,7 +23,6 @@ class PacingLimitsTest {
     }
 
     @Test
-    @KnownBug(name = "long-lockout", failsWith = "why it is turned away")
     void aClientThatWasTooHastyIsServedOnceItGivesItsRequestTime() {
         beHastyUntil(120_000);
         Played played = stage.request(130_000, "patient", 5_000, BOTH).play(140);
@@ -32,7 +33,6 @@ class PacingLimitsTest {
     }
 
     @Test
-    @KnownBug(name = "long-lockout", failsWith = "the commits once its rival has eased")
     void aRuleIsBackWithinTenSecondsOnceItsRivalComesOnlyNowAndThen(@TempDir Path folder) {
         for (long easesMs = 30_000; easesMs <= 70_000; easesMs += 10_000) {
             easeOff(new Stage(folder).path(2, 0.1), easesMs);
@@ -56,7 +56,6 @@ class PacingLimitsTest {
     }
 
     @Test
-    @KnownBug(name = "new-leader-forgets-waste", failsWith = "the days that it has spent")
     void wasteIsLimitedThoughLeadersChange() {
         beHastyUntil(600_000);
         for (int atS = 60; atS < 600; atS += 60) {
@@ -67,6 +66,49 @@ class PacingLimitsTest {
         assertThat((energy.extraUc() - energy.unavoidableUc()) / energy.allowanceUcADay())
                 .as("the days that it has spent")
                 .isLessThan(0.25);
+    }
+
+    @Test
+    void soIsThatOfARuleWhichKeepsGivingWay() {
+        stage.device("a/smoke", "sensor", "0").allowanceUa(6_000).actuators("a/fan").allowanceUa(6);
+        stage.path(6, 0.2).actuators("a/far-1", "a/far-2", "a/far-3").sample(2_500, "a/smoke", 1, "");
+        stage.rules("rule airing\nwhen\n rd a/smoke (\"v\", ?x > 0)\ndo\n put a/fan (\"v\", ?x)\n put a/far-* (\"v\", 1)\nend");
+        for (long atMs = 2_000; atMs < 600_000; atMs += 80) {
+            stage.request(atMs, "k" + atMs, Priority.SAFETY, "put a/fan (\"v\", 0)");
+        }
+        for (int atS = 30; atS < 600; atS += 30) {
+            stage.sample(atS * 1_000L + 5_000, "a/smoke", atS, "");
+            stage.fault("at: " + atS + "s, do: kill, target: leader a, for: 5s");
+        }
+        Energy energy = stage.play(600).totalEnergy("a/far-1");
+
+        assertThat((energy.extraUc() - energy.unavoidableUc()) / energy.allowanceUcADay()).isLessThan(0.25);
+    }
+
+    @Test
+    void aRuleOnReadingsIsNotSlowedForWhatClientsHaveSpentThoughItsLeaderChanges() {
+        stage.device("a/temp", "sensor", "0").allowanceUa(1).actuators("a/valve");
+        stage.rules("rule follow\nwhen\n rd a/temp (\"v\", ?x > 0)\ndo\n put a/valve (\"v\", ?x)\nend");
+        for (long atMs = 1_000; atMs < CLIENTS_END_MS; atMs += 250) {
+            stage.request(atMs, "k" + atMs, Priority.NORMAL, "put a/valve (\"v\", 0)");
+        }
+        stage.fault("at: " + (CLIENTS_END_MS + 2_000) + "ms, do: kill, target: leader a, for: 5s");
+        LongStream.rangeClosed(1, 10).forEach(step -> stage.sample(CLIENTS_END_MS + 10_000 + step * 2_000, "a/temp", step, ""));
+        Played played = stage.play(CLIENTS_END_MS / 1_000 + 35);
+
+        assertThat(played.commits("follow")).hasSize(10);
+        Energy energy = played.totalEnergy("a/valve");
+        assertThat((energy.extraUc() - energy.unavoidableUc()) / energy.allowanceUcADay()).isBetween(1.75, 2.1);
+    }
+
+    @Test
+    void aRuleThatWantsNoEventIsBackOnceItsDeviceHasDroppedThoseFromBeforeAPowerCut() {
+        stage.device("a/smoke", "sensor", "0").allowanceUa(0.3).device("a/reader", "event", "").allowanceUa(6).actuators("a/fan");
+        stage.rules("rule airing\nwhen\n rd a/smoke (\"v\", 1)\n none a/reader (\"v\", _)\ndo\n put a/fan (\"v\", 1)\nend");
+        stage.sample(1_000, "a/reader", 7, "").sample(15_000, "a/smoke", 1, "");
+        stage.fault("at: 3s, do: kill, target: coordinators, for: 2s").fault("at: 4s, do: kill, target: device a/reader, for: 2s");
+
+        assertThat(stage.play(90).commits("airing")).anyMatch(commit -> commit.decidedUs() < 85_000_000);
     }
 
     @Test

@@ -45,7 +45,7 @@ final class Stage {
     private String link = "1,0";
     private String onDemand = "yes";
     private int periodS = WAKE_PERIOD_MS / 1000;
-    private int allowanceUa = 6;
+    private double allowanceUa = 6;
     private int wireDelayMs;
     private String start = "";
     private String backup = "";
@@ -63,7 +63,7 @@ final class Stage {
     }
 
     /** For the devices added from here on. */
-    Stage allowanceUa(int newAllowanceUa) {
+    Stage allowanceUa(double newAllowanceUa) {
         allowanceUa = newAllowanceUa;
         return this;
     }
