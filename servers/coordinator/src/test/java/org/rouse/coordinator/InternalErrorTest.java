@@ -255,7 +255,8 @@ class InternalErrorTest {
 
         cluster.plantedError = null;
         cluster.clock.advance(80 * SECOND_US);
-        assertThat(errors("b1")).singleElement().matches(alarm -> alarm.getText().startsWith("the ending of holds met"));
+        assertThat(errors("b1")).singleElement().matches(alarm -> alarm.getText()
+                .startsWith("the ending of holds met"));
     }
 
     @Test
@@ -265,8 +266,10 @@ class InternalErrorTest {
         cluster.clock.advance(45 * SECOND_US);
         CompletableFuture<ShardReply> reply = cluster.submit(1, "b1", "k1", "put b1/notes (3)");
         assertThat(ask(ShardRequest.newBuilder().setStatus(true)).getStatus().getAlarmsList())
-                .anyMatch(alarm -> alarm.getKind().equals("halted") && alarm.getText().startsWith("the care of locks and events keeps"));
-        assertThat(cluster.await(reply).getUnavailable()).contains("the care of locks and events keeps meeting an internal error");
+                .anyMatch(alarm -> alarm.getKind().equals("halted")
+                        && alarm.getText().startsWith("the care of locks and events keeps"));
+        assertThat(cluster.await(reply).getUnavailable())
+                .contains("the care of locks and events keeps meeting an internal error");
 
         cluster.plantedError = null;
         cluster.clock.advance(70 * SECOND_US);

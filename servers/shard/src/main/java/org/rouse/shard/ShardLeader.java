@@ -268,8 +268,10 @@ final class ShardLeader {
             reply.accept(Replies.unavailable("the shard of " + tenure.building() + " has no site yet"));
         } else if (request.hasSubmit() && tenure.isPaused()) {
             reply.accept(Replies.unavailable(tenure.building() + " takes no transactions: " + tenure.halted()));
-        } else if ((request.hasSubmit() || request.hasRead() || request.hasDump()) && tenure.duties().lapse() != null) {
-            reply.accept(Replies.unavailable(tenure.building() + " is halted: " + tenure.duties().lapse()));
+        } else if ((request.hasSubmit() || request.hasRead() || request.hasDump())
+                && tenure.duties().lapse() != null) {
+            reply.accept(Replies.unavailable(
+                    tenure.building() + " is halted: " + tenure.duties().lapse()));
         } else {
             switch (request.getKindCase()) {
                 case SUBMIT -> submissions.submit(request.getSubmit(), request.getWarrant(), reply);

@@ -282,7 +282,8 @@ final class Ration {
         boolean owed = cause != null && cause.owed;
         long turnUs =
                 cause != null && cause.turnUs != NO_TURN ? cause.turnUs : spender.urgent() ? urgentPaidUpUs : paidUpUs;
-        long slowedUs = spender.onReadings() && levelForReadings() >= BatteryRation.SLOWED && !owed ? turnUs - settledUs : 0;
+        long slowedUs =
+                spender.onReadings() && levelForReadings() >= BatteryRation.SLOWED && !owed ? turnUs - settledUs : 0;
         double limit = spender.urgent() ? BatteryRation.RESERVE_SPENT : BatteryRation.SPENT;
         long spentUs = owed ? 0 : (long) ((level - limit) / BatteryRation.FALL * DAY_US);
         long pacedUs = cause == null || spender.timeUs() > MORE_TIME * cause.mostTimeUs ? 0 : pacedUs(cause);

@@ -108,7 +108,11 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
                 .filter(Objects::nonNull)
                 .distinct()
                 .toList();
-        spender = Spender.of(Long.hashCode(id), followsAState(), Protos.urgency(rule.priority()), rule.deadline().toNanos() / 1000);
+        spender = Spender.of(
+                Long.hashCode(id),
+                followsAState(),
+                Protos.urgency(rule.priority()),
+                rule.deadline().toNanos() / 1000);
         changed = watched.isEmpty() ? "" : watched.get(0);
     }
 

@@ -89,6 +89,8 @@ final class RoundRequests {
                 .setOldestVoteUs(Math.max(LEAST_VOTE_AGE_US, oldestVoteUs.getAsLong() - share.tripUs()));
         if (!share.isHome()) {
             request.addAllWatched(script.watchedIn(share.building));
+        } else if (goal == Advance.Goal.VOTE && step >= script.early()) {
+            request.setGoesOn(step < script.steps().size() - 1);
         }
         if (step >= 0) {
             request.addAllBindings(values.toBindWith(goal))

@@ -78,6 +78,7 @@ public final class Duties {
     }
 
     private static long restUs(List<Alarm> repeats) {
-        return FIRST_REST_US << Math.min(repeats.stream().mapToLong(Alarm::getCount).sum() - 1, MOST_DOUBLINGS);
+        return FIRST_REST_US
+                << Math.min(repeats.stream().mapToLong(Alarm::getCount).sum() - 1, MOST_DOUBLINGS);
     }
 }

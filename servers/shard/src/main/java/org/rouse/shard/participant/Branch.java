@@ -176,10 +176,13 @@ final class Branch {
 
     /**
      * Whether nothing before it can still make it wait. Its home can be left to order it after that home's own prepared
-     * branches, so a crowd of them on one counter costs one trip, and not one each.
+     * branches, so a crowd of them on one counter costs one trip, and not one each. So does a crowd that goes on abroad from the home's own counter.
      */
     boolean isClear() {
         for (Branch earlier : predecessors) {
+            if (request.getGoesOn() && earlier.boundLate && earlier.txn.getHome().equals(txn.getHome())) {
+                continue;
+            }
             if (!earlier.promised
                     || earlier.end != null
                     || !earlier.txn.getHome().equals(txn.getHome())

@@ -9,7 +9,8 @@ import org.rouse.shard.proto.Advance;
 /**
  * Groups the users of a counter by their homes. A branch of another shard holds it for two commits and a trip each way, and
  * so do any number of that home's branches that follow it directly: a convoy. Taken strictly by rank, each would have a
- * convoy to itself, and on a slow network the counter would fall behind for good.
+ * convoy to itself, and on a slow network the counter would fall behind for good. This shard's own branches form convoys too, if
+ * they go on to a counter abroad.
  *
  * <p>This orders only branches of one priority that bind their last lines. One may go before an older one in two cases, and
  * neither can keep that waiting long: it is this shard's own and is decided at once, or it joins a convoy that has just begun.
@@ -38,7 +39,7 @@ final class Convoys {
             return false;
         }
         List<BagClaim> held = claims.on(bag);
-        if (isOwn(branch)) {
+        if (isOwn(branch) && !branch.request.getGoesOn()) {
             return !isOwn(first) && held.stream().allMatch(claim -> isOwn(claim.branch) && claim.branch.boundLate);
         }
         long openUs = Math.min(tenure.lateness().worstUs() / 2, LONGEST_OPEN_US);
@@ -78,7 +79,7 @@ final class Convoys {
     }
 
     private static boolean isInConvoy(BagClaim claim) {
-        return claim.device == null && claim.branch.request.getGoal() == Advance.Goal.PREPARE;
+        return claim.device == null && (claim.branch.request.getGoal() == Advance.Goal.PREPARE || claim.branch.request.getGoesOn());
     }
 
     private static boolean sharesHome(Branch one, Branch other) {

@@ -200,7 +200,7 @@ public final class Participant {
     /** The ops of this shard's own branch if nothing stands between it and a commit, or else null. */
     public @Nullable List<Op> readyOps(TxnId txn) {
         Branch branch = branches.get(txn);
-        return branch != null && branch.reachedGoal ? branch.ops() : null;
+        return branch != null && branch.reachedGoal && !branch.request.getGoesOn() ? branch.ops() : null;
     }
 
     /** What this shard's own branch is waiting for, or null. */

@@ -240,7 +240,11 @@ final class Troubles {
         DeviceSpec device = tenure.plan().devices().get(bag);
         return device == null
                 ? 0
-                : 1000 * device.getPointsList().stream().mapToLong(PointSpec::getExpiresMs).max().orElse(0);
+                : 1000
+                        * device.getPointsList().stream()
+                                .mapToLong(PointSpec::getExpiresMs)
+                                .max()
+                                .orElse(0);
     }
 
     /** One of its own priority is a rival only while somebody has to give way. */
@@ -286,7 +290,8 @@ final class Troubles {
         return device != null
                 && claim.effects.stream()
                         .filter(Effect.Absent.class::isInstance)
-                        .anyMatch(effect -> device.getPoints(DeviceLines.point(device, effect)).getRole()
+                        .anyMatch(effect -> device.getPoints(DeviceLines.point(device, effect))
+                                        .getRole()
                                 == PointSpec.Role.EVENT);
     }
 

@@ -33,7 +33,9 @@ class RationTest {
         while (ration.rule(RULE, null).waitUs() == 0) {
             fail(RULE, 5_000);
         }
-        assertThat(ration.rule(RULE, null).waitUs()).as("the wait for its next try").isLessThan(10 * SECOND_US);
+        assertThat(ration.rule(RULE, null).waitUs())
+                .as("the wait for its next try")
+                .isLessThan(10 * SECOND_US);
     }
 
     @Test

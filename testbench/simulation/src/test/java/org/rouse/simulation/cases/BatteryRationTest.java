@@ -261,6 +261,11 @@ class BatteryRationTest {
     }
 
     @Test
+    void andKeepUpAtARoundTripOfATwentiethOfASecond() {
+        countInBothBuildings(25);
+    }
+
+    @Test
     @KnownBug(name = "two-counter-jam", failsWith = "each firing commits within a second")
     void doorsThatCountInTwoBuildingsKeepUpAtARoundTripOfATenthOfASecond() {
         countInBothBuildings(50);

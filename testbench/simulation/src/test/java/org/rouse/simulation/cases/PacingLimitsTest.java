@@ -70,9 +70,13 @@ class PacingLimitsTest {
 
     @Test
     void soIsThatOfARuleWhichKeepsGivingWay() {
-        stage.device("a/smoke", "sensor", "0").allowanceUa(6_000).actuators("a/fan").allowanceUa(6);
+        stage.device("a/smoke", "sensor", "0")
+                .allowanceUa(6_000)
+                .actuators("a/fan")
+                .allowanceUa(6);
         stage.path(6, 0.2).actuators("a/far-1", "a/far-2", "a/far-3").sample(2_500, "a/smoke", 1, "");
-        stage.rules("rule airing\nwhen\n rd a/smoke (\"v\", ?x > 0)\ndo\n put a/fan (\"v\", ?x)\n put a/far-* (\"v\", 1)\nend");
+        stage.rules(
+                "rule airing\nwhen\n rd a/smoke (\"v\", ?x > 0)\ndo\n put a/fan (\"v\", ?x)\n put a/far-* (\"v\", 1)\nend");
         for (long atMs = 2_000; atMs < 600_000; atMs += 80) {
             stage.request(atMs, "k" + atMs, Priority.SAFETY, "put a/fan (\"v\", 0)");
         }
@@ -82,7 +86,8 @@ class PacingLimitsTest {
         }
         Energy energy = stage.play(600).totalEnergy("a/far-1");
 
-        assertThat((energy.extraUc() - energy.unavoidableUc()) / energy.allowanceUcADay()).isLessThan(0.25);
+        assertThat((energy.extraUc() - energy.unavoidableUc()) / energy.allowanceUcADay())
+                .isLessThan(0.25);
     }
 
     @Test
@@ -93,20 +98,28 @@ class PacingLimitsTest {
             stage.request(atMs, "k" + atMs, Priority.NORMAL, "put a/valve (\"v\", 0)");
         }
         stage.fault("at: " + (CLIENTS_END_MS + 2_000) + "ms, do: kill, target: leader a, for: 5s");
-        LongStream.rangeClosed(1, 10).forEach(step -> stage.sample(CLIENTS_END_MS + 10_000 + step * 2_000, "a/temp", step, ""));
+        LongStream.rangeClosed(1, 10)
+                .forEach(step -> stage.sample(CLIENTS_END_MS + 10_000 + step * 2_000, "a/temp", step, ""));
         Played played = stage.play(CLIENTS_END_MS / 1_000 + 35);
 
         assertThat(played.commits("follow")).hasSize(10);
         Energy energy = played.totalEnergy("a/valve");
-        assertThat((energy.extraUc() - energy.unavoidableUc()) / energy.allowanceUcADay()).isBetween(1.75, 2.1);
+        assertThat((energy.extraUc() - energy.unavoidableUc()) / energy.allowanceUcADay())
+                .isBetween(1.75, 2.1);
     }
 
     @Test
     void aRuleThatWantsNoEventIsBackOnceItsDeviceHasDroppedThoseFromBeforeAPowerCut() {
-        stage.device("a/smoke", "sensor", "0").allowanceUa(0.3).device("a/reader", "event", "").allowanceUa(6).actuators("a/fan");
-        stage.rules("rule airing\nwhen\n rd a/smoke (\"v\", 1)\n none a/reader (\"v\", _)\ndo\n put a/fan (\"v\", 1)\nend");
+        stage.device("a/smoke", "sensor", "0")
+                .allowanceUa(0.3)
+                .device("a/reader", "event", "")
+                .allowanceUa(6)
+                .actuators("a/fan");
+        stage.rules(
+                "rule airing\nwhen\n rd a/smoke (\"v\", 1)\n none a/reader (\"v\", _)\ndo\n put a/fan (\"v\", 1)\nend");
         stage.sample(1_000, "a/reader", 7, "").sample(15_000, "a/smoke", 1, "");
-        stage.fault("at: 3s, do: kill, target: coordinators, for: 2s").fault("at: 4s, do: kill, target: device a/reader, for: 2s");
+        stage.fault("at: 3s, do: kill, target: coordinators, for: 2s")
+                .fault("at: 4s, do: kill, target: device a/reader, for: 2s");
 
         assertThat(stage.play(90).commits("airing")).anyMatch(commit -> commit.decidedUs() < 85_000_000);
     }
