@@ -10,6 +10,7 @@ import org.rouse.messages.proto.ShardItem;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.participant.WindowSearches;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Quiet;
 import org.rouse.shard.state.DeviceState;
@@ -30,8 +31,6 @@ final class Heartbeats {
     private static final long LOOK_EVERY_US = 500_000;
     /** A gateway goes on seeking for somewhat longer than this. */
     private static final long ASK_AGAIN_US = 4_000_000;
-    /** A gateway cannot tell when a device without a wake-up receiver has failed to answer, so it gets this many windows. */
-    private static final int WINDOWS = 4;
 
     /** A wake call costs a device far more than a few tries in its windows. */
     private static final int FREE_WINDOWS = 3;
@@ -83,12 +82,8 @@ final class Heartbeats {
         Watch watch = watches.get(device.getName());
         return watch != null
                 && !device.getOnDemand()
-                && quietUs(device, watch) > device.getHeartbeatMs() * 1000L + searchUs(device)
-                && tenure.steadyUs() - watch.begunUs > Math.min(searchUs(device), OWN_SEARCH_US);
-    }
-
-    private static long searchUs(DeviceSpec device) {
-        return 1000L * WINDOWS * device.getWakePeriodMs() + ASK_AGAIN_US;
+                && quietUs(device, watch) > device.getHeartbeatMs() * 1000L + WindowSearches.longestUs(device)
+                && tenure.steadyUs() - watch.begunUs > Math.min(WindowSearches.longestUs(device), OWN_SEARCH_US);
     }
 
     private void look(DeviceSpec device) {
@@ -118,7 +113,8 @@ final class Heartbeats {
         long hash = (device.getName().hashCode() * 0x9e3779b97f4a7c15L) >> 16;
         long loggedUs = tenure.state().device(device.getName()).quietSinceUs();
         boolean goesOn = loggedUs != 0
-                && lookedUs - loggedUs < device.getHeartbeatMs() * 1000L + searchUs(device) + UNWATCHED_US
+                && lookedUs - loggedUs
+                        < device.getHeartbeatMs() * 1000L + WindowSearches.longestUs(device) + UNWATCHED_US
                 && HealthFacts.shown(tenure.state(), device.getName()) != Fitness.UNREACHABLE;
         Watch watch = new Watch();
         watch.begunUs = lookedUs;

@@ -5,32 +5,33 @@ import java.util.Set;
 
 /**
  * The rules that have had a device without a wake-up receiver stay awake, and have put nothing to the vote since. Their rounds
- * rehearse every early step before they meet it again, so that a dead fan or a missing tuple does not drain its battery.
+ * rehearse every step before they meet it again, so that a dead fan or a missing tuple does not drain its battery. Clients that
+ * name the same bags count as one rule.
  */
 final class Meetings {
     /** Rules that have gone stay here, so it forgets all rather than keep more. That costs each rule one more meeting. */
     private static final int MOST_RULES = 65_536;
 
-    private final Set<String> unused = new HashSet<>();
+    private final Set<Integer> unused = new HashSet<>();
 
     void sought(Work work) {
         if (unused.size() == MOST_RULES) {
             unused.clear();
         }
-        if (!rule(work).isEmpty()) {
-            unused.add(rule(work));
-        }
+        unused.add(cause(work));
     }
 
     void used(Work work) {
-        unused.remove(rule(work));
+        if (!unused.isEmpty()) {
+            unused.remove(cause(work));
+        }
     }
 
     boolean wasInVain(Work work) {
-        return unused.contains(rule(work));
+        return !unused.isEmpty() && unused.contains(cause(work));
     }
 
-    private static String rule(Work work) {
-        return work.cause().getDecision().getRule();
+    private static int cause(Work work) {
+        return work.causeOn(work.program().actions);
     }
 }

@@ -358,7 +358,8 @@ final class Round {
             } else if (share.isHome()) {
                 List<Op> own = home.participant.readyOps(transaction.id);
                 if (own == null) {
-                    // The branch has just stopped, has yet to wait for those before it, or has a reader that has had to ask afresh.
+                    // The branch has just stopped, has yet to wait for those before it, or has a reader that has had to
+                    // ask afresh.
                     requests.ask(share, -1, share.request.getGoal());
                     return;
                 }

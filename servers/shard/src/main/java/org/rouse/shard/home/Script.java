@@ -210,10 +210,10 @@ record Script(
         return steps.size();
     }
 
-    /** How many early steps can be rehearsed before any is bound: up to the first that must see what an earlier one did. */
+    /** How many steps can be rehearsed before any is bound: up to the first that must see what an earlier one did. */
     int scoutable() {
         Set<String> changed = new HashSet<>();
-        for (int index = 0; index < early; index++) {
+        for (int index = 0; index < steps.size(); index++) {
             List<Line> own = steps.get(index).lines;
             if (own.stream().anyMatch(line -> line instanceof Line.Seek && changed.contains(line.bag()))) {
                 return index;
@@ -222,7 +222,7 @@ record Script(
                     .filter(line -> !(line instanceof Line.Seek seek) || seek.verb() == Line.Verb.GET)
                     .forEach(line -> changed.add(line.bag()));
         }
-        return early;
+        return steps.size();
     }
 
     /** The bags of its last step, if that stands alone and follows a late step in a building whose name comes later. */

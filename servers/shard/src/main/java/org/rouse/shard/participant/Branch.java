@@ -180,7 +180,9 @@ final class Branch {
      */
     boolean isClear() {
         for (Branch earlier : predecessors) {
-            if (request.getGoesOn() && earlier.boundLate && earlier.txn.getHome().equals(txn.getHome())) {
+            if (request.getGoesOn()
+                    && earlier.boundLate
+                    && earlier.txn.getHome().equals(txn.getHome())) {
                 continue;
             }
             if (!earlier.promised

@@ -79,7 +79,8 @@ final class Convoys {
     }
 
     private static boolean isInConvoy(BagClaim claim) {
-        return claim.device == null && (claim.branch.request.getGoal() == Advance.Goal.PREPARE || claim.branch.request.getGoesOn());
+        return claim.device == null
+                && (claim.branch.request.getGoal() == Advance.Goal.PREPARE || claim.branch.request.getGoesOn());
     }
 
     private static boolean sharesHome(Branch one, Branch other) {

@@ -31,6 +31,7 @@ final class Reach {
     private final Map<String, Long> attentiveUntil = new HashMap<>();
     private final Map<String, Long> probed = new HashMap<>();
     private final Unanswered unanswered = new Unanswered();
+    private final WindowSearches searches = new WindowSearches();
 
     Reach(Tenure tenure, Cells cells, DeviceOrders orders) {
         this.tenure = tenure;
@@ -90,6 +91,7 @@ final class Reach {
     }
 
     void heard(DeviceSpec device) {
+        searches.forget(device.getName());
         boolean doubted = unanswered.forget(device.getName());
         if (silentSince.remove(device.getName()) != null || doubted) {
             probed.remove(device.getName());
@@ -110,6 +112,7 @@ final class Reach {
     /** A new gateway knows nothing of earlier probes and meetings. */
     void sessionOpened(DeviceSpec device) {
         attentiveUntil.remove(device.getName());
+        searches.forget(device.getName());
         probed.remove(device.getName());
         tenure.log().afterCommit(() -> tenure.wakeups().signal(device.getName()));
     }
@@ -145,6 +148,9 @@ final class Reach {
         if (joined && (lastUs == null || tenure.steadyUs() - lastUs >= PROBE_EVERY_US)) {
             probed.put(device.getName(), tenure.steadyUs());
             orders.probe(device, urgency);
+            if (!device.getOnDemand() && cells.reaches(device) && searches.probedInVain(device, tenure.steadyUs())) {
+                silent(device);
+            }
         }
     }
 

@@ -1,0 +1,72 @@
+package org.rouse.simulation.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.record.Energy;
+
+/** A device without a wake-up receiver is not kept awake for a transaction that cannot commit. */
+class VainMeetingsTest {
+    private static final String WHEN = "rule open\nwhen\n rd a/smoke (\"v\", 1)\ndo\n";
+
+    private final Stage stage;
+
+    VainMeetingsTest(@TempDir Path folder) {
+        stage = new Stage(folder).path(3, 0.1).device("a/smoke", "sensor", "0");
+        stage.withoutWakeReceiver().actuators("a/valve").sample(10_000, "a/smoke", 1, "");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rd a/mode (1)", "rd b/mode (1)", "none a/mode (0)", "rd a/mode (?m); if ?m > 0"})
+    void aRuleThatWaitsForAStoreTupleLetsItSleepAndFiresOnceThatComes(String line) {
+        stage.rules("bag a/mode holds (0)\nbag b/mode\n" + WHEN + line + "\n put a/valve (\"v\", 1)\nend");
+        Played played = stage.request(600_000, "auto", 5_000, "get a/mode (0); put a/mode (1); put b/mode (1)")
+                .play(615);
+
+        assertThat(spentDays(played)).isLessThan(0.1);
+        assertThat(played.moves("a/valve")).containsExactly(1L);
+    }
+
+    @Test
+    void soDoClientsThatKeepAskingForOne() {
+        stage.rules("bag a/mode");
+        for (long atMs = 10_000; atMs < 600_000; atMs += 10_000) {
+            stage.request(atMs, "k" + atMs, 9_000, "rd a/mode (1); put a/valve (\"v\", 1)");
+        }
+
+        assertThat(spentDays(stage.play(610))).isLessThan(0.1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a/damper", "b/damper"})
+    void soDoesARuleWhoseOtherSuchDeviceIsDead(String damper) {
+        stage.actuators(damper).rules(WHEN + " put a/valve (\"v\", 1)\n put " + damper + " (\"v\", 1)\nend");
+        Played played = stage.fault("at: 5s, do: kill, target: device " + damper + ", for: 595s")
+                .play(620);
+
+        assertThat(spentDays(played)).isLessThan(0.1);
+        assertThat(played.moves(damper)).containsExactly(1L);
+    }
+
+    @Test
+    void oneThatIsNeededShowsSilentWhileItIsDead() {
+        stage.rules(WHEN + " put a/valve (\"v\", 1)\nend").fault("at: 5s, do: kill, target: device a/valve, for: 95s");
+        CompletableFuture<List<String>> dead = stage.alarmsAt(60_000);
+        CompletableFuture<List<String>> back = stage.alarmsAt(110_000);
+        stage.play(115);
+
+        assertThat(dead.join()).contains("silent a/valve");
+        assertThat(back.join()).doesNotContain("silent a/valve");
+    }
+
+    private static double spentDays(Played played) {
+        Energy energy = played.totalEnergy("a/valve");
+        return (energy.extraUc() - energy.unavoidableUc()) / energy.allowanceUcADay();
+    }
+}
