@@ -185,6 +185,30 @@ The failures of `full-radio-sheds` and `drills-finish`, the first of `waste-is-p
 | `keeps-serving` | In the rolling restart, 207 of 249 presses were in time. All coordinators were short of processor time, and kept handing buildings over. Why that run was slower than the others on two cores is not established. |
 | `rejoins-in-time` | [rejoin-by-snapshots-is-slow](bug-rejoin-by-snapshots-is-slow.md). |
 
+### By the testers, at c15a6e43
+
+| options | cores | result |
+|---|---|---|
+| `--peak --blackouts --seed 9201` | 32, shared towards its end | 35 passed, 9 failed: the bounds, service and `recovers` as before, `rejoins-in-time`, and three single entries from while it was unsettled |
+| `--seed 31001 --seconds 50 --cells 4 --firings 6 --clients 12 --drills --clocks` | 3 | 80 passed, 2 failed: `loops-are-throttled`, `lines-in-order` |
+| `--seed 31002 --coordinators 5 --long --every-fault --cells 4 --firings 8 --clients 12` | 3 | 24 passed, 3 failed, 17 not judged: `recovers`, `keeps-serving`, `rules-resume` |
+| `--seed 31003 --cells 4 --firings 8 --clients 12 --seconds 50 --upgrade-from 0.2.0/rouse --mixed` | 3 | 44 passed |
+| `--seed 31004 --cells 6 --firings 12 --clients 16 --seconds 100 --clocks --every-fault` | 3 | 44 passed |
+| `--seed 31005 --coordinators 5 --seconds 15 --cells 4 --firings 8 --clients 12 --no-blackouts --lasting leave-dead` | 6 | 44 passed |
+| `--seed 31006 --coordinators 5 --seconds 10 --cells 4 --firings 8 --clients 12 --no-blackouts --lasting no-coordinators` | 6 | 44 passed |
+
+| failure | cause |
+|---|---|
+| `loops-are-throttled` | [failover-unthrottles-a-loop](bug-failover-unthrottles-a-loop.md). |
+| `lines-in-order` | By reading, the drill: it made a plain read of another building's bag straight after the commit, and plain reads are outside the serial order. It now first demands that a transaction finds the taken tuples gone, and then makes the same read. |
+| `recovers`, with seed 31002 | [removed-node-is-never-told](bug-removed-node-is-never-told.md), which cut the run short. |
+| `keeps-serving`, `rules-resume` | After a power cut of all, five coordinators on three cores handed their buildings round for 27 s. The same outage passed on six cores. |
+
+Two testers also ran loads and checkers of their own. One sent bursts of 200 requests to 384 devices, in three runs with up to 11 faults. The other sent 16,000 keys in two runs, under kills, pauses, cuts and wipes, and
+compared answers, bags, history, streams and MQTT. All five passed, though one checker crashed before its last comparison of alarms. Scripts of single cases broke promises 39 times, and each has its file here.
+
+No run judged P13, P86 or P89 from 0.1.0, and the core's runs judged P10, P15, P23, P39, P74, P81, P83, P94 and P97 only in part.
+
 ## The last runs for 0.2.0
 
 One run a row, on 32 virtual cores. Except in the last two rows, a soak and simulations ran beside them. No run was repeated on one commit.

@@ -54,7 +54,10 @@ def order_of_lines(desk):
         ("`none` after the last is taken", [f"get {home} ({mark}, 6)", f"none {home} ({mark}, 6)"], [7]),
     ):
         end = desk.run(*lines)["end"]
-        desk.expect("lines-in-order", what, [end, [n for _, n in desk.tuples(home, f"({mark}, _)")]], ["committed", left])
+        # A plain read may come before another building's commit arrives. A transaction may not.
+        gone = desk.run(*(f"none {home} ({mark}, {n})" for n in range(1, 8) if n not in left))["end"]
+        listed = [n for _, n in desk.tuples(home, f"({mark}, _)")]
+        desk.expect("lines-in-order", what, [end, gone, listed], ["committed", "committed", left])
 
 
 def odd_keys(desk):
