@@ -1,12 +1,27 @@
 # A gateway that fell behind never caught up
 
+**Found by.** The review of 0.2.0, and at the peak the independent check.
+
 **How it showed.** One process served 12 cells on a tenth of a core, and kept up with 40 presses a second. After a backlog its commits fell to none, and locks lasted over a minute.
+At the peak, `checks/independent/run --peak --blackouts --seed 9201` on 32 idle cores served the full rate until the first blackout, and then 303 firings a second over 223 s of faults.
+8,099 parts and 38,812 locks were late, and it had not settled 100 s after its load ended. A second run served 201.
 
-**Cause.** A called device listens only for moments. A gateway whose loop is late misses them, counts the try as lost and calls again, which makes it later still. It also took
-those devices for silent. Leaders went on starting rounds as fast as the channel could carry them, since nothing told them that the gateway was the limit.
+## The causes
 
-**Fix.** The gateway times a turn of its own loop (`Strain`), and reports a level. Each level halves the rounds that a leader has under way in its cells, and
-then spaces them out. `safety` does not wait. While the loop lags, no try counts towards a device's silence. The measure is a turn's length and not a timer's lateness, so a quota that only freezes the loop now and then raises nothing.
+| cause | evidence | fix |
+|---|---|---|
+| Nothing told leaders that the gateway was the limit. A late gateway misses the devices that it has called, tries again, and takes them for silent. | The 12 cells | It reports a level of strain, and each level halves the rounds under way. `safety` does not wait. While it lags, no try counts towards silence. |
+| The scheduler planned from timers, every 3 ms for each cell, and a plan costs the more the more is owed. Timers run after each 64 tasks, so the outcomes that would have ended the work were not read. | At the peak, plans were 86% of a gateway's loop and messages 6%. It had 31,000 parts, and 56,000 messages waited. | A plan joins the queue. |
+| Strain was measured by timers too, which passed that queue. | By reading | It is timed through the queue and a reading of the sockets. |
+| A loop read 256 datagrams a turn. With turns of 30 to 50 ms that was fewer than came. Frames that have waited a second are dropped, so it heard nothing, and its turns showed no strain. | With the two fixes above, one process of 100 cells committed next to nothing for 100 s after a pause. Its sockets had dropped 127,000 datagrams. | It empties the socket in each turn. |
+| Each try of a rule with a backlog asked for twelve firings, which aborted together. The later ones took no turn in the cell. | 676,000 aborts were "the firing before it aborted". | After an abort a rule runs one firing, and one more for each commit. Later firings wait behind others in a full cell. |
+| Each new gateway took an inherited commit for delivered, and waited up to 3.8 s for its acknowledgement. | By reading, after a run with 140 late parts. The first had been committed while its cell's gateways were killed, cut off and slowed in turn. | The shard has it press a commit that is over 4 s old. |
+
+The leaders were not the limit at the peak: while the gateways' loops were full, most of theirs were not.
+
+## The runs
+
+The first fix alone, in the bug's script. The last row failed.
 
 | share of a core | commits a second, in each 15 s after the backlog | longest lock |
 |---|---|---|
@@ -15,20 +30,29 @@ then spaces them out. `safety` does not wait. While the loop lags, no try counts
 | 0.06 | 70, 70, 40, 40, 40 | 9 s |
 | 0.06, on crowded cores | 8, 34, 36, 30, 34 | 15 s |
 
-Each is one run of the bug's script, which only the last failed. That one and the first two shared six cores with a fourth cluster.
+With all the fixes it passed at each share, with locks of at most 5, 11 and 8 s.
 
-Three later runs, one at each share, all passed: they were back at 40 a second within a minute, with no lock over 5 s.
+These are `--peak --blackouts --seed 9201` cut down to 12 cores of a busy machine, with 50 gateways in a process and five coordinators, as at the peak.
 
-**Still open.** In the run on crowded cores the work levels off below the 40 a second that are offered, so the backlog stays. A firing that has waited has probably lost the vote in its report, and so costs more than a fresh one.
-The runs at the peak with blackouts, on 16 and 32 cores, have not been repeated.
+| cells, firings a second | fixes | result |
+|---|---|---|
+| 100, 667 | without the socket, the turns and the old commits | Every stretch was served, and no lock was late. 140 parts were. |
+| 100, 667 | all | 44 of 44, at 600 firings a second over 219 s of faults |
+| 150, 1,000 | all | No core was idle even before the faults. Both time bounds held, and it settled. But leaders took over 30 s to return after the power cut, which ended the coordinators' brief faults early, and 31%, 66% and 75% of the presses were in time in the three stretches. |
+
+One process with 100 cells and 1,000 firings a second, which is three times its load at the peak, caught up within 50 s after a pause of 10 s. Some limits were varied during that run.
+
+## What was tried and not kept
+
+- Starting each rule at three firings under a new leader. A busy door's first events then queue for the radio.
+- Counting a round against its cell for longer than 2 s, halving a cell's room, and other limits for strain. None was clearly better in one run each.
+
+## Still open
+
+Coordinators that share too few cores hand their buildings round. A follower looks fit because it has little to do, and each hand-over aborts what is undecided.
+The run of 150 cells had 33 such rests in its first three and a half minutes. Resting less readily would also keep a leader that is really slow, and was not tried.
 
 **Cost.** One field in a gateway's batches. A gateway or leader of 0.2.0 neither sends nor heeds it. Work that waits too long for a strained gateway is shed, with a result that says so.
+After an abort a busy rule needs eleven commits to be back at twelve firings. Devices with old commits are called at a change of gateway, though some only lacked their acknowledgement.
 
-**Test.** `StrainTest`, and `CrowdedCellTest.aGatewayThatIsShortOfTimeIsGivenFewRoundsButEverySafetyOneAndThenAllTheRest`.
-
-**Still open at the peak.** With every other fix in, `checks/independent/run --peak --blackouts --seed 9201` on 32 idle cores passed 38 of 44. It served the full rate until the first
-blackout, and then 303 firings a second over 223 s of faults. That is less than the 700 that 0.2.0 had on this seed, though the check has since gained faults, so the two are not like for like. Once the last
-fault ended it rose to 1,149 a second within 12 s, and then the load ended. It had not settled 100 s later. 8,099 parts and 38,812 locks were late, one part by 195 s.
-
-The cause is not traced. Of the aborted firings 703,400 were `nok` and 332,511 `unreachable`, against 316,421 commits. Gateways logged 235 TLS handshakes that timed out, and leaders said 105 times that they were
-short of processor time, so [overloaded-leader-does-less](bug-overloaded-leader-does-less.md) may be part of it. It needs the whole machine for ten minutes, so the build has no test of it.
+**Tests.** `StrainTest`, `ThreadLoopTest.aLoopReadsAllThatHasGatheredInALongTurnBeforeItsNext`, `BrokenChainTest`, `RosterTest` and `CrowdedCellTest`. Each fix has a planted bug.
