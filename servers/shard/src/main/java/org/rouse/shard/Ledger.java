@@ -111,7 +111,8 @@ final class Ledger implements ShardState.Listener {
         recent.followEpoch(state.epoch().number());
         keys.forgetOld(steadyUs);
         lastAlarmId = state.alarms().lastId();
-        host.heap().tuples().use(building, state.shelves().heapBytes());
+        host.heap().tuples().use(building, state.ownHeapBytes());
+        host.heap().followed().use(building, state.copies().heapBytes());
         host.heap().answers().use(building, keys.bytes());
         indexer.poll();
     }

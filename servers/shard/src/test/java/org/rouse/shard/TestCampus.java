@@ -58,6 +58,9 @@ final class TestCampus implements ShardHost {
     Heap heap = Heap.of(Long.MAX_VALUE);
     long betweenShardsUs = 300;
 
+    /** The size of the largest message that one shard has sent another. */
+    int mostBetweenShardsBytes;
+
     /** How far the shards' date and time have run ahead of their steady clocks. */
     long suspendedUs;
 
@@ -209,6 +212,7 @@ final class TestCampus implements ShardHost {
 
             @Override
             public void send(String to, String mailbox, byte[] message) {
+ if (mailbox.startsWith("shard/")) { mostBetweenShardsBytes = Math.max(mostBetweenShardsBytes, message.length); }
                 clock.after(mailbox.startsWith("shard/") ? betweenShardsUs : 300, () -> {
                     Receiver receiver = mailboxes.get(to + " " + mailbox);
                     boolean lost = cutOff.contains(node)

@@ -20,6 +20,7 @@ public final class IndexedBag {
 
     private Entry[] few = EMPTY;
     private @Nullable IndexedEntries many;
+    private long heapBytes;
 
     public IndexedBag() {}
 
@@ -28,6 +29,7 @@ public final class IndexedBag {
         if (get(entry.id()) != null) {
             throw new IllegalArgumentException("the bag already holds a tuple with id " + entry.id());
         }
+        heapBytes += entry.tuple().heapBytes();
         if (many == null && few.length == MOST_UNINDEXED) {
             many = new IndexedEntries();
             for (Entry held : few) {
@@ -45,6 +47,24 @@ public final class IndexedBag {
 
     /** Removes and returns the tuple with this id, if there is one. */
     public @Nullable Entry remove(long id) {
+        Entry removed = takeOut(id);
+        heapBytes -= removed == null ? 0 : removed.tuple().heapBytes();
+        return removed;
+    }
+
+    /** Of all its tuples. */
+    public long heapBytes() {
+        return heapBytes;
+    }
+
+    public @Nullable Entry newest() {
+        if (many != null) {
+            return many.newest();
+        }
+        return few.length == 0 ? null : few[few.length - 1];
+    }
+
+    private @Nullable Entry takeOut(long id) {
         if (many != null) {
             Entry removed = many.remove(id);
             if (many.size() == 0) {

@@ -26,10 +26,13 @@ final class IndexedEntries {
     private final Map<Index.Shape, Index> leastRecentlyUsedFirst = new LinkedHashMap<>(4, 0.75f, true);
     private long changes;
     private int scans;
+    /** Null from its removal until somebody asks. */
+    private @Nullable Entry newest;
 
     void add(Entry entry) {
         Held held = new Held(++changes, entry);
         byId.put(entry.id(), held);
+        newest = entry;
         for (Index index : leastRecentlyUsedFirst.values()) {
             index.add(held);
         }
@@ -45,6 +48,7 @@ final class IndexedEntries {
             return null;
         }
         changes++;
+        newest = newest != null && newest.id() == id ? null : newest;
         for (Index index : leastRecentlyUsedFirst.values()) {
             index.remove(held);
         }
@@ -58,6 +62,14 @@ final class IndexedEntries {
     Entry get(long id) {
         Held held = byId.get(id);
         return held == null ? null : held.entry();
+    }
+
+    @Nullable
+    Entry newest() {
+        if (newest == null) {
+            byId.values().forEach(held -> newest = held.entry());
+        }
+        return newest;
     }
 
     int size() {

@@ -8,9 +8,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.rules.Names;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.BagChange;
+import org.rouse.shard.proto.CopyPage;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Feed;
 import org.rouse.shard.proto.Follow;
@@ -24,20 +26,28 @@ import org.rouse.shard.state.Shelves;
  */
 public final class Feeds {
     private static final long RENEW_EVERY_US = 250_000;
+    /** A cluster of version 2 knows no pages. Copies of its large bags are spaced by their weight, so that they do not pile up. */
+    private static final long UNPAGED_BYTES_A_US = 8;
 
     private final Tenure tenure;
     private final ShardSender peers;
     private final Firings firings;
+    private final Paging paging;
     /** How far each follower has been sent. */
     private final Map<String, Long> followers = new LinkedHashMap<>();
 
     private final Set<String> unanswered = new HashSet<>();
+    /** The buildings whose last page this shard has yet to commit. */
+    private final Set<String> storingAPage = new HashSet<>();
+
+    private long nextUnpagedUs = Long.MIN_VALUE;
     private long renewedUs = Long.MIN_VALUE / 2;
 
     public Feeds(Tenure tenure, ShardSender peers, Firings firings) {
         this.firings = firings;
         this.tenure = tenure;
         this.peers = peers;
+        paging = new Paging(tenure, firings);
     }
 
     public void tick() {
@@ -45,19 +55,30 @@ public final class Feeds {
             return;
         }
         renewedUs = tenure.steadyUs();
-        tenure.plan().imported().forEach((building, bags) -> {
-            PeerMessage.Builder follow = PeerMessage.newBuilder()
-                    .setFollow(Follow.newBuilder()
-                            .setCursor(tenure.state().followedTo(building))
-                            .setWhole(lacksABag(building))
-                            .addAllAwaited(tenure.state().spread().awaitedFrom(building))
-                            .addAllBags(bags));
-            if (unanswered.add(building)) {
-                peers.send(building, follow);
-            } else {
-                peers.sendAgain(building, follow);
-            }
-        });
+        if (tenure.log().latestVersion() >= 3) {
+            paging.evict().ifPresent(this::empty);
+        }
+        tenure.plan().imported().keySet().forEach(this::ask);
+    }
+
+    private void ask(String building) {
+        Set<String> bags = tenure.plan().imported().get(building);
+        if (bags == null) {
+            return;
+        }
+        Follow.Builder follow = Follow.newBuilder()
+                .setCursor(tenure.state().followedTo(building))
+                .setWhole(lacksABag(building))
+                .addAllAwaited(tenure.state().spread().awaitedFrom(building))
+                .addAllBags(bags);
+        if (!storingAPage.contains(building)) {
+            paging.wantedFrom(building).ifPresent(follow::setWanted);
+        }
+        if (unanswered.add(building)) {
+            peers.send(building, PeerMessage.newBuilder().setFollow(follow));
+        } else {
+            peers.sendAgain(building, PeerMessage.newBuilder().setFollow(follow));
+        }
     }
 
     public void follow(String follower, Follow follow) {
@@ -71,13 +92,32 @@ public final class Feeds {
             send(follower, Feed.newBuilder().setAfter(follow.getCursor()).addAllChanges(changes), List.of());
         }
         if (changes == null || follow.getWhole()) {
-            Feed.Builder feed = Feed.newBuilder().setWhole(true);
-            for (String bag : follow.getBagsList()) {
-                feed.addChanges(shelves.whole(bag).setFollowsGap(changes == null));
-            }
-            send(follower, feed, List.of());
+            sendWhole(follower, follow.getBagsList(), changes == null);
+        } else if (follow.hasWanted()) {
+            paging.cut(follow.getWanted()).ifPresent(page -> send(follower, Feed.newBuilder().setPage(page), List.of()));
         }
         tellShown(follower, follow.getAwaitedList());
+    }
+
+    private void sendWhole(String follower, List<String> bags, boolean followsGap) {
+        Shelves shelves = tenure.state().shelves();
+        boolean pages = tenure.clusterVersion() >= 3;
+        long allBytes = bags.stream().mapToLong(shelves::heapBytes).sum();
+        if (!pages && allBytes > Shelves.MOST_WHOLE_BYTES) {
+            if (tenure.steadyUs() < nextUnpagedUs) {
+                return;
+            }
+            nextUnpagedUs = tenure.steadyUs() + allBytes / UNPAGED_BYTES_A_US;
+        }
+        Feed.Builder feed = Feed.newBuilder().setWhole(true);
+        long roomBytes = Shelves.MOST_WHOLE_BYTES;
+        for (String bag : bags) {
+            long bytes = pages && tenure.plan().stores().contains(bag) ? shelves.heapBytes(bag) : 0;
+            boolean fits = bytes <= roomBytes;
+            roomBytes -= fits ? bytes : 0;
+            feed.addChanges((fits ? shelves.whole(bag) : Shelves.paged(bag)).setFollowsGap(followsGap));
+        }
+        send(follower, feed, List.of());
     }
 
     /** Only a leader whose barrier commits knows that it is prepared for none of them. */
@@ -101,7 +141,15 @@ public final class Feeds {
     public void feed(String building, Feed feed, List<SetOff> setOffs) {
         unanswered.remove(building);
         long cursor = tenure.state().followedTo(building);
-        if (feed.getWhole()) {
+        if (feed.getChangesList().stream().anyMatch(BagChange::getPaged) && tenure.log().latestVersion() < 3) {
+            // The owner has heard of the new cluster version first, and will say this again.
+            return;
+        }
+        if (feed.hasPage()) {
+            if (feed.getCursor() == cursor && paging.isNext(feed.getPage())) {
+                take(building, feed.getPage());
+            }
+        } else if (feed.getWhole()) {
             // Changes that are merely late or lost on their way will be sent again, and must not be passed over.
             // A leader of version 2 does not say which they are.
             boolean skips = feed.getCursor() > cursor
@@ -111,12 +159,16 @@ public final class Feeds {
                 firings.lostTrackOf(building);
             }
             if (skips || (feed.getCursor() == cursor && lacksABag(building))) {
-                record(feed.toBuilder().setBuilding(building).clearSentSteadyUs(), 0);
+                // With no change passed over, a large bag that it already has need not be fetched again.
+                List<BagChange> news = feed.getChangesList().stream()
+                        .filter(change -> skips || !change.getPaged() || tenure.state().shelves().bag(change.getBag()) == null)
+                        .toList();
+                record(feed.toBuilder().setBuilding(building).clearSentSteadyUs().clearChanges().addAllChanges(news), 0);
             }
         } else if (feed.getAfter() <= cursor && feed.getShownCount() > 0) {
             if (!Collections.disjoint(
                     feed.getShownList(), tenure.state().spread().awaitedFrom(building))) {
-                record(Feed.newBuilder().setBuilding(building).setCursor(cursor).addAllShown(feed.getShownList()), 0);
+                record(unmoved(building).addAllShown(feed.getShownList()), 0);
             }
         } else if (feed.getAfter() <= cursor) {
             Map<Long, Feed.Builder> facts = new TreeMap<>();
@@ -140,6 +192,28 @@ public final class Feeds {
                 record(fact, feed.getSentSteadyUs());
             }
         }
+    }
+
+    private void take(String building, CopyPage page) {
+        if (paging.admits(page)) {
+            record(unmoved(building).setPage(page), 0);
+            storingAPage.add(building);
+            tenure.log().afterCommit(() -> {
+                storingAPage.remove(building);
+                ask(building);
+            });
+        } else if (page.hasAfter()) {
+            empty(page.getBag());
+        }
+    }
+
+    /** Gives up a copy, to be fetched again when there is room. */
+    private void empty(String bag) {
+        record(unmoved(Names.building(bag)).addChanges(Shelves.paged(bag).setWhole(true)), 0);
+    }
+
+    private Feed.Builder unmoved(String building) {
+        return Feed.newBuilder().setBuilding(building).setCursor(tenure.state().followedTo(building));
     }
 
     /** The owner may have heard of the new cluster version first. */

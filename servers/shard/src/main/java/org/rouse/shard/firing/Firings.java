@@ -234,6 +234,17 @@ public final class Firings {
         }
     }
 
+    /** The rules that read this bag of another building stand still, since there is no room for its copy. */
+    void cannotCopy(String bag, long heapBytes) {
+        for (Trigger trigger : watching.getOrDefault(bag, List.of())) {
+            failures.alarm(
+                    "unworkable",
+                    trigger.rule,
+                    "it does not fire: " + tenure.building() + " has no room for a copy of " + bag + ", which weighs "
+                            + (heapBytes >> 20) + " MiB; take tuples out, move that line to do, or give the coordinators more heap");
+        }
+    }
+
     /** Of the rules that read the clock. */
     Set<RuleHours> schedules() {
         return schedules;

@@ -129,9 +129,9 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
                 : new MatchTrigger(firings, id, rule);
     }
 
-    /** Brings the match up to date with the bags, and starts or cancels firings to suit. */
+    /** Brings the match up to date with the bags, and starts or cancels firings to suit. A part of a bag proves nothing, so the rule then stands still. */
     final void review() {
-        if (retired) {
+        if (retired || tenure.state().copies().anyUnfinished(watched)) {
             return;
         }
         gone.removeIf(take -> !isShown(take));
@@ -233,7 +233,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     final Matcher.@Nullable Solution match(List<? extends Effect> takes) {
         Shelves shelves = tenure.state().shelves();
         for (String bag : watched) {
-            if (shelves.bag(bag) == null) {
+            if (shelves.bag(bag) == null || tenure.state().copies().isUnfinished(bag)) {
                 return null;
             }
         }

@@ -288,15 +288,18 @@ final class Round {
         for (Script.Step step : script.steps()) {
             if (step.when()
                     && !isHome(step.building())
-                    && tenure.state().followedTo(step.building())
-                            < requireNonNull(shares.get(step.building()))
-                                    .progress
-                                    .getFeedCursor()) {
+                    && isAheadOfItsFeed(step)) {
                 tenure.wakeups().add(step.building(), resume);
                 return true;
             }
         }
         return false;
+    }
+
+    private boolean isAheadOfItsFeed(Script.Step step) {
+        return tenure.state().followedTo(step.building())
+                        < requireNonNull(shares.get(step.building())).progress.getFeedCursor()
+                || tenure.state().copies().anyUnfinished(step.names());
     }
 
     /** Another shard may have prepared on top of other rounds of this home. This one comes after them, or not at all. */

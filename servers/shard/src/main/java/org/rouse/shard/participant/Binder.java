@@ -182,7 +182,7 @@ final class Binder {
                     branch,
                     overfilled,
                     "the bags of " + tenure.building() + " are full at "
-                            + (tenure.state().shelves().heapBytes() >> 20)
+                            + (tenure.state().ownHeapBytes() >> 20)
                             + " MiB; take tuples out, or give the coordinators more heap");
         }
         String kept = promises.firstBagKeptFrom(branch, effects);
@@ -269,7 +269,7 @@ final class Binder {
                     ? effect.bag()
                     : bag;
         }
-        long bytes = tenure.state().shelves().heapBytes() + growth;
+        long bytes = tenure.state().ownHeapBytes() + growth;
         // A flood must not stop the safety rules, so they may go a quarter further.
         long counted = branch.urgency == Urgency.SAFETY ? bytes - bytes / 5 : bytes;
         if (bag == null

@@ -62,6 +62,7 @@ final class Installation {
         }
         state.staged.followPlan();
         state.spread.followPlan();
+        state.copies.followPlan();
     }
 
     /** False if the name has passed to another bag, of whose tuples its followers know nothing. */

@@ -9,19 +9,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.rouse.messages.Protos;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.BuildingPlan;
-import org.rouse.messages.proto.EntryData;
 import org.rouse.messages.proto.TokenRoll;
 import org.rouse.messages.proto.TxnId;
-import org.rouse.shard.proto.BagChange;
 import org.rouse.shard.proto.Begun;
 import org.rouse.shard.proto.Counters;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Delivery;
 import org.rouse.shard.proto.Fact;
-import org.rouse.shard.proto.Feed;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.Moment;
 import org.rouse.shard.proto.Prepared;
@@ -52,6 +48,7 @@ public final class ShardState {
 
     final Map<Long, Moment> moments = new LinkedHashMap<>();
 
+    final Copies copies = new Copies(this);
     final TakenAbroad takenAbroad = new TakenAbroad();
     final SpreadCommits spread = new SpreadCommits(this);
     final RaisedAlarms alarms = new RaisedAlarms();
@@ -126,7 +123,7 @@ public final class ShardState {
             case SETTLED -> TransactionFacts.settle(this, fact.getSettled());
             case DISABLED -> notes.disable(fact.getDisabled());
             case RENAME_NOTICE -> notes.note(fact.getRenameNotice());
-            case FOLLOWED -> follow(fact.getFollowed());
+            case FOLLOWED -> copies.follow(fact.getFollowed());
             case DIAGNOSED -> HealthFacts.diagnose(this, fact.getDiagnosed());
             case RAISED -> alarms.raise(fact.getRaised(), factVersion);
             case ROLLED -> tokens = fact.getRolled();
@@ -198,6 +195,15 @@ public final class ShardState {
 
     public @Nullable Moment lastMoment(long rule) {
         return moments.get(rule);
+    }
+
+    public Copies copies() {
+        return copies;
+    }
+
+    /** Of the tuples in this building's own bags. */
+    public long ownHeapBytes() {
+        return shelves.heapBytes() - copies.heapBytes();
     }
 
     public TakenAbroad takenAbroad() {
@@ -280,30 +286,7 @@ public final class ShardState {
     }
 
     void feedWhole(String bag) {
-        shelves.feedWhole(bag, factVersion >= 3 ? plan.source().getVersion() : 0);
-    }
-
-    private void follow(Feed feed) {
-        for (BagChange change : feed.getChangesList()) {
-            if (change.hasSpread()) {
-                spread.fed(feed.getBuilding(), change.getSpread());
-            } else if (plan.imports(change.getBag())) {
-                if (feed.getWhole() || change.getWhole()) {
-                    shelves.reset(change.getBag());
-                }
-                if (change.getFollowsGap()) {
-                    shelves.noteGap(change.getBag(), change.getGapPoint(), factVersion);
-                }
-                change.getRemovedList().forEach(id -> shelves.remove(change.getBag(), id));
-                for (EntryData entry : change.getAddedList()) {
-                    // This is only a copy, so a change that comes twice must not stop every leader in turn.
-                    shelves.remove(change.getBag(), entry.getId());
-                    shelves.add(change.getBag(), Protos.entry(entry));
-                }
-            }
-        }
-        spread.passed(feed.getBuilding(), feed.getShownList());
-        takenAbroad.forgetUnshown(this);
-        followed.put(feed.getBuilding(), feed.getCursor());
+        boolean paged = factVersion >= 3 && plan.stores().contains(bag) && shelves.heapBytes(bag) > Shelves.MOST_WHOLE_BYTES;
+        shelves.feedWhole(bag, paged, factVersion >= 3 ? plan.source().getVersion() : 0);
     }
 }

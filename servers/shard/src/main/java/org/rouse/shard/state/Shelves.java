@@ -20,6 +20,9 @@ import org.rouse.tuples.Pattern;
 
 /** A shard's bags: its store bags, its mirrors of device bags and its copies of followed bags. */
 public final class Shelves implements Bags {
+    /** Store bags that weigh more than this together are sent to a follower in pages. */
+    public static final long MOST_WHOLE_BYTES = 4 << 20;
+
     static final String ALL_POINTS = "";
 
     private static final long UNWEIGHED = -1;
@@ -96,12 +99,21 @@ public final class Shelves implements Bags {
                 .addAllAdded(entries(name).stream().map(Protos::data).toList());
     }
 
+    /** Tells a follower to fetch the bag in pages. */
+    public static BagChange.Builder paged(String name) {
+        return BagChange.newBuilder().setBag(name).setPaged(true);
+    }
+
+    public long heapBytes(String name) {
+        IndexedBag bag = bags.get(name);
+        return bag == null ? 0 : bag.heapBytes();
+    }
+
     /** Of the tuples in all bags. */
     public long heapBytes() {
         if (heapBytes == UNWEIGHED) {
             heapBytes = 0;
-            bags.values().forEach(bag -> bag.entries()
-                    .forEach(entry -> heapBytes += entry.tuple().heapBytes()));
+            bags.values().forEach(bag -> heapBytes += bag.heapBytes());
         }
         return heapBytes;
     }
@@ -171,8 +183,8 @@ public final class Shelves implements Bags {
     }
 
     /** The feed has none of this bag's latest changes, so it starts afresh there. It goes on unbroken for the others. */
-    void feedWhole(String name, long siteVersion) {
-        feed.add(name, whole(name).setWhole(true).setSiteVersion(siteVersion));
+    void feedWhole(String name, boolean paged, long siteVersion) {
+        feed.add(name, (paged ? paged(name) : whole(name)).setWhole(true).setSiteVersion(siteVersion));
     }
 
     /** Something has changed about the bag that is none of its tuples. */

@@ -48,6 +48,7 @@ public final class StateImages {
         state.shelves.feed().writeTo(image);
         image.addAllUntoldGaps(state.shelves.untoldGaps);
         state.takenAbroad.writeTo(image);
+        state.copies.writeTo(image);
         state.spread.writeTo(image);
         state.alarms.writeTo(image);
         state.unapplied.writeTo(image);
@@ -79,6 +80,7 @@ public final class StateImages {
         image.getRestsList().forEach(rest -> state.rests.put(rest.getRule(), rest.getSinceSteadyUs()));
         state.epoch = new Epoch(image.getEpoch(), image.getTermOffset(), image.hasPause() ? image.getPause() : null);
         state.takenAbroad.readFrom(image);
+        state.copies.readFrom(image);
         state.spread.readFrom(image);
         state.alarms.readFrom(image);
         state.unapplied.readFrom(image);

@@ -47,6 +47,6 @@ public final class TakenAbroad {
 
     private static boolean isShown(Op take, ShardState state) {
         var copy = state.shelves.bag(take.getBag());
-        return copy != null && copy.get(take.getEntry().getId()) != null;
+        return state.copies.isUnfinished(take.getBag()) || (copy != null && copy.get(take.getEntry().getId()) != null);
     }
 }
