@@ -7,6 +7,8 @@ import org.rouse.messages.proto.Reason;
 import org.rouse.platform.Loop;
 import org.rouse.rules.Priority;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Cascade;
+import org.rouse.shard.proto.Fact;
 
 /**
  * Holds a rule back after an abort, and when it keeps setting itself off.
@@ -26,7 +28,15 @@ final class Pace {
 
     private static final long SLOWS_FURTHER_AFTER_US = 30_000_000;
 
+    /** Most cascades are shorter than this, and are not worth a fact. */
+    private static final int SHORTEST_LOGGED_CASCADE = 2;
+    /** A loop that a change of leader has broken off turns again within this time of the new leader's start. */
+    private static final long INHERITS_FOR_US = 10_000_000;
+
+    private static final long LONGEST_BREAK_US = 60_000_000;
+
     private final Tenure tenure;
+    private final long rule;
     private final RandomGenerator random;
     private final Priority priority;
     private final Runnable onResume;
@@ -45,8 +55,12 @@ final class Pace {
     private long throttledSinceUs;
     private long throttledLastUs = Long.MIN_VALUE / 2;
 
-    Pace(Tenure tenure, RandomGenerator random, Priority priority, Runnable onResume) {
+    private long inheritsUntilUs;
+
+    Pace(Tenure tenure, long rule, RandomGenerator random, Priority priority, Runnable onResume) {
         this.tenure = tenure;
+        this.rule = rule;
+        inheritsUntilUs = tenure.steadyUs() + INHERITS_FOR_US;
         this.random = random;
         this.priority = priority;
         this.onResume = onResume;
@@ -58,6 +72,7 @@ final class Pace {
      * @param rationedUs how long the batteries of its devices ask it to wait
      */
     boolean permits(long rationedUs) {
+        inherit();
         long restUs = isThrottled() ? startedUs + throttledEveryUs - tenure.steadyUs() : 0;
         if (pause == null && restUs > 0) {
             pauseFor(restUs);
@@ -72,7 +87,47 @@ final class Pace {
         }
         throttledEveryUs = isThrottled() ? throttledEveryUs : THROTTLED_EVERY_US;
         startedUs = tenure.steadyUs();
+        bequeath();
         return true;
+    }
+
+    /** The first firing under a new leader is taken for the next turn of a loop that was running under the last. */
+    private void inherit() {
+        Cascade last = tenure.steadyUs() < inheritsUntilUs ? tenure.state().lastCascade(rule) : null;
+        inheritsUntilUs = Long.MIN_VALUE;
+        if (last == null || !isLive(last)) {
+            return;
+        }
+        setOffAfter(Math.max(cascade - 1, last.getLength()));
+        // It may be a new match after all, which a safety rule must not sit on.
+        throttledEveryUs = priority == Priority.SAFETY ? THROTTLED_EVERY_US : last.getEveryUs();
+        startedUs = Math.min(last.getSteadyUs(), tenure.steadyUs());
+        if (last.hasThrottledSinceUs()) {
+            throttledSinceUs = last.getThrottledSinceUs();
+            throttledLastUs = tenure.steadyUs();
+        }
+    }
+
+    private void bequeath() {
+        Cascade last = tenure.state().lastCascade(rule);
+        boolean isNews = cascade >= SHORTEST_LOGGED_CASCADE || (last != null && isLive(last));
+        if (!isNews || tenure.log().latestVersion() < 3) {
+            return;
+        }
+        Cascade.Builder next = Cascade.newBuilder()
+                .setRule(rule)
+                .setLength(cascade)
+                .setSteadyUs(startedUs)
+                .setEveryUs(throttledEveryUs);
+        if (isThrottled() && throttledSinceUs() != null) {
+            next.setThrottledSinceUs(throttledSinceUs);
+        }
+        tenure.log().recordLazily(Fact.newBuilder().setCascaded(next));
+    }
+
+    private boolean isLive(Cascade logged) {
+        return logged.getLength() >= SHORTEST_LOGGED_CASCADE
+                && tenure.steadyUs() - logged.getSteadyUs() < logged.getEveryUs() + LONGEST_BREAK_US;
     }
 
     int cascade() {

@@ -89,7 +89,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         this.id = id;
         this.tenure = firings.tenure;
         this.rule = rule;
-        pace = new Pace(tenure, firings.random, rule.priority(), () -> firings.review(this));
+        pace = new Pace(tenure, id, firings.random, rule.priority(), () -> firings.review(this));
         observation = new Observation(tenure, rule);
         choice = new Choice(tenure, rule, () -> view(List.of()), observation::isTooYoung);
         schedule = RuleHours.of(rule);

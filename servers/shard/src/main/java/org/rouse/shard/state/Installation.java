@@ -38,6 +38,7 @@ final class Installation {
                 .forEach(bag -> state.shelves.bags.putIfAbsent(bag, new IndexedBag()));
         state.rests.keySet().retainAll(plan.rules().keySet());
         state.moments.keySet().retainAll(plan.rules().keySet());
+        state.cascades.keySet().retainAll(plan.rules().keySet());
         state.marks.keySet().retainAll(plan.rules().keySet());
         for (StoreBagSpec bag : plan.source().getBagsList()) {
             if (state.shelves.bag(bag.getName()) == null) {

@@ -14,6 +14,7 @@ import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.TokenRoll;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.proto.Begun;
+import org.rouse.shard.proto.Cascade;
 import org.rouse.shard.proto.Counters;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Delivery;
@@ -47,6 +48,7 @@ public final class ShardState {
     final Map<Long, Long> rests = new LinkedHashMap<>();
 
     final Map<Long, Moment> moments = new LinkedHashMap<>();
+    final Map<Long, Cascade> cascades = new LinkedHashMap<>();
 
     final Copies copies = new Copies(this);
     final TakenAbroad takenAbroad = new TakenAbroad();
@@ -109,6 +111,7 @@ public final class ShardState {
             case BOOKED ->
                 device(fact.getBooked().getDevice()).booked =
                         fact.getBooked().toBuilder().clearDevice().build();
+            case CASCADED -> cascades.put(fact.getCascaded().getRule(), fact.getCascaded());
             case MARKED -> mark(fact.getMarked());
             case RESTED ->
                 rests.replace(fact.getRested().getRule(), fact.getRested().getSinceSteadyUs());
@@ -191,6 +194,10 @@ public final class ShardState {
 
     public @Nullable Long restingSinceUs(long rule) {
         return rests.get(rule);
+    }
+
+    public @Nullable Cascade lastCascade(long rule) {
+        return cascades.get(rule);
     }
 
     public @Nullable Moment lastMoment(long rule) {

@@ -30,6 +30,7 @@ public final class StateImages {
                 .addAllCells(state.cells.values())
                 .addAllMarks(state.marks.values())
                 .addAllMoments(state.moments.values())
+                .addAllCascades(state.cascades.values())
                 .addAllUndecided(state.undecided.values())
                 .addAllPrepared(state.prepared.values())
                 .addAllStaged(state.staged.all())
@@ -77,6 +78,7 @@ public final class StateImages {
         image.getCellsList().forEach(served -> state.cells.put(served.getCell(), served));
         image.getMarksList().forEach(state::mark);
         image.getMomentsList().forEach(moment -> state.moments.put(moment.getRule(), moment));
+        image.getCascadesList().forEach(cascade -> state.cascades.put(cascade.getRule(), cascade));
         image.getRestsList().forEach(rest -> state.rests.put(rest.getRule(), rest.getSinceSteadyUs()));
         state.epoch = new Epoch(image.getEpoch(), image.getTermOffset(), image.hasPause() ? image.getPause() : null);
         state.takenAbroad.readFrom(image);

@@ -1,0 +1,61 @@
+package org.rouse.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.messages.proto.Outcome.COMMITTED;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LoopFailoverTest {
+    private static final String ALONE = "rule r; when; get a/store (?n); do; put a/store (?n + 1); end";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a/tokens", "b/store"})
+    void twoRulesThatSetEachOtherOffStayThrottledWhenLeadersChange(String between) {
+        TestCampus campus = new TestCampus(
+                "rule r; when; get a/store (?n); do; put " + between + " (?n, 0); end",
+                "rule s; when; get " + between + " (?n, 0); do; put a/store (?n + 1); end");
+        campus.submit("put a/store (0)");
+        campus.pass(5_000);
+        long before = turns(campus);
+        for (int change = 0; change < 8; change++) {
+            campus.log(change % 2 == 0 ? "a" : "b").electAnother();
+            campus.pass(2_500);
+        }
+        assertThat(turns(campus) - before).isBetween(15L, 21L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 30, 60, 5_000})
+    void aLoopHasItsFreeTurnsOnceWheneverTheLeaderChanges(int afterMs) {
+        TestCampus campus = new TestCampus(ALONE);
+        campus.submit("put a/store (0)");
+        campus.pass(afterMs);
+        campus.log("a").electAnother();
+        campus.pass(10_000 - afterMs);
+
+        assertThat(turns(campus)).isBetween(38L, 44L);
+        assertThat(campus.alarms("a")).containsExactly("throttled r");
+    }
+
+    @Test
+    void aLoopThatHasEndedHoldsNothingBackUnderTheNextLeader() {
+        TestCampus campus = new TestCampus(ALONE.replace("(?n)", "(?n < 34)"));
+        campus.submit("put a/store (0)");
+        campus.pass(10_000);
+        campus.submit("put a/store (33)");
+        campus.pass(1_000);
+        campus.log("a").electAnother();
+        campus.pass(500);
+        long before = turns(campus);
+        campus.submit("put a/store (14)");
+        campus.pass(1_000);
+
+        assertThat(turns(campus) - before).isEqualTo(20);
+    }
+
+    private static long turns(TestCampus campus) {
+        return campus.outcomes("r").stream().filter(COMMITTED::equals).count();
+    }
+}
