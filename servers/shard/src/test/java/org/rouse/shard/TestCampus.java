@@ -212,7 +212,9 @@ final class TestCampus implements ShardHost {
 
             @Override
             public void send(String to, String mailbox, byte[] message) {
- if (mailbox.startsWith("shard/")) { mostBetweenShardsBytes = Math.max(mostBetweenShardsBytes, message.length); }
+                if (mailbox.startsWith("shard/")) {
+                    mostBetweenShardsBytes = Math.max(mostBetweenShardsBytes, message.length);
+                }
                 clock.after(mailbox.startsWith("shard/") ? betweenShardsUs : 300, () -> {
                     Receiver receiver = mailboxes.get(to + " " + mailbox);
                     boolean lost = cutOff.contains(node)

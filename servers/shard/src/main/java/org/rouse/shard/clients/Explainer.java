@@ -123,7 +123,8 @@ public final class Explainer {
         }
         tenure.state().copies().unfinished().stream()
                 .filter(bag -> rule.when().stream().anyMatch(line -> bag.equals(line.bag())))
-                .forEach(bag -> explanation.addFacts("It stands still until its building has a whole copy of " + bag + "."));
+                .forEach(bag ->
+                        explanation.addFacts("It stands still until its building has a whole copy of " + bag + "."));
         if (tenure.quarantine().holds(Culprit.rule(rule.name(), id))) {
             explanation.addFacts(
                     "It has met an internal error, and is set aside until that alarm is acknowledged or its text is changed.");

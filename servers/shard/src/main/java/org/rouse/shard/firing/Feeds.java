@@ -94,7 +94,8 @@ public final class Feeds {
         if (changes == null || follow.getWhole()) {
             sendWhole(follower, follow.getBagsList(), changes == null);
         } else if (follow.hasWanted()) {
-            paging.cut(follow.getWanted()).ifPresent(page -> send(follower, Feed.newBuilder().setPage(page), List.of()));
+            paging.cut(follow.getWanted())
+                    .ifPresent(page -> send(follower, Feed.newBuilder().setPage(page), List.of()));
         }
         tellShown(follower, follow.getAwaitedList());
     }
@@ -141,7 +142,8 @@ public final class Feeds {
     public void feed(String building, Feed feed, List<SetOff> setOffs) {
         unanswered.remove(building);
         long cursor = tenure.state().followedTo(building);
-        if (feed.getChangesList().stream().anyMatch(BagChange::getPaged) && tenure.log().latestVersion() < 3) {
+        if (feed.getChangesList().stream().anyMatch(BagChange::getPaged)
+                && tenure.log().latestVersion() < 3) {
             // The owner has heard of the new cluster version first, and will say this again.
             return;
         }
@@ -161,9 +163,17 @@ public final class Feeds {
             if (skips || (feed.getCursor() == cursor && lacksABag(building))) {
                 // With no change passed over, a large bag that it already has need not be fetched again.
                 List<BagChange> news = feed.getChangesList().stream()
-                        .filter(change -> skips || !change.getPaged() || tenure.state().shelves().bag(change.getBag()) == null)
+                        .filter(change -> skips
+                                || !change.getPaged()
+                                || tenure.state().shelves().bag(change.getBag()) == null)
                         .toList();
-                record(feed.toBuilder().setBuilding(building).clearSentSteadyUs().clearChanges().addAllChanges(news), 0);
+                record(
+                        feed.toBuilder()
+                                .setBuilding(building)
+                                .clearSentSteadyUs()
+                                .clearChanges()
+                                .addAllChanges(news),
+                        0);
             }
         } else if (feed.getAfter() <= cursor && feed.getShownCount() > 0) {
             if (!Collections.disjoint(

@@ -241,7 +241,8 @@ public final class Firings {
                     "unworkable",
                     trigger.rule,
                     "it does not fire: " + tenure.building() + " has no room for a copy of " + bag + ", which weighs "
-                            + (heapBytes >> 20) + " MiB; take tuples out, move that line to do, or give the coordinators more heap");
+                            + (heapBytes >> 20)
+                            + " MiB; take tuples out, move that line to do, or give the coordinators more heap");
         }
     }
 

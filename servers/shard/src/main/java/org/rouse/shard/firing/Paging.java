@@ -100,7 +100,9 @@ final class Paging {
     }
 
     private boolean hasRoomFor(long moreBytes) {
-        return tenure.heap().followed().permits(tenure.building(), tenure.state().copies().heapBytes() + moreBytes);
+        return tenure.heap()
+                .followed()
+                .permits(tenure.building(), tenure.state().copies().heapBytes() + moreBytes);
     }
 
     private void refuse(String bag, long heapBytes) {

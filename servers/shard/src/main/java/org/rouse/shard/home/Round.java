@@ -286,9 +286,7 @@ final class Round {
     /** A match that another shard's readings feed is judged only once they have come as far as that shard's votes. */
     private boolean awaitsFeed() {
         for (Script.Step step : script.steps()) {
-            if (step.when()
-                    && !isHome(step.building())
-                    && isAheadOfItsFeed(step)) {
+            if (step.when() && !isHome(step.building()) && isAheadOfItsFeed(step)) {
                 tenure.wakeups().add(step.building(), resume);
                 return true;
             }

@@ -10,7 +10,7 @@ public record Heap(Allowance tuples, Allowance answers, Allowance outcomes, Allo
                 new Allowance(Math.min(MOST_TUPLE_BYTES, bytes / 8)),
                 new Allowance(bytes / 8),
                 new Allowance(bytes / 64),
- new Allowance(Math.min(MOST_TUPLE_BYTES, bytes / 8)));
+                new Allowance(Math.min(MOST_TUPLE_BYTES, bytes / 8)));
     }
 
     /** The node no longer has a replica of this shard. */

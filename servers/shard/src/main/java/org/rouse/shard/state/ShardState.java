@@ -293,7 +293,8 @@ public final class ShardState {
     }
 
     void feedWhole(String bag) {
-        boolean paged = factVersion >= 3 && plan.stores().contains(bag) && shelves.heapBytes(bag) > Shelves.MOST_WHOLE_BYTES;
+        boolean paged =
+                factVersion >= 3 && plan.stores().contains(bag) && shelves.heapBytes(bag) > Shelves.MOST_WHOLE_BYTES;
         shelves.feedWhole(bag, paged, factVersion >= 3 ? plan.source().getVersion() : 0);
     }
 }

@@ -47,6 +47,7 @@ public final class TakenAbroad {
 
     private static boolean isShown(Op take, ShardState state) {
         var copy = state.shelves.bag(take.getBag());
-        return state.copies.isUnfinished(take.getBag()) || (copy != null && copy.get(take.getEntry().getId()) != null);
+        return state.copies.isUnfinished(take.getBag())
+                || (copy != null && copy.get(take.getEntry().getId()) != null);
     }
 }
