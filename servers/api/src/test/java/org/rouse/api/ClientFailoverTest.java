@@ -62,6 +62,8 @@ class ClientFailoverTest extends ApiFixture {
             });
             trickle.start();
             cluster.reachesB2 = true;
+            // A first answer may be slow, and the third is asked only once.
+            client("viewer").status();
             RouseClient client = new RouseClient(
                     List.of(
                             URI.create("http://127.0.0.1:" + first.getLocalPort()),
