@@ -1,8 +1,11 @@
 package org.rouse.mqtt;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.rouse.client.OpenAlarm;
 
@@ -13,7 +16,13 @@ final class AlarmList {
     /** A connection that breaks under a smaller message broke for some other reason. */
     private static final int LARGE_BYTES = 8 << 10;
 
+    /** Only a guess says that broken connections were a limit, so the whole list is tried again after this long. */
+    private static final Duration GUESS_LASTS = Duration.ofMinutes(10);
+
     private final Broker broker;
+    private final AtomicInteger breaks = new AtomicInteger();
+    private final AtomicLong brokenConnection = new AtomicLong();
+    private volatile long cutNs;
     private @Nullable Map<String, Shown> shown;
     private int shownMost;
     private volatile int most = MOST;
@@ -34,6 +43,9 @@ final class AlarmList {
     void show(Map<String, OpenAlarm> open) {
         Map<String, Shown> now = new HashMap<>();
         open.forEach((key, alarm) -> now.put(key, new Shown(alarm.text(), alarm.count())));
+        if (most < MOST && System.nanoTime() - cutNs > GUESS_LASTS.toNanos()) {
+            most = MOST;
+        }
         if (now.equals(shown) && shownMost == most) {
             return;
         }
@@ -44,8 +56,16 @@ final class AlarmList {
         shownMost = most;
         List<OpenAlarm> listed = open.values().stream().limit(shownMost).toList();
         byte[] payload = Payloads.write(new Alarms(open.size(), listed));
+        long connection = broker.connection();
         broker.publish("alarms", payload, true, fate -> {
-            if (fate == Broker.Fate.REFUSED || (fate == Broker.Fate.LOST && payload.length > LARGE_BYTES)) {
+            // Messages that one connection loses together count once.
+            boolean broke = fate == Broker.Fate.LOST
+                    && payload.length > LARGE_BYTES
+                    && brokenConnection.getAndSet(connection) != connection;
+            if (fate == Broker.Fate.TAKEN) {
+                breaks.set(0);
+            } else if (fate == Broker.Fate.REFUSED || (broke && breaks.incrementAndGet() >= Broker.MOST_BREAKS)) {
+                cutNs = System.nanoTime();
                 most = listed.size() / 2;
             }
         });

@@ -39,6 +39,9 @@ import org.rouse.client.Trust;
 final class Broker {
     static final String STATUS = "status";
 
+    /** A message with which so many connections in a row have broken is taken for the cause. */
+    static final int MOST_BREAKS = 3;
+
     private static final int MOST_UNACKNOWLEDGED = 256;
     private static final int LARGEST_PACKET_BYTES = 1 << 20;
     private static final int KEEP_ALIVE_S = 10;

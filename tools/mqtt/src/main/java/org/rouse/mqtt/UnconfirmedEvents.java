@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
  * the broker will not take is published as missed.
  */
 final class UnconfirmedEvents {
-    /** So many connections in a row have broken with one event first in line, which is then taken for the cause. */
-    private static final int MOST_BREAKS = 3;
-
     private final Broker broker;
     private final Map<Long, Event> unsettled = new ConcurrentSkipListMap<>();
     private volatile boolean anyRefused;
@@ -40,7 +37,9 @@ final class UnconfirmedEvents {
         if (present != connection) {
             connection = present;
             List<Event> waiting = List.copyOf(unsettled.values());
-            if (!waiting.isEmpty() && ++waiting.get(0).breaks >= MOST_BREAKS && waiting.get(0).building != null) {
+            if (!waiting.isEmpty()
+                    && ++waiting.get(0).breaks >= Broker.MOST_BREAKS
+                    && waiting.get(0).building != null) {
                 refuse(waiting.get(0));
             }
             waiting.stream().filter(event -> !event.refused).forEach(this::publish);

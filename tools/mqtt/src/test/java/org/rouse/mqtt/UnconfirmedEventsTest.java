@@ -12,10 +12,13 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.rouse.client.OpenAlarm;
 import org.rouse.client.RouseClient;
 import org.rouse.platform.Stillness;
@@ -121,6 +124,40 @@ class UnconfirmedEventsTest {
                 }
 
                 assertThat(got).containsSubsequence("p/outcomes/b1", "one", "p/outcomes/b1", "two");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "3, false"})
+    void theListOfAlarmsIsCutDownOnlyAfterItHasBrokenThreeConnections(int breaks, boolean whole) throws Exception {
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Broker broker = brokerAt(server);
+            AlarmList alarms = new AlarmList(broker);
+            Map<String, OpenAlarm> open = new TreeMap<>();
+            for (int alarm = 100; alarm < 300; alarm++) {
+                open.put("a" + alarm, new OpenAlarm(null, "b1", "silent", "b1/d" + alarm, "it is silent", null, 1));
+            }
+            for (int tries = 0; tries < breaks; tries++) {
+                CountDownLatch lost = new CountDownLatch(1);
+                try (Socket broken = connect(broker, server)) {
+                    alarms.startAgain();
+                    alarms.show(open);
+                    broker.publish("last", new byte[0], false, fate -> lost.countDown());
+                    readThrough("p/last", broken.getInputStream());
+                }
+                lost.await();
+                while (broker.isConnected()) {
+                    Thread.sleep(10);
+                }
+            }
+
+            try (Socket sound = connect(broker, server)) {
+                alarms.startAgain();
+                alarms.show(open);
+
+                assertThat(readThrough("]}", sound.getInputStream()).contains("b1/d299"))
+                        .isEqualTo(whole);
             }
         }
     }
