@@ -12,12 +12,17 @@ import static org.rouse.device.Rig.commit;
 import static org.rouse.device.Rig.prepare;
 import static org.rouse.device.Rig.put;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.tuples.Value;
 import org.rouse.wire.CellSecret;
+import org.rouse.wire.DeviceLink;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Drops;
 import org.rouse.wire.Frame;
@@ -60,26 +65,48 @@ class JoinTest {
     /** The rig fails on a counter that it has seen. */
     @Test
     void anIncarnationThatIsGivenTwiceRepeatsNoCounter() {
-        joinAsTheFirstIncarnation(20);
-    }
-
-    /** Among so many random first counts, some twenty pairs are equal. */
-    @Test
-    @KnownBug(name = "uplink-nonces-can-repeat", failsWith = "a fresh nonce")
-    void norDoesOneThatIsGivenAnyNumberOfTimes() {
-        joinAsTheFirstIncarnation(75_000);
-    }
-
-    private static void joinAsTheFirstIncarnation(int lives) {
         Rig rig = new Rig();
-        for (int life = 0; life < lives; life++) {
-            rig.board.wipe();
-            rig.forgetHistory();
-            rig.link = new GatewayLink(SECRET);
-            rig.incarnation = 0;
-            rig.join(1, FIRST_TUPLES);
-            assertThat(rig.all(Sample.class)).isNotEmpty();
+        IntStream.range(0, 20).forEach(life -> liveAsTheFirstIncarnation(rig, life));
+    }
+
+    /**
+     * Among so many random first counts, some twenty pairs are equal. Each life has its own reading to report. Two frames with one
+     * nonce would differ only where their readings do.
+     */
+    @Test
+    void andWhereOneThatIsGivenAnyNumberOfTimesDoesItRepeatsNoNonce() {
+        Rig rig = new Rig();
+        Map<Long, Frame> byCounter = new HashMap<>();
+        List<List<Frame>> pairs = new ArrayList<>();
+        Consumer<Frame> air = rig.board.air;
+        rig.board.air = frame -> {
+            Frame earlier = frame.counter() > DeviceLink.MAX_COUNT ? byCounter.put(frame.counter(), frame) : null;
+            if (earlier != null) {
+                pairs.add(List.of(earlier, frame));
+            }
+            air.accept(frame);
+        };
+        for (int life = 0; life < 75_000; life++) {
+            rig.counters.clear();
+            liveAsTheFirstIncarnation(rig, life);
         }
+
+        assertThat(pairs).hasSizeGreaterThan(5);
+        assertThat(pairs).as("a fresh nonce").noneMatch(pair -> beginAlike(pair.get(0), pair.get(1)));
+    }
+
+    private static boolean beginAlike(Frame one, Frame other) {
+        return Arrays.equals(one.payload(), 0, 3, other.payload(), 0, 3);
+    }
+
+    private static void liveAsTheFirstIncarnation(Rig rig, int life) {
+        rig.board.wipe();
+        rig.forgetHistory();
+        rig.link = new GatewayLink(SECRET);
+        rig.incarnation = 0;
+        rig.sense(PPM, life);
+        rig.join(1, FIRST_TUPLES);
+        assertThat(rig.all(Sample.class)).anyMatch(sample -> Value.of(life).equals(sample.value()));
     }
 
     @Test

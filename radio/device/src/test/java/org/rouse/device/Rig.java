@@ -56,6 +56,7 @@ final class Rig {
     final FakeBoard board =
             new FakeBoard(new Provisioning("lab/all", 99, POINTS, 10_000_000, true, 6, SECRET.keysOf(99)));
     final List<Uplink> heard = new ArrayList<>();
+    final Set<Long> counters = new HashSet<>();
     GatewayLink link = new GatewayLink(SECRET);
     int epoch = 1;
     int incarnation;
@@ -63,7 +64,6 @@ final class Rig {
 
     private long newestSample;
     private long newestNumber;
-    private final Set<Long> counters = new HashSet<>();
 
     Rig() {
         board.outputs.put(DAMPER, Value.of(20));
@@ -149,7 +149,7 @@ final class Rig {
         for (Downlink item : items) {
             assertThat(packer.add(item)).as("room for %s", item).isTrue();
         }
-        return link.seal(epoch, packer);
+        return link.seal(epoch, packer, address -> 99 + address - ME);
     }
 
     /** Sends one frame, whether or not the device listens, and waits 20 ms. */

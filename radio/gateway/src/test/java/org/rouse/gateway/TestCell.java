@@ -38,6 +38,7 @@ import org.rouse.tuples.Value;
 import org.rouse.wire.CellSecret;
 import org.rouse.wire.Frame;
 import org.rouse.wire.GatewayRadio;
+import org.rouse.wire.OlderFirmware;
 import org.rouse.wire.WakeAddress;
 
 /** A gateway between a {@link ToyShard} and real firmware on simulated hardware, with every device joined. */
@@ -65,6 +66,9 @@ final class TestCell {
 
     /** Each frame that a gateway has sent. Running one sends it again. */
     final List<Runnable> sent = new ArrayList<>();
+
+    /** The devices whose firmware speaks the protocol's previous version. */
+    final OlderFirmware older = new OlderFirmware(SECRET);
 
     int framesSent;
     int callsMade;
@@ -203,7 +207,8 @@ final class TestCell {
                 listeners.add(listener);
                 radio.listen(new Listener() {
                     @Override
-                    public void received(Frame frame, int hops) {
+                    public void received(Frame fromFirmware, int hops) {
+                        Frame frame = older.uplink(fromFirmware);
                         if (!unheard.contains(frame.source())) {
                             echoes.add(() -> listener.received(frame, hops));
                             fromRadio.execute(() -> listener.received(frame, hops));
@@ -227,13 +232,13 @@ final class TestCell {
             @Override
             public void send(long ticket, Frame frame, List<Long> hardwareIds) {
                 framesSent++;
-                sent.add(() -> radio.send(ticket, frame, hardwareIds));
+                sent.add(() -> radio.send(ticket, older.downlink(frame, hardwareIds), hardwareIds));
                 if (unplugged) {
                     return;
                 }
                 radio.send(
                         ticket,
-                        frame,
+                        older.downlink(frame, hardwareIds),
                         hardwareIds.stream().filter(id -> !deaf.contains(id)).toList());
             }
 

@@ -23,11 +23,13 @@ import org.rouse.messages.proto.Verb;
 import org.rouse.messages.proto.Vote;
 import org.rouse.messages.proto.Welcome;
 import org.rouse.platform.Loop;
+import org.rouse.wire.GatewayLink;
 
 /** As much of a shard as a gateway can see: it numbers parts, counts votes and logs samples, with no rules or Raft. */
 final class ToyShard {
     private static final long LOG_US = 2_000;
 
+    int listedVersion = GatewayLink.VERSION;
     final ShardFront front;
     final Map<String, Device> devices = new LinkedHashMap<>();
     BiConsumer<Device, Sample> onSample = (device, sample) -> {};
@@ -152,6 +154,7 @@ final class ToyShard {
                         .setIncarnation(device.incarnation)
                         .setFloor(device.floor())
                         .setLoggedSample(device.logged)
+                        .setRadioVersion(listedVersion)
                         .build())
                 .toList();
     }

@@ -19,6 +19,10 @@ public final class ByteReader {
         return position < buffer.length;
     }
 
+    int remaining() {
+        return buffer.length - position;
+    }
+
     public int u8() {
         require(hasMore(), "it ends in the middle of a field");
         return buffer[position++] & 0xFF;

@@ -6,27 +6,44 @@ import java.util.Optional;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Drops.Cause;
 
-/** A device's end of its radio link: it seals frames for the gateway, and opens the gateway's. */
+/**
+ * A device's end of its radio link: it seals frames for the gateway, and opens the gateway's.
+ *
+ * <p>Any device of the cell may be stolen, so only what bears this device's own key counts as the gateway's word. It speaks one
+ * version of the protocol, and nothing that it hears can change that.
+ */
 public final class DeviceLink {
     static final int COUNT_BITS = 28;
     public static final long MAX_COUNT = (1L << COUNT_BITS) - 1;
     public static final int MAX_INCARNATION = (int) (Frame.MAX_COUNTER >>> COUNT_BITS);
 
     private final long hardwareId;
-    private final FrameCipher uplink;
-    private final FrameCipher downlink;
+    private final FrameCipher own;
+    private final FrameCipher cell;
+    private final UplinkCipher uplink;
     private final Drops drops = new Drops();
 
     private long epoch;
     private ReplayWindow window = new ReplayWindow();
 
-    /** An authentic frame from the newest gateway heard since power came on, with the items of all its devices. */
-    public record Received(int epoch, long counter, List<Downlink> items) {}
+    /** The last frame that was taken for its {@link Downlink#EVERYONE} alone. */
+    private long unprovenEpoch;
+
+    private long unprovenCounter;
+
+    /**
+     * A frame from the newest gateway heard since power came on, with the items of all its devices.
+     *
+     * @param proven it bears this device's own key. Otherwise any device of the cell may have made it, and it has only the
+     *     items for {@link Downlink#EVERYONE}
+     */
+    public record Received(int epoch, long counter, List<Downlink> items, boolean proven) {}
 
     public DeviceLink(long hardwareId, DeviceKeys keys) {
         this.hardwareId = hardwareId;
-        this.uplink = new FrameCipher(keys.device());
-        this.downlink = new FrameCipher(keys.cell());
+        this.own = new FrameCipher(keys.device());
+        this.cell = new FrameCipher(keys.cell());
+        this.uplink = new UplinkCipher(own, Nonces.VERSION);
     }
 
     /** Shares the items, in order, among as few frames as will hold them. */
@@ -52,7 +69,7 @@ public final class DeviceLink {
     }
 
     /**
-     * The caller never uses a count twice in an incarnation.
+     * The caller never uses a count twice between two joins.
      *
      * @param abbreviates whether to use a {@link ShortUplink short form}, if the items have one
      */
@@ -61,12 +78,11 @@ public final class DeviceLink {
             throw new IllegalArgumentException("frame " + count + " of incarnation " + incarnation + " has no counter");
         }
         long counter = (long) incarnation << COUNT_BITS | count;
-        byte[] nonce = Nonces.uplink(Nonces.VERSION, counter);
         byte[] whole = UplinkCodec.payload(items);
         Optional<byte[]> brief = abbreviates ? ShortUplink.abbreviate(items) : Optional.empty();
         return brief.isPresent()
-                ? uplink.seal(nonce, hardwareId, counter, FrameCipher.NOTHING, brief.get(), whole)
-                : uplink.seal(nonce, hardwareId, counter, FrameCipher.NOTHING, whole, FrameCipher.NOTHING);
+                ? uplink.seal(hardwareId, counter, brief.get(), whole)
+                : uplink.seal(hardwareId, counter, whole, FrameCipher.NOTHING);
     }
 
     /** The caller never uses a count twice with one nonce. */
@@ -77,7 +93,7 @@ public final class DeviceLink {
         if (nameplate != null) {
             ValueCodec.write(plain, nameplate);
         }
-        return uplink.seal(
+        return own.seal(
                 Nonces.join(Nonces.VERSION, join.nonce(), count),
                 hardwareId,
                 count,
@@ -86,36 +102,66 @@ public final class DeviceLink {
                 FrameCipher.NOTHING);
     }
 
-    /** Nothing if the frame is forged, repeated, from an earlier epoch or malformed. */
-    public Optional<Received> open(Frame frame) {
-        long sentUnder = frame.source();
-        Optional<byte[]> plain = open(Nonces.VERSION, frame);
-        if (plain.isEmpty() || sentUnder <= 0 || sentUnder > Integer.MAX_VALUE) {
-            return drops.dropped(
-                    Nonces.NEIGHBOURS.stream()
-                                    .anyMatch(other -> open(other, frame).isPresent())
-                            ? Cause.OTHER_VERSION
-                            : Cause.FORGED);
-        }
-        if (sentUnder > epoch) {
-            epoch = sentUnder;
-            window = new ReplayWindow();
-        }
-        if (sentUnder < epoch || !window.accept(frame.counter())) {
-            return drops.dropped(Cause.REPLAYED);
-        }
+    /**
+     * Nothing if the frame is forged, repeated, from an earlier epoch, malformed or for others.
+     *
+     * @param address the device's own, or zero while it is blank
+     */
+    public Optional<Received> open(Frame frame, int address) {
+        byte[] plain = cell.mask(Nonces.downlink(Nonces.VERSION, frame.source(), frame.counter()), frame.payload());
+        TaggedItems content;
         try {
-            return Optional.of(new Received((int) epoch, frame.counter(), DownlinkParser.parse(plain.get())));
+            content = TaggedItems.read(frame.tag(), plain);
         } catch (MalformedException e) {
-            return drops.dropped(Cause.MALFORMED);
+            return reject(frame);
         }
+        if (frame.source() <= 0 || frame.source() > Integer.MAX_VALUE) {
+            return reject(frame);
+        }
+        byte[] nonce = Nonces.addressee(frame.source(), frame.counter());
+        int tag = own.tag(nonce, content.encoded().toArray());
+        if (address == 0 ? content.tags().contains(tag) : content.hasTag(address, tag)) {
+            return takeProven(frame, content.items());
+        }
+        return content.hasTag(Downlink.EVERYONE, cell.tag(nonce, content.encoded().toArray()))
+                ? takeUnproven(frame, content.items())
+                : reject(frame);
     }
 
     public Drops drops() {
         return drops;
     }
 
-    private Optional<byte[]> open(int version, Frame frame) {
-        return downlink.open(Nonces.downlink(version, frame.source(), frame.counter()), frame, 0, FrameCipher.NOTHING);
+    private Optional<Received> takeProven(Frame frame, List<Downlink> items) {
+        if (frame.source() > epoch) {
+            epoch = frame.source();
+            window = new ReplayWindow();
+        }
+        if (frame.source() < epoch || !window.accept(frame.counter())) {
+            return drops.dropped(Cause.REPLAYED);
+        }
+        // A thief's counter must not outlast the gateway's next word.
+        unprovenEpoch = epoch;
+        unprovenCounter = frame.counter();
+        return Optional.of(new Received((int) epoch, frame.counter(), items, true));
+    }
+
+    /** Its epoch and counter may be a thief's, so they have no bearing on proven frames. */
+    private Optional<Received> takeUnproven(Frame frame, List<Downlink> items) {
+        List<Downlink> forAll = items.stream()
+                .filter(item -> item.device() == Downlink.EVERYONE)
+                .toList();
+        if (frame.source() < epoch || (frame.source() == unprovenEpoch && frame.counter() <= unprovenCounter)) {
+            return drops.dropped(Cause.REPLAYED);
+        }
+        unprovenEpoch = frame.source();
+        unprovenCounter = frame.counter();
+        return Optional.of(new Received((int) frame.source(), frame.counter(), forAll, false));
+    }
+
+    private Optional<Received> reject(Frame frame) {
+        byte[] nonce = Nonces.downlink(GatewayLink.PREVIOUS_VERSION, frame.source(), frame.counter());
+        return drops.dropped(
+                cell.open(nonce, frame, 0, FrameCipher.NOTHING).isPresent() ? Cause.OTHER_VERSION : Cause.FORGED);
     }
 }

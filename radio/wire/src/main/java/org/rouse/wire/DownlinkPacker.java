@@ -35,9 +35,11 @@ import org.rouse.tuples.Value;
 /** Fills the payload of one gateway frame. {@link DownlinkParser} reads it. */
 public final class DownlinkPacker {
     private final int capacityBytes;
+    private final int version;
     private final ByteWriter out = new ByteWriter();
     private final List<Downlink> items = new ArrayList<>();
 
+    private int tagBytes;
     private int device = -1;
     private long number = -1;
     private Hints hints = Hints.PLAIN;
@@ -49,7 +51,13 @@ public final class DownlinkPacker {
     }
 
     public DownlinkPacker(int capacityBytes) {
+        this(capacityBytes, GatewayLink.VERSION);
+    }
+
+    /** For devices that all speak this version of the protocol. */
+    public DownlinkPacker(int capacityBytes, int version) {
         this.capacityBytes = capacityBytes;
+        this.version = version;
     }
 
     /** Adds the item if it fits, and otherwise changes nothing. Whatever {@link Fragments#split} gives fits alone. */
@@ -60,10 +68,13 @@ public final class DownlinkPacker {
         Hints hintsBefore = hints;
         List<Op> opsBefore = ops;
         write(item);
-        if (out.size() <= capacityBytes) {
-            items.add(item);
+        items.add(item);
+        int tagBytesNow = version == GatewayLink.VERSION ? TaggedItems.tagBytes(items) : 0;
+        if (out.size() + tagBytesNow <= capacityBytes) {
+            tagBytes = tagBytesNow;
             return true;
         }
+        items.remove(items.size() - 1);
         out.truncate(sizeBefore);
         device = deviceBefore;
         number = numberBefore;
@@ -76,8 +87,13 @@ public final class DownlinkPacker {
         return items.isEmpty();
     }
 
+    /** With its devices' own tags. */
     public int sizeBytes() {
-        return out.size();
+        return out.size() + tagBytes;
+    }
+
+    public int version() {
+        return version;
     }
 
     public List<Downlink> items() {

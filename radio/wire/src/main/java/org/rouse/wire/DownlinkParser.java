@@ -1,5 +1,6 @@
 package org.rouse.wire;
 
+import java.util.function.ToIntFunction;
 import static org.rouse.wire.DownlinkKind.ATTEND;
 import static org.rouse.wire.DownlinkKind.ATTEND_FOR_SAFETY;
 import static org.rouse.wire.DownlinkKind.BRIEFING;
@@ -43,14 +44,19 @@ final class DownlinkParser {
     private Hints hints = Hints.PLAIN;
     private List<Op> ops = List.of();
 
-    private DownlinkParser(byte[] payload) {
-        in = new ByteReader(payload);
+    private DownlinkParser(ByteReader in) {
+        this.in = in;
     }
 
     static List<Downlink> parse(byte[] payload) {
-        DownlinkParser parser = new DownlinkParser(payload);
+        return parse(new ByteReader(payload), items -> 0);
+    }
+
+    /** Stops when no more is left than must follow the items that it has read. */
+    static List<Downlink> parse(ByteReader in, ToIntFunction<List<Downlink>> bytesAfter) {
+        DownlinkParser parser = new DownlinkParser(in);
         List<Downlink> items = new ArrayList<>();
-        while (parser.in.hasMore()) {
+        while (in.remaining() > bytesAfter.applyAsInt(items)) {
             items.add(parser.item());
         }
         return items;

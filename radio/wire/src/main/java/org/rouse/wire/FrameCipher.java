@@ -14,7 +14,7 @@ import org.bouncycastle.crypto.params.KeyParameter;
 final class FrameCipher {
     static final byte[] NOTHING = {};
 
-    private static final int TAG_BYTES = 4;
+    static final int TAG_BYTES = 4;
 
     private final KeyParameter key;
 
@@ -46,9 +46,14 @@ final class FrameCipher {
         }
     }
 
-    /** The payload as it would read if it were authentic. CCM encrypts in counter mode, which undoes itself. */
-    byte[] peek(byte[] nonce, Frame frame) {
-        return Arrays.copyOf(encrypt(nonce, frame.payload(), NOTHING), frame.payloadBytes());
+    /** Encrypts or decrypts with no tag. CCM works in counter mode, which undoes itself. */
+    byte[] mask(byte[] nonce, byte[] input) {
+        return Arrays.copyOf(encrypt(nonce, input, NOTHING), input.length);
+    }
+
+    /** It only authenticates, so its nonce may come again with other bytes. */
+    int tag(byte[] nonce, byte[] covered) {
+        return (int) new ByteReader(encrypt(nonce, NOTHING, covered)).fixed(TAG_BYTES);
     }
 
     private byte[] encrypt(byte[] nonce, byte[] input, byte[] unsent) {

@@ -6,12 +6,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntToLongFunction;
 import org.rouse.wire.Drops.Cause;
 
 /** A gateway's end of its cell's radio links: it seals frames for devices, and opens theirs. All of it is soft state. */
 public final class GatewayLink {
     /** Of the radio protocol. */
-    public static final int VERSION = 2;
+    public static final int VERSION = 3;
+
+    /** A gateway serves firmware of this version too. Any device of its cell can forge what such firmware hears. */
+    public static final int PREVIOUS_VERSION = 2;
+
+    /** Those that are not served, but whose frames are told from forgeries. */
+    private static final List<Integer> FOREIGN_VERSIONS = List.of(PREVIOUS_VERSION - 1, VERSION + 1);
 
     private final CellSecret secret;
     private final FrameCipher downlink;
@@ -30,7 +37,13 @@ public final class GatewayLink {
      * @param overtaken a later frame of the device has come before it, so it may be seconds old
      */
     public record Received(
-            long hardwareId, int incarnation, long count, List<Uplink> items, boolean wasShort, boolean overtaken) {}
+            long hardwareId,
+            int version,
+            int incarnation,
+            long count,
+            List<Uplink> items,
+            boolean wasShort,
+            boolean overtaken) {}
 
     private static final class Sender {
         final FrameCipher cipher;
@@ -39,6 +52,13 @@ public final class GatewayLink {
 
         Sender(FrameCipher cipher) {
             this.cipher = cipher;
+        }
+
+        /** The likelier first. */
+        List<Integer> servedVersions() {
+            return version == PREVIOUS_VERSION
+                    ? List.of(PREVIOUS_VERSION, VERSION)
+                    : List.of(VERSION, PREVIOUS_VERSION);
         }
     }
 
@@ -51,22 +71,33 @@ public final class GatewayLink {
      * The counter runs on through all epochs, and its 48 bits are never used up.
      *
      * @param epoch issued by the log to this boot of this gateway, and never used through another instance
+     * @param hardwareIds gives that of each address in the items
      */
-    public Frame seal(int epoch, DownlinkPacker items) {
+    public Frame seal(int epoch, DownlinkPacker items, IntToLongFunction hardwareIds) {
         if (epoch <= 0 || epoch < this.epoch) {
             throw new IllegalArgumentException("epoch " + epoch + " was never issued, or is older than " + this.epoch);
         }
         this.epoch = epoch;
         counter++;
-        return downlink.seal(
-                Nonces.downlink(VERSION, epoch, counter), epoch, counter, NOTHING, items.payload(), NOTHING);
+        byte[] payload = items.payload();
+        if (items.version() == PREVIOUS_VERSION) {
+            return downlink.seal(
+                    Nonces.downlink(PREVIOUS_VERSION, epoch, counter), epoch, counter, NOTHING, payload, NOTHING);
+        }
+        List<Integer> tags = TaggedItems.addresses(items.items()).stream()
+                .map(address -> address == Downlink.EVERYONE
+                        ? downlink
+                        : senders.computeIfAbsent(hardwareIds.applyAsLong(address), this::newSender).cipher)
+                .map(cipher -> cipher.tag(Nonces.addressee(epoch, counter), payload))
+                .toList();
+        return new TaggedItems(items.items(), new Bytes(payload), tags).seal(downlink, epoch, counter);
     }
 
-    /** Nothing if the frame is forged, repeated, misread or malformed. Only an authentic sender is remembered. */
+    /** Nothing if the frame is forged, repeated, misread or malformed. A forged frame's sender is not remembered. */
     public Optional<Received> open(Frame frame, ShortUplink.Guess guess) {
         Sender sender = senders.get(frame.source());
         if (sender == null) {
-            sender = new Sender(new FrameCipher(secret.uplinkKey(frame.source())));
+            sender = newSender(frame.source());
         }
         try {
             return incarnation(frame) == 0 ? openJoin(sender, frame) : openJoined(sender, frame, guess);
@@ -81,43 +112,71 @@ public final class GatewayLink {
         return sender == null ? 0 : sender.version;
     }
 
+    public static boolean serves(int version) {
+        return version == VERSION || version == PREVIOUS_VERSION;
+    }
+
     public Drops drops() {
         return drops;
     }
 
+    private Sender newSender(long hardwareId) {
+        return new Sender(new FrameCipher(secret.uplinkKey(hardwareId)));
+    }
+
     private Optional<Received> openJoined(Sender sender, Frame frame, ShortUplink.Guess guess) {
-        byte[] nonce = Nonces.uplink(VERSION, frame.counter());
-        byte[] plain = sender.cipher.peek(nonce, frame);
-        boolean isShort = ShortUplink.isShort(plain);
-        List<Uplink> meant = isShort ? ShortUplink.expand(plain, guess) : List.of();
-        if (sender.cipher.open(nonce, frame, 0, UplinkCodec.payload(meant)).isEmpty()) {
-            return reject(sender, frame, meant.isEmpty() ? Cause.FORGED : Cause.MISREAD);
+        boolean mayBeMisread = false;
+        for (int version : sender.servedVersions()) {
+            UplinkCipher cipher = new UplinkCipher(sender.cipher, version);
+            byte[] plain = cipher.peek(frame);
+            List<Uplink> meant = ShortUplink.isShort(plain) ? ShortUplink.expand(plain, guess) : List.of();
+            if (cipher.isAuthentic(frame, plain, UplinkCodec.payload(meant))) {
+                return take(sender, frame, version, plain, meant);
+            }
+            mayBeMisread |= !meant.isEmpty();
         }
-        heard(sender, frame, VERSION);
+        return reject(sender, frame, mayBeMisread ? Cause.MISREAD : Cause.FORGED);
+    }
+
+    private Optional<Received> take(Sender sender, Frame frame, int version, byte[] plain, List<Uplink> meant) {
         if (!sender.window.accept(frame.counter())) {
             return drops.dropped(Cause.REPLAYED);
         }
+        boolean overtaken = sender.window.isBehind(frame.counter());
+        if (!overtaken) {
+            heard(sender, frame, version);
+        }
         long count = frame.counter() & DeviceLink.MAX_COUNT;
         List<Uplink> items = meant.isEmpty() ? UplinkCodec.parse(plain) : meant;
-        boolean overtaken = sender.window.isBehind(frame.counter());
-        return Optional.of(new Received(frame.source(), incarnation(frame), count, items, isShort, overtaken));
+        return Optional.of(
+                new Received(frame.source(), version, incarnation(frame), count, items, !meant.isEmpty(), overtaken));
     }
 
     private Optional<Received> openJoin(Sender sender, Frame frame) {
-        Optional<byte[]> plain = openLong(sender, frame, VERSION);
-        if (plain.isEmpty()) {
-            return reject(sender, frame, Cause.FORGED);
+        for (int version : sender.servedVersions()) {
+            Optional<byte[]> plain = openJoin(sender, frame, version);
+            if (plain.isPresent()) {
+                heard(sender, frame, version);
+                ByteReader in = new ByteReader(plain.get());
+                Uplink join = new Uplink.Join(
+                        joinNonce(frame), (int) in.fixed(4), in.natural(), in.hasMore() ? ValueCodec.read(in) : null);
+                return Optional.of(
+                        new Received(frame.source(), version, 0, frame.counter(), List.of(join), false, false));
+            }
         }
-        heard(sender, frame, VERSION);
-        ByteReader in = new ByteReader(plain.get());
-        Uplink join = new Uplink.Join(
-                joinNonce(frame), (int) in.fixed(4), in.natural(), in.hasMore() ? ValueCodec.read(in) : null);
-        return Optional.of(new Received(frame.source(), 0, frame.counter(), List.of(join), false, false));
+        return reject(sender, frame, Cause.FORGED);
+    }
+
+    private static Optional<byte[]> openJoin(Sender sender, Frame frame, int version) {
+        return sender.cipher.open(Nonces.join(version, joinNonce(frame), frame.counter()), frame, Long.BYTES, NOTHING);
     }
 
     private Optional<Received> reject(Sender sender, Frame frame, Cause otherwise) {
-        for (int version : Nonces.NEIGHBOURS) {
-            if (openLong(sender, frame, version).isPresent()) {
+        for (int version : FOREIGN_VERSIONS) {
+            boolean isAuthentic = incarnation(frame) == 0
+                    ? openJoin(sender, frame, version).isPresent()
+                    : new UplinkCipher(sender.cipher, version).isAuthentic(frame);
+            if (isAuthentic) {
                 heard(sender, frame, version);
                 return drops.dropped(Cause.OTHER_VERSION);
             }
@@ -128,13 +187,6 @@ public final class GatewayLink {
     private void heard(Sender sender, Frame frame, int version) {
         sender.version = version;
         senders.put(frame.source(), sender);
-    }
-
-    private static Optional<byte[]> openLong(Sender sender, Frame frame, int version) {
-        return incarnation(frame) == 0
-                ? sender.cipher.open(
-                        Nonces.join(version, joinNonce(frame), frame.counter()), frame, Long.BYTES, NOTHING)
-                : sender.cipher.open(Nonces.uplink(version, frame.counter()), frame, 0, NOTHING);
     }
 
     private static int incarnation(Frame frame) {

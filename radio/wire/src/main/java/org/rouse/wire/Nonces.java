@@ -1,7 +1,5 @@
 package org.rouse.wire;
 
-import java.util.List;
-
 /**
  * The nonce of each kind of frame. Its first byte, which is not sent, is the protocol's version and the kind, so a frame
  * of another version fails its tag.
@@ -9,18 +7,31 @@ import java.util.List;
 final class Nonces {
     static final int VERSION = GatewayLink.VERSION;
 
-    /** The versions whose frames are told from forgeries. */
-    static final List<Integer> NEIGHBOURS = List.of(VERSION - 1, VERSION + 1);
-
     private static final int DOWNLINK = 0;
     private static final int UPLINK = 1;
     private static final int JOIN = 2;
+    private static final int UPLINK_MASK = 3;
+    private static final int ADDRESSEE = 4;
 
     private Nonces() {}
 
     /** The log issues an epoch to one boot of one gateway, which counts its frames. */
     static byte[] downlink(int version, long epoch, long counter) {
         return begin(version, DOWNLINK).fixed(epoch, 6).fixed(counter, 6).toArray();
+    }
+
+    /** For the tags of {@link TaggedItems}. */
+    static byte[] addressee(long epoch, long counter) {
+        return begin(VERSION, ADDRESSEE).fixed(epoch, 6).fixed(counter, 6).toArray();
+    }
+
+    /** For {@link UplinkCipher}. */
+    static byte[] uplinkMask(int version, int tag, long counter) {
+        return begin(version, UPLINK_MASK)
+                .fixed(0, 2)
+                .fixed(tag, 4)
+                .fixed(counter, 6)
+                .toArray();
     }
 
     /** The counter holds the incarnation, and a count that flash keeps ahead of. */

@@ -1,5 +1,6 @@
 package org.rouse.wire;
 
+import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -8,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Drops.Cause;
 
@@ -23,9 +23,9 @@ class LinkTest {
     void changingAnyBitOfAFrameMakesItForged() {
         Frame down = commit(1);
         for (Frame changed : withEachBitFlipped(down)) {
-            assertThat(device.open(changed)).isEmpty();
+            assertThat(device.open(changed, 3)).isEmpty();
         }
-        assertThat(device.open(down)).isPresent();
+        assertThat(device.open(down, 3)).isPresent();
         for (Frame up :
                 List.of(device.seal(1, 0, APPLIED, true), device.sealJoin(0, new Uplink.Join(5, 6, 7, Value.of(8))))) {
             for (Frame changed : withEachBitFlipped(up)) {
@@ -33,6 +33,18 @@ class LinkTest {
             }
             assertThat(open(up)).isPresent();
         }
+    }
+
+    /** A device has to read a frame's items to find its tag. */
+    @Test
+    void noiseIsOnlyCounted() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int frames = 0; frames < 200_000; frames++) {
+            byte[] noise = new byte[random.nextInt(Frame.MAX_PAYLOAD_BYTES + 1)];
+            random.nextBytes(noise);
+            device.open(new Frame(1, frames, random.nextInt(), noise), 3);
+        }
+        assertThat(device.drops().count(Cause.FORGED)).isEqualTo(200_000);
     }
 
     @Test
@@ -44,14 +56,14 @@ class LinkTest {
     }
 
     @Test
-    @KnownBug(name = "stolen-sensor-moves-its-cell", failsWith = "a commit made with another device's keys")
     void oneDeviceCannotSpeakAsTheGateway() {
         DownlinkPacker packer = new DownlinkPacker();
         packer.add(new Downlink.Commit(3, 4, Downlink.Ack.NOW, null));
-        Frame forged = new FrameCipher(SECRET.keysOf(12).cell())
-                .seal(Nonces.downlink(GatewayLink.VERSION, 1, 1), 1, 1, new byte[0], packer.payload(), new byte[0]);
+        FrameCipher cellKey = new FrameCipher(SECRET.keysOf(12).cell());
+        int tag = cellKey.tag(Nonces.addressee(1, 1), packer.payload());
+        Frame forged = new TaggedItems(packer.items(), new Bytes(packer.payload()), List.of(tag)).seal(cellKey, 1, 1);
 
-        assertThat(device.open(forged))
+        assertThat(device.open(forged, 3))
                 .as("a commit made with another device's keys")
                 .isEmpty();
     }
@@ -78,21 +90,15 @@ class LinkTest {
     @Test
     void aLaterEpochEndsAnEarlierOne() {
         Frame earlier = commit(1);
-        assertThat(device.open(commit(2))).isPresent();
-        assertThat(device.open(earlier)).isEmpty();
+        assertThat(device.open(commit(2), 3)).isPresent();
+        assertThat(device.open(earlier, 3)).isEmpty();
         assertThatIllegalArgumentException().isThrownBy(() -> commit(1));
     }
 
     @Test
     void anAuthenticFrameThatMakesNoSenseIsACountedDrop() {
-        assertThat(open(new FrameCipher(SECRET.uplinkKey(11))
-                        .seal(
-                                Nonces.uplink(Nonces.VERSION, 1 << 28),
-                                11,
-                                1 << 28,
-                                new byte[0],
-                                new byte[] {0x5f},
-                                new byte[0])))
+        assertThat(open(new UplinkCipher(new FrameCipher(SECRET.uplinkKey(11)), Nonces.VERSION)
+                        .seal(11, 1 << 28, new byte[] {0x5f}, new byte[0])))
                 .isEmpty();
         assertThat(open(new Frame(11, 0, 0, new byte[3]))).isEmpty();
         assertThat(gateway.drops().count(Cause.MALFORMED)).isEqualTo(2);
@@ -105,7 +111,7 @@ class LinkTest {
     private Frame commit(int epoch) {
         DownlinkPacker packer = new DownlinkPacker();
         packer.add(new Downlink.Commit(3, 4, Downlink.Ack.NOW, null));
-        return gateway.seal(epoch, packer);
+        return gateway.seal(epoch, packer, address -> 11);
     }
 
     private static List<Frame> withEachBitFlipped(Frame frame) {

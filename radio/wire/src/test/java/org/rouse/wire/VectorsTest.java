@@ -102,10 +102,12 @@ class VectorsTest {
         DownlinkPacker commit = new DownlinkPacker();
         commit.add(new Downlink.Commit(3, 300, Downlink.Ack.LAZY, null));
         DeviceLink device = new DeviceLink(HARDWARE_ID, keys);
-        frame("F1", new GatewayLink(secret).seal(7, commit));
+        frame("F1", new GatewayLink(secret).seal(7, commit, address -> HARDWARE_ID));
         frame("F2", device.seal(2, 5, List.of(new Uplink.Over(300)), true));
         frame("F3", device.sealJoin(1, new Uplink.Join(NONCE, 0x0a0b0c0d, 4321, null)));
         frame("F4", device.seal(2, 6, READY, true));
+        commit.add(new Downlink.Release(4, 41));
+        frame("F5", new GatewayLink(secret).seal(8, commit, address -> HARDWARE_ID + address - 3));
     }
 
     private static Downlink prepare(int device, long number, Op op) {

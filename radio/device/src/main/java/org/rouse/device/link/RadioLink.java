@@ -103,7 +103,7 @@ public final class RadioLink {
     }
 
     public void received(Frame frame) {
-        link.open(frame).ifPresent(this::take);
+        link.open(frame, memory.address()).ifPresent(this::take);
     }
 
     public void wakeCall() {
@@ -196,11 +196,13 @@ public final class RadioLink {
     }
 
     private void take(DeviceLink.Received frame) {
-        if (frame.epoch() != epoch) {
-            epoch = frame.epoch();
-            briefing.forget();
+        if (frame.proven()) {
+            if (frame.epoch() != epoch) {
+                epoch = frame.epoch();
+                briefing.forget();
+            }
+            idleCalls.answered();
         }
-        idleCalls.answered();
         for (Downlink item : frame.items()) {
             if (joiner == null && item.device() == memory.address() && item.namedNumber() > 0) {
                 numbers.heard(frame, item.namedNumber());

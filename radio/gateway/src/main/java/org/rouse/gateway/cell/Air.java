@@ -94,7 +94,13 @@ public final class Air {
     public void send(OutgoingFrame frame, Sent sent) {
         used((double) frame.hops() * timing.hopUs(frame.sizeBytes()));
         List<Long> hardwareIds = frame.peers.stream().map(Peer::hardwareId).toList();
-        hand(link.seal(epoch, frame.packer), hardwareIds, frame.hops(), TRIES_FOR_THE_CHANNEL, sent);
+        frame.peers.forEach(peer -> peer.spoken.sent());
+        hand(
+                link.seal(epoch, frame.packer, frame::hardwareIdAt),
+                hardwareIds,
+                frame.hops(),
+                TRIES_FOR_THE_CHANNEL,
+                sent);
     }
 
     private void hand(Frame frame, List<Long> hardwareIds, int hops, int tries, Sent sent) {

@@ -245,6 +245,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     private void take(Peer peer, GatewayLink.Received received, int hops) {
         long nowUs = loop.nowUs();
         int incarnation = received.incarnation();
+        peer.spoken.heard = link.versionOf(peer.hardwareId());
         peer.path().heard(hops, received.count());
         peer.staleIncarnation = incarnation < peer.incarnation ? incarnation : 0;
         if (incarnation == 0) {
@@ -279,6 +280,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
                             .setSlowerPercent(slowerPercent)));
         }
         int version = link.versionOf(peer.hardwareId());
+        peer.spoken.heard = version;
         if (version != peer.toldVersion) {
             peer.toldVersion = version;
             peer.tell(peer.item().setRadioVersion(version));

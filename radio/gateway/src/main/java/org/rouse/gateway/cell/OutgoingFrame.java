@@ -6,11 +6,14 @@ import org.rouse.wire.Downlink;
 import org.rouse.wire.DownlinkPacker;
 import org.rouse.wire.Hints;
 
-/** A frame that a policy is filling. Whatever does not fit changes nothing. Frames must be sent in the order of packing. */
+/**
+ * A frame that a policy is filling. Whatever does not fit changes nothing. Frames must be sent in the order of packing. Its first
+ * device decides its version of the protocol, and it has no room for devices of the other.
+ */
 public final class OutgoingFrame {
-    private static final int LEAST_USEFUL_BYTES = 8;
+    private static final int LEAST_USEFUL_BYTES = 12;
 
-    final DownlinkPacker packer;
+    DownlinkPacker packer;
     final Set<Peer> peers = new LinkedHashSet<>();
     private final int limitBytes;
     private int hops;
@@ -37,8 +40,15 @@ public final class OutgoingFrame {
         return hops;
     }
 
+    public boolean canReach(Peer peer) {
+        return isEmpty() || peer.radioVersion() == packer.version();
+    }
+
     public boolean add(Peer peer, Downlink item) {
-        if (!packer.add(item)) {
+        if (isEmpty() && peer.radioVersion() != packer.version()) {
+            packer = new DownlinkPacker(limitBytes, peer.radioVersion());
+        }
+        if (!canReach(peer) || !packer.add(item)) {
             return false;
         }
         peer.numbers.packed(item);
@@ -71,5 +81,13 @@ public final class OutgoingFrame {
         }
         peer.numbers.shortened(part.number());
         return true;
+    }
+
+    long hardwareIdAt(int address) {
+        return peers.stream()
+                .filter(peer -> peer.address() == address)
+                .findFirst()
+                .orElseThrow()
+                .hardwareId();
     }
 }

@@ -63,6 +63,7 @@ public final class Peer {
     long offerClockAheadUs;
 
     final StampOrigin stamps = new StampOrigin();
+    final SpokenVersion spoken = new SpokenVersion();
 
     boolean owesGroups;
     boolean knowsGroups;
@@ -270,6 +271,10 @@ public final class Peer {
                 silence.unpace();
             }
         }
+    }
+
+    int radioVersion() {
+        return spoken.next(silence.isSilent());
     }
 
     boolean isProbed(long nowUs) {

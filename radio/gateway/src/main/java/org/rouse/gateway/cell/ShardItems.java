@@ -40,6 +40,7 @@ final class ShardItems {
         peer.enrolledUs = nowUs;
         peer.toldHops = 0;
         peer.toldVersion = 0;
+        peer.spoken.listed = member.getRadioVersion();
         peer.saidOver = false;
         for (Part part : peer.parts()) {
             part.orphaned |= !part.isOutcome();
@@ -174,7 +175,7 @@ final class ShardItems {
         if (welcome.getIncarnation() != peer.incarnation) {
             reincarnate(peer, welcome.getIncarnation());
             peer.knowsGroups = true;
-            peer.stamps.heardUsBefore(0);
+            peer.stamps.welcomed();
         }
         try {
             peer.joining.welcome(peer, Translation.welcome(peer, welcome, peer.floor));

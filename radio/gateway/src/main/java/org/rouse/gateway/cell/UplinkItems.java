@@ -20,6 +20,7 @@ final class UplinkItems {
         peer.heardUs = nowUs;
         peer.silence().end();
         peer.joining.joined();
+        peer.stamps.heard(frame);
         if (!peer.saidOver) {
             tellFirstOver(peer, frame.items());
         }
@@ -123,7 +124,7 @@ final class UplinkItems {
         if (part != null && part.stage() == Stage.ASKING && (vote.ask() >= part.ask() || vote.answer() != Answer.OK)) {
             boolean isOurs = part.enteredUs() - peer.enrolledUs > SESSION_SETTLES_US;
             if (vote.ask() >= part.ask() && (isOurs || part.isFirstAskedHere())) {
-                peer.stamps.heardUsBefore(frame.count());
+                peer.stamps.answeredUs(vote, frame.count());
             }
             passed.setWaitedMs(isOurs ? (int) (part.sentAfterUs() / 1_000) : 0);
             part.enter(Stage.VOTED, nowUs);

@@ -60,7 +60,7 @@ final class FrameDraft {
 
     /** {@code own} says that the frame would have gone for this alone. */
     void tell(Contact contact, boolean own) {
-        if (!packed.add(contact)) {
+        if (!frame.canReach(contact.peer) || !packed.add(contact)) {
             return;
         }
         if (contact.peer.hasReplies()) {
@@ -79,7 +79,10 @@ final class FrameDraft {
             tell(contact, true);
             return true;
         }
-        if (answersUs > contact.knobs().us(Knob.ANSWERS_MS) || frame.isNearlyFull() || !packed.add(contact)) {
+        if (answersUs > contact.knobs().us(Knob.ANSWERS_MS)
+                || frame.isNearlyFull()
+                || !frame.canReach(contact.peer)
+                || !packed.add(contact)) {
             return false;
         }
         Peer peer = contact.peer;
@@ -110,7 +113,7 @@ final class FrameDraft {
 
     /** A frame must fit a window whole, so it stays short however many devices are sought: one "attend" serves all. */
     void seek(Contact contact) {
-        if (!isSought(contact, handedUs)) {
+        if (!isSought(contact, handedUs) || !frame.canReach(contact.peer)) {
             return;
         }
         boolean first = frame.isEmpty();

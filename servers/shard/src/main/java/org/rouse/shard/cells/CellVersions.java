@@ -38,7 +38,7 @@ final class CellVersions {
     void deviceSpeaks(int address, int version, long wallUs) {
         radioVersions.put(address, version);
         devicesByVersion.clear();
-        if (version == 0 || version == GatewayLink.VERSION) {
+        if (version == 0 || GatewayLink.serves(version)) {
             foreignSinceUs.remove(address);
         } else {
             foreignSinceUs.putIfAbsent(address, wallUs);
@@ -67,7 +67,8 @@ final class CellVersions {
                     .setSinceUs(first.getValue())
                     .setText(device.getName() + " speaks version " + radioVersion(first.getKey())
                             + " of the radio protocol, not "
-                            + GatewayLink.VERSION + ", and takes no part until it has new firmware"
+                            + GatewayLink.PREVIOUS_VERSION + " or " + GatewayLink.VERSION
+                            + ", and takes no part until it has new firmware"
                             + (foreignSinceUs.size() > 1 ? "; so do " + (foreignSinceUs.size() - 1) + " more" : ""));
         });
         status.putAllGatewayReleases(releases);

@@ -35,6 +35,7 @@ import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Sampled;
 import org.rouse.shard.state.ActuatorHolds;
 import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.Fittings;
 import org.rouse.shard.state.Snapshots;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
@@ -131,6 +132,7 @@ public final class Devices implements Cells.Listener {
                                 ? ActuatorHolds.leftOfBriefMs(state.holds(), tenure.steadyUs())
                                 : Map.of())
                 .setOverridden(device.hasModbus() && state.condition() == Fitness.OVERRIDE && !state.mustJoin())
+                .setRadioVersion(Fittings.radioVersion(tenure.state(), device))
                 .build();
     }
 

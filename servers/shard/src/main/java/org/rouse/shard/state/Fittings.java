@@ -12,6 +12,7 @@ import org.rouse.shard.proto.Fitted;
 import org.rouse.shard.proto.Fitting;
 import org.rouse.tuples.Nameplate;
 import org.rouse.tuples.Value;
+import org.rouse.wire.GatewayLink;
 
 /**
  * Compares what a device was installed with and what the site says of it. A point is known by its name, so the order in
@@ -50,6 +51,17 @@ public final class Fittings {
         return fitting.hasNameplate()
                 && !fitting.getOtherPoints()
                 && Nameplate.of(Protos.value(fitting.getNameplate())).hasRevision(least, spec.getPointsCount());
+    }
+
+    /** The version of the radio protocol that the device's firmware speaks, or zero if it has not said. */
+    public static int radioVersion(ShardState state, DeviceSpec spec) {
+        Fitting fitting = state.device(spec.getName()).fitting;
+        if (!fitting.hasNameplate() || fitting.getOtherPoints()) {
+            return 0;
+        }
+        return hasRevision(state, spec, Nameplate.SPEAKS_PROTOCOL_3)
+                ? GatewayLink.VERSION
+                : GatewayLink.PREVIOUS_VERSION;
     }
 
     /** What the nameplate of a device with these points says of them. */

@@ -10,25 +10,26 @@ import org.rouse.wire.GatewayLink;
 
 class CellVersionsTest {
     private static final int NOW = GatewayLink.VERSION;
+    private static final int TOO_OLD = GatewayLink.PREVIOUS_VERSION - 1;
 
     private final CellVersions versions = new CellVersions();
 
     @Test
     void devicesOfAnotherProtocolAreOneAlarmUntilTheLastHasNewFirmware() {
-        versions.deviceSpeaks(1, NOW - 1, 10);
-        versions.deviceSpeaks(2, NOW - 1, 20);
+        versions.deviceSpeaks(1, TOO_OLD, 10);
+        versions.deviceSpeaks(2, TOO_OLD, 20);
         assertThat(status().getAlarmsList()).singleElement().satisfies(alarm -> {
             assertThat(alarm.getText())
-                    .startsWith("b/fan speaks version " + (NOW - 1))
+                    .startsWith("b/fan speaks version " + TOO_OLD)
                     .endsWith("so do 1 more");
             assertThat(alarm.getSinceUs()).isEqualTo(10);
         });
 
         versions.deviceSpeaks(1, NOW, 30);
-        assertThat(status().getRadioVersionsMap()).isEqualTo(Map.of(NOW - 1, 1, NOW, 1));
+        assertThat(status().getRadioVersionsMap()).isEqualTo(Map.of(TOO_OLD, 1, NOW, 1));
         assertThat(status().getAlarms(0).getText()).startsWith("b/lamp");
 
-        versions.deviceSpeaks(2, NOW, 40);
+        versions.deviceSpeaks(2, GatewayLink.PREVIOUS_VERSION, 40);
         assertThat(status().getAlarmsList()).isEmpty();
     }
 

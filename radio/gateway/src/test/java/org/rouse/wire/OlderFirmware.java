@@ -1,0 +1,67 @@
+package org.rouse.wire;
+
+import static org.rouse.wire.FrameCipher.NOTHING;
+import static org.rouse.wire.GatewayLink.PREVIOUS_VERSION;
+import static org.rouse.wire.GatewayLink.VERSION;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Makes some devices pass for firmware of the protocol's previous version, by sealing their frames again in both directions. */
+public final class OlderFirmware {
+    public final Set<Long> hardwareIds = new HashSet<>();
+
+    private final CellSecret secret;
+
+    public OlderFirmware(CellSecret secret) {
+        this.secret = secret;
+    }
+
+    /** A short frame is lost, since only its gateway can guess what its tag covers. */
+    public Frame uplink(Frame frame) {
+        if (!hardwareIds.contains(frame.source())) {
+            return frame;
+        }
+        FrameCipher own = new FrameCipher(secret.uplinkKey(frame.source()));
+        if (frame.counter() <= DeviceLink.MAX_COUNT) {
+            byte[] clear = new ByteReader(frame.payload()).bytes(Long.BYTES);
+            long drawn = new ByteReader(clear).fixed(Long.BYTES);
+            byte[] plain = own.open(Nonces.join(VERSION, drawn, frame.counter()), frame, Long.BYTES, NOTHING)
+                    .orElseThrow();
+            byte[] nonce = Nonces.join(PREVIOUS_VERSION, drawn, frame.counter());
+            return own.seal(nonce, frame.source(), frame.counter(), clear, plain, NOTHING);
+        }
+        byte[] plain = new UplinkCipher(own, VERSION).peek(frame);
+        return ShortUplink.isShort(plain)
+                ? new Frame(frame.source(), frame.counter(), 0, frame.payload())
+                : seal(frame.source(), frame.counter(), plain);
+    }
+
+    /** What they cannot open reaches them as noise. What they can, no other device can. */
+    public Frame downlink(Frame frame, List<Long> addressees) {
+        List<Long> older = addressees.stream().filter(hardwareIds::contains).toList();
+        if (older.isEmpty()) {
+            return frame;
+        }
+        FrameCipher cell = new FrameCipher(secret.downlinkKey());
+        Optional<byte[]> plain =
+                cell.open(Nonces.downlink(PREVIOUS_VERSION, frame.source(), frame.counter()), frame, 0, NOTHING);
+        if (plain.isEmpty()) {
+            return new Frame(frame.source(), frame.counter(), 0, frame.payload());
+        }
+        if (older.size() != 1) {
+            throw new IllegalStateException("a frame can be sealed again for one device only");
+        }
+        int tag = new FrameCipher(secret.uplinkKey(older.get(0)))
+                .tag(Nonces.addressee(frame.source(), frame.counter()), plain.get());
+        return new TaggedItems(DownlinkParser.parse(plain.get()), new Bytes(plain.get()), List.of(tag))
+                .seal(cell, frame.source(), frame.counter());
+    }
+
+    private Frame seal(long hardwareId, long counter, byte[] plain) {
+        return new FrameCipher(secret.uplinkKey(hardwareId))
+                .seal(Nonces.uplink(PREVIOUS_VERSION, counter), hardwareId, counter, NOTHING, plain, NOTHING);
+    }
+}

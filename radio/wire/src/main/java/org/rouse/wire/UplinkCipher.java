@@ -1,0 +1,54 @@
+package org.rouse.wire;
+
+import static org.rouse.wire.FrameCipher.NOTHING;
+
+/**
+ * Seals a joined device's frames so that a counter may safely come twice, as it can when a device is wiped and a log that was
+ * lost gives its incarnation again. The tag is made first, from the counter and the content, and goes into the nonce that
+ * encrypts. So frames that differ have different nonces. This is the synthetic IV of RFC 5297, built from CCM.
+ */
+final class UplinkCipher {
+    private final FrameCipher cipher;
+    private final int version;
+
+    UplinkCipher(FrameCipher cipher, int version) {
+        this.cipher = cipher;
+        this.version = version;
+    }
+
+    /** {@code unsent} is covered by the tag, so the receiver must know it. */
+    Frame seal(long source, long counter, byte[] plain, byte[] unsent) {
+        int tag = tag(counter, plain, unsent);
+        return new Frame(source, counter, tag, cipher.mask(Nonces.uplinkMask(version, tag, counter), plain));
+    }
+
+    /** The payload as it would read if it were authentic. */
+    byte[] peek(Frame frame) {
+        return cipher.mask(
+                isPlainCcm()
+                        ? Nonces.uplink(version, frame.counter())
+                        : Nonces.uplinkMask(version, frame.tag(), frame.counter()),
+                frame.payload());
+    }
+
+    boolean isAuthentic(Frame frame, byte[] plain, byte[] unsent) {
+        return isPlainCcm()
+                ? cipher.open(Nonces.uplink(version, frame.counter()), frame, 0, unsent)
+                        .isPresent()
+                : tag(frame.counter(), plain, unsent) == frame.tag();
+    }
+
+    boolean isAuthentic(Frame frame) {
+        return isAuthentic(frame, peek(frame), NOTHING);
+    }
+
+    private boolean isPlainCcm() {
+        return version <= GatewayLink.PREVIOUS_VERSION;
+    }
+
+    private int tag(long counter, byte[] plain, byte[] unsent) {
+        return cipher.tag(
+                Nonces.uplink(version, counter),
+                new ByteWriter().sized(plain).bytes(unsent).toArray());
+    }
+}
