@@ -9,6 +9,8 @@ public final class Silence {
     private static final int AGE_TO_PAUSE = 6;
     /** One try over a bad path mostly fails, even if the device is back. */
     private static final int TRIES_TOGETHER = 3;
+
+    private static final long TOGETHER_US = 300_000;
     /** A device that hears a try is awake for some tens of milliseconds, and is allowed one in each second. */
     private static final long LONGEST_PAUSE_US = 90_000_000;
 
@@ -26,6 +28,11 @@ public final class Silence {
 
     public boolean isSilent() {
         return chanceOfLoss < UNLIKELY && lastUs - firstUs >= SHORTEST_US;
+    }
+
+    /** Whether the tries that follow a pause have just begun. They go together, while a call may have woken the device. */
+    public boolean isAmidTries(long nowUs) {
+        return paced && isSilent() && tries % TRIES_TOGETHER != 0 && nowUs - lastUs < TOGETHER_US;
     }
 
     /** The earliest time for the next try. */
