@@ -123,7 +123,8 @@ public final class DeviceLink {
         if (address == 0 ? content.tags().contains(tag) : content.hasTag(address, tag)) {
             return takeProven(frame, content.items());
         }
-        return content.hasTag(Downlink.EVERYONE, cell.tag(nonce, content.encoded().toArray()))
+        return content.hasTag(
+                        Downlink.EVERYONE, cell.tag(nonce, content.encoded().toArray()))
                 ? takeUnproven(frame, content.items())
                 : reject(frame);
     }

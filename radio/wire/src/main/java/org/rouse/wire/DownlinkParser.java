@@ -1,6 +1,5 @@
 package org.rouse.wire;
 
-import java.util.function.ToIntFunction;
 import static org.rouse.wire.DownlinkKind.ATTEND;
 import static org.rouse.wire.DownlinkKind.ATTEND_FOR_SAFETY;
 import static org.rouse.wire.DownlinkKind.BRIEFING;
@@ -34,6 +33,7 @@ import static org.rouse.wire.DownlinkKind.WELCOME;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToIntFunction;
 
 /** Reads a payload that {@link DownlinkPacker} filled. */
 final class DownlinkParser {

@@ -117,7 +117,8 @@ class StolenKeysTest {
     private Frame forged(int epoch, Downlink... items) {
         byte[] payload = pack(items).payload();
         List<Integer> tags = TaggedItems.addresses(List.of(items)).stream()
-                .map(address -> (address == Downlink.EVERYONE ? cellKey : stolenKey).tag(Nonces.addressee(epoch, 1), payload))
+                .map(address ->
+                        (address == Downlink.EVERYONE ? cellKey : stolenKey).tag(Nonces.addressee(epoch, 1), payload))
                 .toList();
         return new TaggedItems(List.of(items), new Bytes(payload), tags).seal(cellKey, epoch, 1);
     }

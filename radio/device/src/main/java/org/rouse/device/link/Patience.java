@@ -267,7 +267,18 @@ final class Patience {
 
     /** Whether it listens for a transaction, which the battery account pays for. What an outage makes it repeat is none. */
     boolean listensForOutcome() {
-        return listens() && hasLocks() && listenUntilUs != ownListeningUntilUs && account.mayListen();
+        return listens()
+                && hasLocks()
+                && listenUntilUs != ownListeningUntilUs
+                && !onlyRepeatsReports()
+                && account.mayListen();
+    }
+
+    /** Its reports have long gone unanswered, and it would listen just the same if no offer rode on them. */
+    private boolean onlyRepeatsReports() {
+        return state == State.REPORTING
+                && board.uptimeUs() - oldestLockUs >= SECOND
+                && memory.locks().stream().allMatch(lock -> lock.basis() instanceof Lock.Offered);
     }
 
     /** Whether it sleeps until it meets its outcome, and has no use for a call. */

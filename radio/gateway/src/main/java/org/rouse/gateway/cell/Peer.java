@@ -64,6 +64,7 @@ public final class Peer {
 
     final StampOrigin stamps = new StampOrigin();
     final SpokenVersion spoken = new SpokenVersion();
+    final OfferWaste offerWaste = new OfferWaste();
 
     boolean owesGroups;
     boolean knowsGroups;
@@ -130,6 +131,10 @@ public final class Peer {
     /** The time by which its offers are dated. */
     public long offerTimeUs(long nowUs) {
         return nowUs + offerClockAheadUs;
+    }
+
+    public OfferWaste offerWaste() {
+        return offerWaste;
     }
 
     /** Whether this gateway may send to it now. */
@@ -321,6 +326,7 @@ public final class Peer {
             windows = new Windows(next.getWakePeriodMs() * 1_000L, path);
         }
         spec = next;
+        offerWaste.allow(next.getAllowanceUa());
     }
 
     /** Replaces any earlier answer to a join, or to a frame of an old incarnation. */

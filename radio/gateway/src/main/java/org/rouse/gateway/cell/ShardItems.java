@@ -62,6 +62,7 @@ final class ShardItems {
 
     static void take(Peer peer, ShardItem item, long nowUs) {
         if (item.hasRelease()) {
+            bookOffer(peer, item, nowUs);
             // Before its floor, which would drop a part that was never sent, and leave the release to be sent for
             // nothing.
             release(peer, item.getRelease(), nowUs);
@@ -74,6 +75,18 @@ final class ShardItems {
             case WELCOME -> welcome(peer, item.getWelcome());
             case PROBE -> probe(peer, item.getProbe(), nowUs);
             case RELEASE, EXPECT, LEASE, KIND_NOT_SET -> {}
+        }
+    }
+
+    private static void bookOffer(Peer peer, ShardItem release, long nowUs) {
+        Part part = peer.parts.get(release.getRelease());
+        if (part == null || !part.wasOffered() || part.isOutcome()) {
+            return;
+        }
+        if (release.getUnused()) {
+            peer.offerWaste.unused(nowUs - part.knownUs(), peer.path().hops(), nowUs);
+        } else {
+            peer.offerWaste.used();
         }
     }
 

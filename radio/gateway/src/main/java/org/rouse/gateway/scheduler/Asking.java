@@ -231,7 +231,9 @@ final class Asking {
         return peer.hearsCalls()
                 && rank != Rank.SPARE
                 && !ofCrowd
-                && (overdue || peer.silence().isAmidTries(nowUs) || nowUs - Math.max(Math.max(begunUs, askedUs), notBeforeUs) >= STARVED_AFTER_US)
+                && (overdue
+                        || peer.silence().isAmidTries(nowUs)
+                        || nowUs - Math.max(Math.max(begunUs, askedUs), notBeforeUs) >= STARVED_AFTER_US)
                 && wantsFrame(nowUs, false);
     }
 
@@ -443,7 +445,8 @@ final class Asking {
     private boolean yieldsAsDoubtful(long nowUs) {
         return peer.silence().tries() >= DOUBTFUL_TRIES
                 && (contact.channel.losesToCollisions()
-                        || (!peer.silence().isAmidTries(nowUs) && nowUs - Math.max(askedUs, peer.silence().nextTryUs()) < LONGEST_YIELD_US));
+                        || (!peer.silence().isAmidTries(nowUs)
+                                && nowUs - Math.max(askedUs, peer.silence().nextTryUs()) < LONGEST_YIELD_US));
     }
 
     /** The device may have missed every copy of its commit. A crowd's polls would shut everyone else out. */

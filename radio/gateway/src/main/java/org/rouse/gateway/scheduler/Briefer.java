@@ -51,6 +51,8 @@ final class Briefer {
     /** The same for a sample and its "logged", with time for a queue. */
     private static final long LOGGING_US = 14_500;
 
+    private static final long SLOW_LOG_US = 80_000;
+
     private final Peer peer;
     private final Channel channel;
     private final Groups groups;
@@ -80,6 +82,11 @@ final class Briefer {
         unbriefed = saysUnbriefed;
         first |= saysUnbriefed;
         missed = saysUnbriefed ? 1 : missed;
+    }
+
+    /** An offer has come. If it was told to spare itself those, it has missed that. */
+    void offered(long nowUs) {
+        missed = peer.offerWaste().isTooMuch(nowUs) ? 1 : missed;
     }
 
     /** A wanted vote has come. One that keeps waiting to be asked has most likely missed its invitation. */
@@ -113,7 +120,7 @@ final class Briefer {
 
     /** What to add to a frame for the device, unless it has been told often enough. */
     Optional<Downlink> next(boolean mayRetime, long nowUs) {
-        Brief wanted = wanted();
+        Brief wanted = wanted(nowUs);
         long sinceUs = nowUs - toldUs;
         boolean matters = told == null
                 || invitesOtherwise(told, wanted)
@@ -150,7 +157,7 @@ final class Briefer {
         return copies;
     }
 
-    private Brief wanted() {
+    private Brief wanted(long nowUs) {
         Tuning.Values knobs = channel.usualKnobs(peer.path().hops());
         RadioTiming timing = channel.timing();
         int hops = peer.path().hops();
@@ -158,6 +165,12 @@ final class Briefer {
         boolean inCrowd = called && groups.isInCrowd(peer);
         boolean wide = called && peer.spec().getWidestRule() >= Contact.WIDE;
         boolean offers = (hasBeenAsked || peer.spec().getWidestRule() > 0 || groups.isInAny(peer));
+        boolean wastes = peer.offerWaste().isTooMuch(nowUs);
+        // With no offer it has no call for a receipt, and would listen for as long as a slow log takes. So it naps,
+        // after one copy.
+        long slowLogUs = wastes && peer.offerWaste().lastHeldUs() > SLOW_LOG_US
+                ? peer.offerWaste().lastHeldUs()
+                : 0;
         long roundTripUs = 2 * peer.path().leadUs() + DECIDING_US;
         double callsUs = knobs.us(Knob.RECEIPT_MS)
                 + timing.spread() * hops * timing.hopUs(0)
@@ -171,16 +184,16 @@ final class Briefer {
         int listensMs = wide && !inCrowd && has(PointSpec.Role.ACTUATOR) ? WIDE_LISTEN_MS : (int) listenMs;
         return new Brief(
                 hops,
-                offers && !inCrowd && !(chatty && !has(PointSpec.Role.EVENT)),
+                offers && !wastes && !inCrowd && !(chatty && !has(PointSpec.Role.EVENT)),
                 offers && called && !isUnheard(),
                 !inCrowd && !wide && knobs.of(Knob.REPEATS_AT_CALLS) > 0.5,
-                offers && !chatty ? copies(knobs, Knob.REPORT_MISS) : 1,
+                offers && !chatty && slowLogUs == 0 ? copies(knobs, Knob.REPORT_MISS) : 1,
                 inCrowd ? 1 : copies(knobs, Knob.VOTE_MISS),
                 wide || inCrowd ? 0 : (int) Math.max(1, Math.round(knobs.of(Knob.ASKS))),
                 ms(turnUs * groups.placeOf(peer)),
                 ms((knobs.us(Knob.COPY_GAP_MS) + timing.spread() * timing.hopUs(0)) * (hops - 1)),
-                ms((double) roundTripUs),
-                ms(chatty ? 3 * framesUs : offers && called && !inCrowd ? callsUs : framesUs),
+                ms((double) (roundTripUs + slowLogUs)),
+                ms(chatty ? 3 * framesUs : offers && !wastes && called && !inCrowd ? callsUs : framesUs + slowLogUs),
                 inCrowd ? CROWD_CALLS_MS : ms((double) timing.callUs()),
                 ms((double) knobs.us(Knob.GUARD_MS)),
                 called ? ms((double) (knobs.us(Knob.MEET_MS) + timing.slowerCallUs())) : 0,

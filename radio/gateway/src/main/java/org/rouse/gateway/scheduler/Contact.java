@@ -160,6 +160,9 @@ final class Contact {
                 waitsUs = Brief.AFTER_CALL_MS * 1_000L;
             }
         }
+        if (offers) {
+            briefer.offered(nowUs);
+        }
         if (manner.asleep()) {
             listens(nowUs, LONG_AGO);
         } else if (waitsUs > 0) {

@@ -123,6 +123,11 @@ final class DeviceOrders {
         afterCommit(device, ShardItem.newBuilder().setRelease(number));
     }
 
+    /** Releases a number that the device took unasked, and that served no part. */
+    void decline(DeviceSpec device, long number) {
+        afterCommit(device, ShardItem.newBuilder().setRelease(number).setUnused(true));
+    }
+
     void logged(DeviceSpec device) {
         afterCommit(
                 device,

@@ -173,7 +173,11 @@ final class Offers {
             return;
         }
         orders.spend(device, key.number);
-        ballots.tellOutcome(device, key.number);
+        if (tenure.state().device(key.device).pending().containsKey(key.number)) {
+            ballots.tellOutcome(device, key.number);
+        } else {
+            orders.decline(device, key.number);
+        }
     }
 
     /** Otherwise the unit repeats its offer, under whatever name it now has. */

@@ -125,7 +125,6 @@ class PacingLimitsTest {
     }
 
     @Test
-    @KnownBug(name = "sensor-offers-are-not-paced", failsWith = "battery-bound: a/temp")
     void aRestlessSensorKeepsToTheBatteryTableThoughCoordinatorsAreFarApart() {
         stage.wireDelayMs(350).device("a/temp", "sensor", "0").actuators("a/valve", "b/valve");
         stage.rules(
@@ -133,6 +132,20 @@ class PacingLimitsTest {
         LongStream.rangeClosed(1, 300).forEach(step -> stage.sample(step * 1_000, "a/temp", step, ""));
 
         assertThat(stage.play(300).attempts("follow")).isNotEmpty();
+    }
+
+    @Test
+    void soDoesOneWhoseReadingsSetNothingOffForHalfAnHourAndItsRuleStillFires() {
+        stage.device("a/temp", "sensor", "0").actuators("a/valve");
+        stage.rules("rule hot\nwhen\n rd a/temp (\"v\", ?x > 5000)\ndo\n put a/valve (\"v\", 1)\nend");
+        LongStream.rangeClosed(1, 1_800).forEach(step -> stage.sample(step * 1_000, "a/temp", step, ""));
+        Played played = stage.sample(1_801_000, "a/temp", 6_000, "").play(1_803);
+
+        Energy energy = played.totalEnergy("a/temp");
+        assertThat((energy.extraUc() - energy.unavoidableUc()) / energy.allowanceUcADay())
+                .as("the days that it has spent beside its reports")
+                .isLessThan(0.1);
+        assertThat(played.commits("hot")).hasSize(1);
     }
 
     private void beHastyUntil(long untilMs) {
