@@ -1,5 +1,7 @@
 # A busy channel shut a healthy device out
 
+**Found by.** The review of 0.2.0. The author of the fix for stolen-sensor-moves-its-cell found the fifth way.
+
 **How it showed.** At 16 times the peak's load, a lamp's applied parts showed `pending` for 50 s.
 
 **Cause.** There were four ways to starve. Polls waited for an empty channel, and so did any device that had left 32 tries unanswered. A poll or a probe always counted as young, and so yielded its call to
@@ -10,6 +12,9 @@ seven seeds of eight served 110 to 134 firings of 151, against 150 or more befor
 
 **Fix.** Each of those waits has a bound, [in the manual](../docs/gateway.md#getting-a-vote), unless collisions are already losing frames. On eight seeds of the bug's scenario, with all but the
 last two refinements, a part showed `pending` for 3.9 to 4.0 s at most.
+
+A fifth way showed when frames grew longer. Each of a silent device's three tries waited its second, and its frame often came after the device had gone back to sleep. In 24 variants of the third test
+the device took over 8 s to vote in 5, and once 28 s. The tries now go together, and the longest of the 24 is 7.7 s.
 
 **Still open.** On poor or colliding paths the 5 s are still missed: see [applied-shown-late](bug-applied-shown-late.md).
 

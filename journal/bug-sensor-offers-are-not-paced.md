@@ -1,9 +1,18 @@
-# A restless sensor pays for votes that nobody uses (open)
+# A restless sensor paid for votes that nobody used
 
-**How it showed.** At a round trip of 700 ms between coordinators, a rule on a reading that changes every second never commits. In ten minutes its sensor spent 1.7 days' allowance beyond its reports, and its valves 0.06.
+**Found by.** The author of the fix for [wide-rule-waste-is-underbooked](bug-wide-rule-waste-is-underbooked.md).
 
-**Cause.** The rule is held back after a few tries, which spares the valves. The sensor goes on being locked and called for each reading, probably for the vote that it sends with its report. No ration books that.
+**How it showed.** At a round trip of 700 ms between coordinators, a rule on a reading that changes every second never commits. In five minutes its sensor spent 1.7 days' allowance beyond its reports.
+It needs no slow network: with quick outcomes and a rule that never matches, the same sensor spent 0.05 of a day in five minutes, where the table allows 0.25 in an hour.
 
-**Tried.** Nothing.
+**Cause.** The sensor offers a vote with each report, and listens for its outcome. A device cannot tell an offer that was used from one that was not, and the shard's rations book only rules' attempts.
 
-**Test.** `PacingLimitsTest.aRestlessSensorKeepsToTheBatteryTableThoughCoordinatorsAreFarApart` is expected to fail.
+**Fix.** The shard marks the release of a number that served no part. The gateway books how long each such offer was held, and past a fortieth of a day's allowance briefs the device to make none. That works on firmware of 0.2.0 too.
+A device that has only offers, and whose reports have gone unanswered for a second, now counts its listening with its reports, as it does without offers. Seed 8015537 had overspent that way in an outage.
+
+**Tried.** Ending the offers alone doubled what the sensor spent in all, from 0.38 to 0.77 of a day in five minutes at a round trip of 200 ms: it then listened for its slow "logged" instead. So the brief also has it nap
+through that wait, and it spends 0.28. The first version also trusted its blind copies of the brief, which a sleeping device had missed. An offer now shows that.
+
+**Cost.** While its offers are off, a firing that the sensor sets off needs a prepare. That lasts about half an hour at a time. If the log was slow, a lost report is repeated after up to 255 ms.
+
+**Tests.** The two in `PacingLimitsTest` with a restless sensor.

@@ -1,10 +1,19 @@
-# An incarnation that is given twice can repeat uplink nonces (open)
+# An incarnation that was given twice could repeat uplink nonces
 
-**Showed.** After a log is lost, a wiped device may be given an incarnation that it has had. Firmware from before 0.3.0 then repeats its nonces from
-the first frame. Newer firmware does so only if the two lives' counts overlap.
+**Found by.** The author of the fix for [fresh-cluster-repeats-nonces](bug-fresh-cluster-repeats-nonces.md).
 
-**Cause.** A nonce is the incarnation and a count, and neither a wiped device nor an empty log remembers them.
+**Showed.** After a log is lost, a wiped device may be given an incarnation that it has had. Where the two lives' counts overlapped, two payloads were encrypted with one key stream.
 
-**Tried.** [A random first count](bug-fresh-cluster-repeats-nonces.md), which has 27 bits. A key for each join would end it, and is a new radio protocol.
+**Cause.** A nonce was the incarnation and a count, and neither a wiped device nor an empty log remembers them.
 
-**Test.** `JoinTest`, as an expected failure: it gives one incarnation until two counts meet.
+**Tried.** A random first count, which has 27 bits, and stays. A key or a salt for each join was weighed: a gateway must then know the join, and the case in hand is a log that has lost it.
+So the salt would have to ride on frames, 6 bytes each.
+
+**Fix.** In radio protocol 3 an uplink's tag is made first, over the counter and the content, and is part of the nonce that encrypts, as in RFC 5297. Frames that differ share a nonce only
+if their counts meet and their 32-bit tags are equal too.
+
+**Cost.** No airtime and no flash. A frame takes two passes of CCM.
+
+**Limits.** Firmware of 0.2.0 is as it was. Two lives with one incarnation still have one key, so somebody who recorded the first could play it as the second. The manual still says to change the secrets of a cluster that starts from nothing.
+
+**Test.** `JoinTest` gives one incarnation 75,000 times, and demands that the frames whose counts meet have different key streams. As an expected failure it demanded that no counts meet, which no device without memory can promise.
