@@ -1,5 +1,7 @@
 # A part shows `pending` for over 5 s after its device has acted (open)
 
+**Found by.** The author of the fix for [verify-is-blind](bug-verify-is-blind.md).
+
 **How it showed.** A check of the 5 s (P18) was written for [verify-is-blind](bug-verify-is-blind.md). It failed 15 of the first 60 rough seeds, and 2 of about 5,100
 others. Most lags were 5 to 9 s, and the longest was 20 s. The answer errs on the safe side: nothing shows `applied` early.
 
@@ -16,6 +18,19 @@ only one poll in four comes back. A device without a wake-up receiver can be pol
 
 Neither keeps the bound, and both spend airtime in the cells that have least of it, so neither was kept.
 
-**Left to try.** Let the device repeat its acknowledgement until the gateway confirms it, and send one with its boot report. Then add the check to `rouse verify`.
+**Mended in part.** The time of a lone acknowledgement now follows from the path: it leaves room for as many polls as are all lost once in 100,000 times, and is at least 0.7 s. Good paths keep
+their 3.6 s, and so their airtime. The case that was this bug's test, 52 far rooms with reordered frames, now keeps the 5 s. A poor path's acknowledgements ride on other frames less often.
 
-**Test.** `AcknowledgementTest`, as an expected failure.
+**Still open.** With the check in place, a run over the first 60 rough seeds was stopped early with eight failures:
+
+| seeds | what they have | a lag in each |
+|---|---|---|
+| 1, 22, 49 | Six hops or far links, on a channel where frames collide. Polls yield there, since pressing [collapsed such cells](bug-busy-channel-shuts-device-out.md). | 7.8, 28 and 9.6 s |
+| 2, 6, 37, 40 | A crowd, which keeps its 3.6 s because earlier acknowledgements cost it more listening than its test allows. | 5.0 to 6.3 s |
+| 48 | Six hops, bursts of loss, and a fifth of the frames up to 5 s late. | 5.1 s |
+
+No number of tries makes the bound certain on a channel that loses frames at random, and `rouse verify` would fail sound runs, so it reports the lag and does not check it.
+
+**Left to try.** Let a crowd's members repeat their acknowledgements until a floor confirms them.
+
+**Tests.** `AcknowledgementTest`: one that passes, and one that is expected to fail.

@@ -16,17 +16,30 @@ import org.rouse.verification.Verifier;
 
 class AcknowledgementTest {
     @Test
-    @KnownBug(name = "applied-shown-late", failsWith = "the longest time from acting to showing applied")
     void farDevicesShowAppliedWithinFiveSecondsOfActing() {
         Settings.Radio reordering = new Settings.Radio(Duration.ZERO, Duration.ofMillis(12), 0, 0.2);
-        Scenario scenario = new Conditions(true, reordering)
-                .imposeOn(new RoughRecipe(RoughWorkload.ALL_AT_ONCE, 2, 52, 300, 0, 1).generate());
+        assertShownInTime(
+                new Conditions(true, reordering)
+                        .imposeOn(new RoughRecipe(RoughWorkload.ALL_AT_ONCE, 2, 52, 300, 0, 1).generate()),
+                500);
+    }
 
+    @Test
+    @KnownBug(name = "applied-shown-late", failsWith = "the longest time from acting to showing applied")
+    void soDoThoseSixHopsOutWhereFramesCollide() {
+        Settings.Radio colliding =
+                new Settings.Radio(Duration.ofMillis(50), Duration.ofMillis(50), 0.2, 0.02).contended(0.3);
+        assertShownInTime(
+                new Conditions(false, colliding).imposeOn(new RoughRecipe(RoughWorkload.DEEP, 2, 46, 79, 0, 22).generate()),
+                100);
+    }
+
+    private static void assertShownInTime(Scenario scenario, int leastParts) {
         JsonNode lagMs = Verifier.verify(scenario, Simulation.run(scenario, Protocol.WAKE_AWARE))
                 .json()
                 .get("applied_lag_ms");
 
-        assertThat(lagMs.get("count").intValue()).isGreaterThan(500);
+        assertThat(lagMs.get("count").intValue()).isGreaterThan(leastParts);
         assertThat(lagMs.get("max").doubleValue())
                 .as("the longest time from acting to showing applied")
                 .isLessThanOrEqualTo(5_000);

@@ -30,6 +30,10 @@ final class Briefer {
 
     private static final int LAZY_ACK_MS = 3_600;
     private static final int QUIET_ACK_MS = 1_400;
+    private static final int EARLIEST_ACK_MS = 700;
+    private static final int SHOWN_WITHIN_MS = 5_000;
+    private static final int A_POLL_MS = 200;
+    private static final double ALL_POLLS_LOST = 1e-5;
 
     /** An actuator of a wide rule listens while other cells vote; one of a crowd, from its call until its commit. */
     private static final int WIDE_LISTEN_MS = 600;
@@ -200,7 +204,14 @@ final class Briefer {
                 listensMs,
                 inCrowd ? CROWD_CALLED_MS : listensMs,
                 chatty ? (int) (Heat.BETWEEN_TURNS_US / 2_000) * (hops + 1) : SPACING_MS,
-                channel.load() > LAZY_ABOVE_LOAD || inCrowd ? LAZY_ACK_MS : QUIET_ACK_MS);
+                inCrowd ? LAZY_ACK_MS : Math.min(latestAckMs(), channel.load() > LAZY_ABOVE_LOAD ? LAZY_ACK_MS : QUIET_ACK_MS));
+    }
+
+    /** The poorer the path, the more polls must fit between a lost acknowledgement and the time by which its part is to show applied. */
+    private int latestAckMs() {
+        double answered = peer.path().delivery() * peer.path().delivery();
+        double polls = StrictMath.log(ALL_POLLS_LOST) / StrictMath.log1p(-Math.min(answered, 0.99));
+        return (int) Math.max(EARLIEST_ACK_MS, SHOWN_WITHIN_MS - (1 + polls) * A_POLL_MS);
     }
 
     private boolean has(PointSpec.Role role) {
