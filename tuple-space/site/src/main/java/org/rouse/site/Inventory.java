@@ -34,6 +34,7 @@ final class Inventory {
                     List.of("min", "max", "initial", "expires_s", "deadband", "momentary"))
             .withLabelColumns(ModbusColumns.OF_POINTS);
     private static final Duration LONGEST_WAKE_PERIOD = Duration.ofDays(1);
+    private static final Duration SHORTEST_WITHOUT_CALLS = Duration.ofMillis(300);
 
     private final SiteFindings mistakes;
     private final SiteFindings warnings;
@@ -145,9 +146,22 @@ final class Inventory {
                         : null,
                 hardwareIds.read(row, mistakes.stricter()),
                 wired ? mistakes.cell(DEVICES, row, () -> ModbusColumns.link(row), ModbusColumns.NOWHERE) : null);
+        mistakes.stricter().cell(DEVICES, row, () -> reachable(row, device), device);
         if (!name.isEmpty()) {
             devices.put(name, device);
         }
+    }
+
+    /** A period of zero stands for one that is a mistake already. */
+    private static SiteDevice reachable(Row row, SiteDevice device) {
+        if (!device.onDemand()
+                && !device.wakePeriod().isZero()
+                && device.wakePeriod().compareTo(SHORTEST_WITHOUT_CALLS) < 0) {
+            throw row.bad(
+                    "wake_period_s",
+                    "is below 0.3 seconds: with no wake-up receiver the device listens for a hundredth of that, too short for a frame");
+        }
+        return device;
     }
 
     private boolean isOnMains(Row row) {

@@ -44,6 +44,14 @@ class HeartbeatPolicyTest {
     }
 
     @Test
+    void soIsAWindowTooShortForAFrameWhereNoCallCanWakeTheDevice() {
+        assertThatThrownBy(() -> site(PLAIN.replace("b/fan,b/gw,5,yes,", "b/fan,b/gw,0.2,no,"), ""))
+                .hasMessageContainingAll("wake_period_s", "below 0.3 seconds");
+        assertThat(site(PLAIN.replace("b/fan,b/gw,5,", "b/fan,b/gw,0.2,"), "").devices())
+                .hasSize(3);
+    }
+
+    @Test
     void aDeviceIsMarkedAsOnTheMainsInEitherColumn() {
         Site site = site("b/smoke,b/gw,5,yes,,no,\nb/fan,b/gw,5,yes,,Yes,\nb/lamp,b/gw,5,yes,,,mains\n", "");
 

@@ -15,6 +15,14 @@ class NoWakeReceiverTest {
     }
 
     @Test
+    void oneWithTheShortestPeriodThatASiteMayHaveIsReached() {
+        stage.withoutWakeReceiver().wakePeriod("0.3").actuators("a/quick");
+        stage.request(20_000, "k", 25_000, "put a/quick (\"v\", 1)");
+
+        assertThat(stage.play(50).result("k").committed()).isTrue();
+    }
+
+    @Test
     void aRestartedGatewayFindsTheWindowsOfTwentyAtOnce() {
         stage.withoutWakeReceiver()
                 .wakePeriodS(1)

@@ -44,8 +44,8 @@ final class Stage {
     private final List<Consumer<SimulatedCampus>> cues = new ArrayList<>();
     private String link = "1,0";
     private String onDemand = "yes";
-    private int periodS = WAKE_PERIOD_MS / 1000;
     private double allowanceUa = 6;
+    private String periodS = String.valueOf(WAKE_PERIOD_MS / 1000);
     private int wireDelayMs;
     private String start = "";
     private String backup = "";
@@ -76,7 +76,12 @@ final class Stage {
 
     /** For the devices added from here on. */
     Stage wakePeriodS(int newPeriodS) {
-        periodS = newPeriodS;
+        return wakePeriod(String.valueOf(newPeriodS));
+    }
+
+    /** In seconds, as devices.csv has it. */
+    Stage wakePeriod(String seconds) {
+        periodS = seconds;
         return this;
     }
 
