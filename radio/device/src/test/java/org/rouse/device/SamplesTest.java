@@ -230,6 +230,27 @@ class SamplesTest {
     }
 
     @Test
+    void readingsThatAreHeldBackForLongLeaveAGapWithAnOverflowAtEachEnd() {
+        rig.sense(PPM, 1200);
+        rig.tell(prepare(1, 1, highPpm()));
+        for (int ppm = 1; ppm <= 100; ppm++) {
+            rig.sense(PPM, ppm);
+            rig.logAll();
+        }
+        rig.board.runMs(5_000);
+        assertThat(rig.last(Sample.class).kind()).isEqualTo(Sample.Kind.OVERFLOW);
+        long begins = rig.last(Sample.class).number();
+        rig.forgetHistory();
+        rig.tell(release(1));
+        rig.board.runMs(100);
+
+        assertThat(rig.all(Sample.class))
+                .filteredOn(sample -> sample.number() > begins)
+                .extracting(Sample::kind)
+                .startsWith(Sample.Kind.OVERFLOW, Sample.Kind.READING);
+    }
+
+    @Test
     void aWakeCallOnlyPutsOffAReport() {
         rig.sense(PPM, 600);
         rig.board.runMs(20);

@@ -5,6 +5,7 @@ import static org.rouse.device.Uptime.MS;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.TreeSet;
@@ -33,7 +34,8 @@ import org.rouse.wire.ValueCodec;
  * sensed --> numbered, in flash          sensed, no room --> owed --room--> numbered
  * </pre>
  *
- * Of a sensor only the newest value is owed, and of an event only the news that one was lost. A vote is withdrawn when
+ * Of a sensor only the newest value is owed, and of an event only the news that one was lost. Where a sensor's readings are
+ * passed over, an overflow marks each end of the gap: the first outlasts a power cut, and the second restarts timers. A vote is withdrawn when
  * the value is sensed, and a point that owes a value takes no new lock, so being behind never makes an ok untrue.
  */
 public final class Sampler {
@@ -54,6 +56,8 @@ public final class Sampler {
     private final ArrayDeque<Sensed> earlyEvents = new ArrayDeque<>(0);
     private final OwedReadings owedReadings;
     private final TreeSet<Integer> owedOverflows = new TreeSet<>();
+    /** The sensors whose gaps have begun and not ended. */
+    private final BitSet inGap = new BitSet();
     /** A point whose events were lost when the device became blank. */
     private OptionalInt droppedAt = OptionalInt.empty();
 
@@ -73,6 +77,7 @@ public final class Sampler {
         clockAtBootMs = memory.clockMs();
         owedReadings.clear();
         owedOverflows.clear();
+        inGap.clear();
         owesBoot = true;
         earlyEvents.removeIf(event -> board.uptimeUs() - event.atUptimeUs > EARLY_EVENT_US);
         if (!earlyEvents.isEmpty() || droppedAt.isPresent()) {
@@ -185,17 +190,43 @@ public final class Sampler {
     }
 
     private void measured(Reading reading) {
-        owedReadings.set(reading.point(), false);
-        if (!isNews(reading)) {
+        int point = reading.point();
+        if (owedReadings.has(point) && !inGap.get(point)) {
+            inGap.set(point);
+            lose(point, board.uptimeUs());
+        }
+        owedReadings.set(point, false);
+        boolean isNews = isNews(reading);
+        if (!isNews && !inGap.get(point)) {
             return;
         }
         catchUp();
-        owedReadings.set(reading.point(), owesBoot || !numberReading(reading));
+        owedReadings.set(point, owesBoot || !tell(reading));
+        if (!isNews) {
+            return;
+        }
         if (isValid(reading)) {
             voter.sensed(reading);
         } else {
-            voter.sensedNothing(reading.point());
+            voter.sensedNothing(point);
         }
+    }
+
+    /** Ends its sensor's gap, and numbers it if it is news. False if there is no room for that yet. */
+    private boolean tell(Reading reading) {
+        int point = reading.point();
+        boolean isNews = isNews(reading);
+        if (inGap.get(point)) {
+            boolean wouldFit = !isNews
+                    || !isValid(reading)
+                    || (fits(reading, memory.heldAt(point), Room.POOL_FOR_READINGS_BYTES)
+                            && memory.backlog().hasRoomFor(reading.value()));
+            if (!wouldFit || !number(Kind.OVERFLOW, point, null, board.uptimeUs())) {
+                return false;
+            }
+            inGap.clear(point);
+        }
+        return !isNews || numberReading(reading);
     }
 
     private boolean isNews(Reading reading) {
@@ -240,11 +271,8 @@ public final class Sampler {
         if (tellsFitness) {
             number(fitness.sample(), 0, null, nowUs);
         }
-        owedReadings.removeIf(point -> board.sense(point)
-                .map(Sampler::rounded)
-                .filter(this::isNews)
-                .map(this::numberReading)
-                .orElse(true));
+        owedReadings.removeIf(point ->
+                board.sense(point).map(Sampler::rounded).map(this::tell).orElse(true));
         owedOverflows.removeIf(point -> number(Kind.OVERFLOW, point, null, nowUs));
     }
 

@@ -204,7 +204,9 @@ final class Briefer {
                 listensMs,
                 inCrowd ? CROWD_CALLED_MS : listensMs,
                 chatty ? (int) (Heat.BETWEEN_TURNS_US / 2_000) * (hops + 1) : SPACING_MS,
-                inCrowd ? LAZY_ACK_MS : Math.min(latestAckMs(), channel.load() > LAZY_ABOVE_LOAD ? LAZY_ACK_MS : QUIET_ACK_MS));
+                inCrowd
+                        ? LAZY_ACK_MS
+                        : Math.min(latestAckMs(), channel.load() > LAZY_ABOVE_LOAD ? LAZY_ACK_MS : QUIET_ACK_MS));
     }
 
     /** The poorer the path, the more polls must fit between a lost acknowledgement and the time by which its part is to show applied. */

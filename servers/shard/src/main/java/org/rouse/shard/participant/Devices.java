@@ -323,6 +323,11 @@ public final class Devices implements Cells.Listener {
                                 .setTakenSteadyUs(takenUs)));
         if (DeviceState.tellsOfDroppedEvents(sample, tenure.clusterVersion())) {
             raise("overflow", name, "it joined again, and lost events that it had not been able to report");
+        } else if (DeviceState.tellsOfSkippedReadings(device, sample, tenure.clusterVersion())) {
+            raise(
+                    "overflow",
+                    name,
+                    "it ran out of room and lost some of what it sensed, so a rule may have missed a match");
         }
         if (sample.getNumber() == 1 && state.hasTakenItsSnapshot()) {
             tookSnapshot(device, state);

@@ -102,14 +102,19 @@ final class DeviceFacts {
         if (sample.getKind() == Sample.Kind.BOOT) {
             interruptHolds(state, sampled.getDevice(), sample.getHoldsGoOn());
         }
-        if ((sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap()) && observes(state, sampled.getDevice())) {
+        boolean skipsReadings = DeviceState.tellsOfSkippedReadings(
+                state.plan.devices().get(sampled.getDevice()), sample, state.factVersion);
+        if ((sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap() || skipsReadings)
+                && observes(state, sampled.getDevice())) {
             state.shelves.noteGap(sampled.getDevice(), Shelves.ALL_POINTS, state.factVersion);
         }
         switch (sample.getKind()) {
             case READING -> read(state, sampled.getDevice(), device, sample);
             case BOOT -> device.condition = Sample.Kind.FIT;
             case FIT, UNFIT, OVERRIDDEN, LOW_BATTERY -> device.condition = sample.getKind();
-            case OVERFLOW -> device.overflows += DeviceState.tellsOfDroppedEvents(sample, state.factVersion) ? 0 : 1;
+            case OVERFLOW ->
+                device.overflows +=
+                        skipsReadings || DeviceState.tellsOfDroppedEvents(sample, state.factVersion) ? 0 : 1;
             case NO_READING -> loseReading(state, sampled.getDevice(), device, sample);
             case UNRECOGNIZED -> {}
         }

@@ -301,6 +301,14 @@ public final class DeviceState {
         return booked;
     }
 
+    /** A sensor that had no room for its readings has passed over some, just before this sample or just after. */
+    public static boolean tellsOfSkippedReadings(@Nullable DeviceSpec spec, Sample sample, int clusterVersion) {
+        return clusterVersion >= 3
+                && sample.getKind() == Sample.Kind.OVERFLOW
+                && spec != null
+                && sample.getPoint() >= 0
+                && sample.getPoint() < spec.getPointsCount()
+                && spec.getPoints(sample.getPoint()).getRole() == PointSpec.Role.SENSOR;
     public long overflows() {
         return overflows;
     }

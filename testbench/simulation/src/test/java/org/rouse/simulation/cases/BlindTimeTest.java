@@ -3,6 +3,8 @@ package org.rouse.simulation.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +63,26 @@ class BlindTimeTest {
                 .fault("at: 20s, do: kill, target: device " + reader + ", for: 30s");
 
         assertCommitsAt(stage.play(150), 110);
+    }
+
+    /** Its first sample in the outage takes a lock that holds the next 64 back. With 200 the backlog would be full too. */
+    @ParameterizedTest
+    @ValueSource(ints = {80, 200})
+    void readingsThatFoundNoRoomInAnOutageStartItAgainAndRaiseAnAlarm(int outageS) {
+        int backS = 20 + outageS;
+        Stage stage = timed((outageS + 30) + "s", "rd a/probe (\"v\", < 1000)")
+                .device("a/probe", "sensor", "3000")
+                .fault("at: 20s, do: kill, target: gateway a/gw, for: " + outageS + "s");
+        for (int second = 10; second < backS; second++) {
+            boolean isHigh = second >= backS - 8 && second < backS - 4;
+            stage.sample(second * 1_000L, "a/probe", isHigh ? 3_000 : second, "");
+        }
+        CompletableFuture<List<String>> alarms = stage.alarmsAt((backS + 20) * 1_000L);
+
+        assertThat(stage.play(backS + outageS + 50).commits("r"))
+                .singleElement()
+                .matches(commit -> commit.decidedUs() >= (backS - 4 + outageS + 30) * 1_000_000L);
+        assertThat(alarms.join()).containsExactly("overflow a/probe");
     }
 
     private Stage timed(String dwell, String lines) {
