@@ -11,6 +11,7 @@ from next_release import next_release
 from visitors import Visitors
 
 FIRST_RELEASE = os.environ.get("ROUSE_0_1_0")
+SECOND_RELEASE = os.environ.get("ROUSE_0_2_0")
 NEXT_RELEASE = os.environ.get("ROUSE_NEXT")
 LAMPS = ["b1/lamp", "b1/pending", "b1/locked", "b1/slow", "b2/lamp"]
 SITE = {
@@ -125,6 +126,38 @@ class UpgradeTest(ClusterCase):
         self.assertEqual({node["release"] for node in status["coordinators"]}, {self.release})
         self.assertEqual(status["buildings"][0]["gateway_releases"], {"b1/gw": self.release, "b1/spare": self.release})
 
+    @unittest.skipUnless(SECOND_RELEASE, "set ROUSE_0_2_0 to the launcher of a build of 0.2.0")
+    def test_one_rule_moves_firmware_of_both_radio_protocols_through_a_takeover(self):
+        self.write_site(SITE)
+        self.issue(1)
+        self.start_coordinators()
+        self.rouse("apply", "site")
+        self.launcher = SECOND_RELEASE
+        gateway = self.start_gateway("b1/gw")
+        cell = self.start_devices("--elsewhere", "b1/lamp")
+        lamp = self.start_devices("--device", "b1/lamp")
+        self.launcher = ROUSE
+        self.await_joined(6)
+
+        def admit(badge):
+            type_in(cell, f"b1/door badge {badge}")
+            lamp.printed(rf'b1/lamp act \("level", {badge}\)')
+            cell.printed(rf'b2/lamp act \("level", {badge}\)')
+
+        admit(1)
+        kill(gateway)
+        gateway = self.start_gateway("b1/gw")
+        self.start_gateway("b1/spare")
+        admit(2)
+        kill(lamp)
+        lamp = self.start_devices("--device", "b1/lamp")
+        admit(3)
+        self.assertNotIn("restore", lamp.text())
+        self.assertRegex(self.run_rouse("status", "--devices").stdout, "b1/door .* 2\nb1/lamp .* 3\n")
+        kill(gateway)
+        admit(4)
+        self.assertNotIn("protocol", self.run_rouse("alarms").stdout)
+
     @unittest.skipUnless(FIRST_RELEASE, "set ROUSE_0_1_0 to the launcher of a build of 0.1.0")
     def test_a_cluster_of_the_first_release_goes_on_with_its_locks_and_pending_parts(self):
         self.launcher = FIRST_RELEASE
@@ -183,7 +216,7 @@ class UpgradeTest(ClusterCase):
 
         slow.process.send_signal(signal.SIGCONT)
         until("the old firmware to be named", lambda: "b1/slow speaks version 1" in self.run_rouse("alarms").stdout)
-        self.assertRegex(self.run_rouse("status", "--devices").stdout, "b1/pending .* 2\nb1/slow .* 1\n")
+        self.assertRegex(self.run_rouse("status", "--devices").stdout, "b1/pending .* 3\nb1/slow .* 1\n")
         kill(slow)
         self.start_devices("--device", "b1/slow")
         until("the alarm to clear", lambda: "protocol" not in self.run_rouse("alarms").stdout)
