@@ -211,6 +211,10 @@ final class Briefer {
 
     /** The poorer the path, the more polls must fit between a lost acknowledgement and the time by which its part is to show applied. */
     private int latestAckMs() {
+        if (channel.timing().contention() > 0) {
+            // Where frames can collide, one that need not have gone alone loses others.
+            return LAZY_ACK_MS;
+        }
         double answered = peer.path().delivery() * peer.path().delivery();
         double polls = StrictMath.log(ALL_POLLS_LOST) / StrictMath.log1p(-Math.min(answered, 0.99));
         return (int) Math.max(EARLIEST_ACK_MS, SHOWN_WITHIN_MS - (1 + polls) * A_POLL_MS);
