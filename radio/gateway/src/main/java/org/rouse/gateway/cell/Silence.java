@@ -17,6 +17,9 @@ public final class Silence {
     private double chanceOfLoss = 1;
     private boolean paced = true;
     private int tries;
+    /** Tries that overlap are counted together, and can so pass over a pause. */
+    private int triesInARow;
+
     private int hurriedUntilTry;
     private long firstUs;
     private long lastUs;
@@ -32,7 +35,11 @@ public final class Silence {
 
     /** Whether the tries that follow a pause have just begun. They go together, while a call may have woken the device. */
     public boolean isAmidTries(long nowUs) {
-        return paced && isSilent() && tries % TRIES_TOGETHER != 0 && nowUs - lastUs < TOGETHER_US;
+        return paced
+                && isSilent()
+                && tries % TRIES_TOGETHER != 0
+                && triesInARow < TRIES_TOGETHER
+                && nowUs - lastUs < TOGETHER_US;
     }
 
     /** The earliest time for the next try. */
@@ -50,6 +57,7 @@ public final class Silence {
         if (tries++ == 0) {
             firstUs = nowUs;
         }
+        triesInARow = nowUs - lastUs < TOGETHER_US ? triesInARow + 1 : 1;
         lastUs = nowUs;
         chanceOfLoss *= 1 - chanceOfAnswer;
     }

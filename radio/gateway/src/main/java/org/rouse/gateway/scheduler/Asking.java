@@ -35,6 +35,7 @@ final class Asking {
     private static final int CROWD_TRIES = 12;
     private static final long CROWD_MARGIN_US_A_HOP = 20_000;
     private static final int DOUBTFUL_TRIES = 32;
+    private static final double BUSY_LOAD = 0.5;
 
     /** A busy channel is never empty. A poll waits so long for that, and one of a crowd, or of a doubtful device, so long. */
     private static final long POLL_YIELDS_US = 100_000;
@@ -232,7 +233,7 @@ final class Asking {
                 && rank != Rank.SPARE
                 && !ofCrowd
                 && (overdue
-                        || peer.silence().isAmidTries(nowUs)
+                        || goesOnTrying(nowUs)
                         || nowUs - Math.max(Math.max(begunUs, askedUs), notBeforeUs) >= STARVED_AFTER_US)
                 && wantsFrame(nowUs, false);
     }
@@ -441,11 +442,16 @@ final class Asking {
         }
     }
 
+    /** On a quiet channel a silent device's tries follow one another anyway. */
+    private boolean goesOnTrying(long nowUs) {
+        return contact.channel.load() > BUSY_LOAD && peer.silence().isAmidTries(nowUs);
+    }
+
     /** It may be healthy and have been unlucky, which only a try can show. */
     private boolean yieldsAsDoubtful(long nowUs) {
         return peer.silence().tries() >= DOUBTFUL_TRIES
                 && (contact.channel.losesToCollisions()
-                        || (!peer.silence().isAmidTries(nowUs)
+                        || (!goesOnTrying(nowUs)
                                 && nowUs - Math.max(askedUs, peer.silence().nextTryUs()) < LONGEST_YIELD_US));
     }
 
