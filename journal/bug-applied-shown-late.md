@@ -19,9 +19,9 @@ only one poll in four comes back. A device without a wake-up receiver can be pol
 Neither keeps the bound, and both spend airtime in the cells that have least of it, so neither was kept.
 
 **Mended in part.** The time of a lone acknowledgement now follows from the path: it leaves room for as many polls as are all lost once in 100,000 times, and is at least 0.7 s. Good paths keep
-their 3.6 s, and so their airtime. The case that was this bug's test, 52 far rooms with reordered frames, now keeps the 5 s. A poor path's acknowledgements ride on other frames less often.
+their 3.6 s, and so their airtime, and so do channels on which frames collide. The case that was this bug's test, 52 far rooms with reordered frames, now keeps the 5 s. A poor path's acknowledgements ride on other frames less often.
 
-**Still open.** With the check in place, a run over the first 60 rough seeds was stopped early with eight failures:
+**Still open.** With the check in place, and earlier acknowledgements on colliding channels too, a run over the first 60 rough seeds was stopped early with eight failures:
 
 | seeds | what they have | a lag in each |
 |---|---|---|

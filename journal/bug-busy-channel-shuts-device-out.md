@@ -14,7 +14,8 @@ seven seeds of eight served 110 to 134 firings of 151, against 150 or more befor
 last two refinements, a part showed `pending` for 3.9 to 4.0 s at most.
 
 A fifth way showed when frames grew longer. Each of a silent device's three tries waited its second, and its frame often came after the device had gone back to sleep. In 24 variants of the third test
-the device took over 8 s to vote in 5, and once 28 s. The tries now go together, and the longest of the 24 is 7.7 s.
+the device took over 8 s to vote in 5, and once 28 s. On a busy channel the tries now go together. A first version brought the longest of the 24 to 7.7 s, but its overlapping tries
+passed over their pauses, and a dead device drew 264,000 frames in 90 minutes. A run now ends after three tries. The 24 were not played again.
 
 **Still open.** On poor or colliding paths the 5 s are still missed: see [applied-shown-late](bug-applied-shown-late.md).
 

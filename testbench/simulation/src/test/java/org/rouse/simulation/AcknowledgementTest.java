@@ -30,7 +30,8 @@ class AcknowledgementTest {
         Settings.Radio colliding =
                 new Settings.Radio(Duration.ofMillis(50), Duration.ofMillis(50), 0.2, 0.02).contended(0.3);
         assertShownInTime(
-                new Conditions(false, colliding).imposeOn(new RoughRecipe(RoughWorkload.DEEP, 2, 46, 79, 0, 22).generate()),
+                new Conditions(false, colliding)
+                        .imposeOn(new RoughRecipe(RoughWorkload.DEEP, 2, 46, 79, 0, 22).generate()),
                 100);
     }
 

@@ -309,6 +309,8 @@ public final class DeviceState {
                 && sample.getPoint() >= 0
                 && sample.getPoint() < spec.getPointsCount()
                 && spec.getPoints(sample.getPoint()).getRole() == PointSpec.Role.SENSOR;
+    }
+
     public long overflows() {
         return overflows;
     }

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.Energy;
 import org.rouse.rules.Priority;
 
