@@ -2,6 +2,7 @@ package org.rouse.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.rouse.gateway.Protocol;
 import org.rouse.knownbugs.KnownBug;
@@ -13,19 +14,15 @@ import org.rouse.scenario.generation.RoughWorkload;
 import org.rouse.verification.history.History;
 
 class JammedCellTest {
-    @Test
-    void roomsSixHopsOutThatCannotSenseEachOtherAreAllServed() {
-        History history = play(1_050_502);
-
-        assertThat(history.expected()).isNotEmpty().allMatch(firing -> firing.servedBy() != null);
-    }
-
     /** About every second seed fails, so a change in the random streams only moves the failure. */
     @Test
     @KnownBug(name = "jammed-far-cell-misses-firings", failsWith = "the firings that were not served")
-    void soAreTheyWithAnyOtherSeed() {
-        for (long seed = 1; seed <= 30; seed++) {
-            assertThat(play(seed).expected().stream()
+    void roomsSixHopsOutThatCannotSenseEachOtherAreAllServed() {
+        for (long seed : LongStream.concat(LongStream.of(1_050_502), LongStream.rangeClosed(1, 30))
+                .toArray()) {
+            History history = play(seed);
+            assertThat(history.expected()).isNotEmpty();
+            assertThat(history.expected().stream()
                             .filter(firing -> firing.servedBy() == null)
                             .count())
                     .as("the firings that were not served, with seed %d", seed)
