@@ -1,5 +1,6 @@
 package org.rouse.simulation;
 
+import org.rouse.site.SiteFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -132,6 +133,59 @@ class DisabledThroughEditsTest {
         assertThat(order("purge").getExplanation().getFactsList()).containsExactly("purge:b1/a");
         site.pass(600);
         assertThat(order("purge:b1/a").hasExplanation()).isTrue();
+    }
+
+    @Test
+    void anOrderGoesWithItsRoomInASwapOfNamesAndARefusedSwapChangesNone() {
+        String labs = LAB + LAB.replace("b1/a", "b1/b");
+        site.apply(labs, RULES, Map.of());
+        disable("purge:b1/a", 3_600_000);
+        SiteFiles swapped = EditedCampus.files(
+                labs, RULES, Map.of("b1/a/co2", "b1/b/co2", "b1/a/fan", "b1/b/fan", "b1/b/co2", "b1/a/co2", "b1/b/fan", "b1/a/fan"));
+
+        assertThatThrownBy(() -> site.await(site.node().apply(swapped, "ann", "a swap", 1, List.of(), true)))
+                .hasMessageContaining("plan it again");
+        assertThat(disabledRules()).containsExactly("purge:b1/a");
+
+        site.await(site.apply(swapped, true));
+        assertThat(disabledRules()).containsExactly("purge:b1/b");
+    }
+
+    @Test
+    void whatARefusedEditHasCarriedIsTakenBack() {
+        disable("purge:b1/a", 1_000_000);
+        Disable.Builder carried = Disable.newBuilder().setRule("purge:b1/a").setForMs(3_600_000).setCarried(true).setEdit(7);
+        site.ask("b1", ShardRequest.newBuilder().setDisable(carried));
+        site.ask("b1", ShardRequest.newBuilder().setRenameNotice(RenameNotice.newBuilder().setEdit(7)));
+        assertThat(disabledRules()).containsExactly("purge:b1/a");
+
+        site.pass(1_000);
+        assertThat(disabledRules()).isEmpty();
+    }
+
+    @Test
+    void anOrderThatWasEndedUnderItsNewNameDoesNotComeBackWithTheOld() {
+        disable("purge:b1/a", 3_600_000);
+        site.apply(LAB.replace("b1/a", "b1/b"), RULES, Map.of("b1/b/co2", "b1/a/co2", "b1/b/fan", "b1/a/fan"));
+        disable("purge:b1/b", 0);
+        site.apply(LAB, RULES, Map.of());
+
+        assertThat(disabledRules()).isEmpty();
+    }
+
+    @Test
+    void aShortOrderForATemplateLeavesALongerOneForItsRuleButEnablingEndsBoth() {
+        disable("purge:b1/a", 3_600_000);
+        disable("purge", 3_000);
+        assertThat(disabledRules()).containsExactly("purge:b1/a");
+
+        disable("purge", 0);
+        assertThat(disabledRules()).isEmpty();
+    }
+
+    private List<String> disabledRules() {
+        site.pass(1);
+        return site.alarms("b1", "disabled").stream().map(Alarm::getSubject).toList();
     }
 
     private ShardReply order(String rule) {

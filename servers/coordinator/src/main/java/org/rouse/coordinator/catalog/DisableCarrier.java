@@ -1,5 +1,7 @@
 package org.rouse.coordinator.catalog;
 
+import java.util.TreeSet;
+import java.util.Set;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -27,7 +29,7 @@ final class DisableCarrier {
     private final CatalogHost host;
     private final RuleMoves moves;
     private final RenameNotice notice;
-    private final List<String> notified = new ArrayList<>();
+    private final Set<String> involved = new TreeSet<>();
     private final Runnable done;
     private final Consumer<Result> refusal;
     private final Deque<String> unasked;
@@ -45,7 +47,7 @@ final class DisableCarrier {
 
     void next() {
         if (!unasked.isEmpty()
-                && !notified.contains(unasked.element())
+                && !involved.contains(unasked.element())
                 && !moves.outOfReach(unasked.element()).isEmpty()) {
             giveNotice(unasked.element());
         } else if (!unasked.isEmpty()) {
@@ -61,16 +63,16 @@ final class DisableCarrier {
         }
     }
 
-    /** Once the change is installed, or is sure not to be logged. */
-    void withdrawNotices() {
-        Question withdrawal = Question.newBuilder()
-                .setShard(ShardRequest.newBuilder().setRenameNotice(notice))
+    /** Once the change is installed, the orders under the old names end. Once it is sure not to be logged, the carried ones do. */
+    void conclude(boolean installed) {
+        Question ending = Question.newBuilder()
+                .setShard(ShardRequest.newBuilder().setRenameNotice(notice.toBuilder().setInstalled(installed)))
                 .build();
-        notified.forEach(building -> host.call(building, withdrawal, result -> {}));
+        involved.forEach(building -> host.call(building, ending, result -> {}));
     }
 
     private void giveNotice(String building) {
-        notified.add(building);
+        involved.add(building);
         RenameNotice.Builder renaming = notice.toBuilder().addAllRules(moves.outOfReach(building));
         ask(building, ShardRequest.newBuilder().setRenameNotice(renaming), ShardReply::hasExplanation, reply -> {});
     }
@@ -93,7 +95,9 @@ final class DisableCarrier {
                 .setRule(rule.rule())
                 .setForMs(order.getLeftMs())
                 .setBy(order.getBy())
+                .setEdit(notice.getEdit())
                 .setCarried(true);
+        involved.add(rule.home());
         ask(
                 rule.home(),
                 ShardRequest.newBuilder().setDisable(ahead),

@@ -142,8 +142,8 @@ final class SiteEditor {
                     .build();
             DisableCarrier carrier = new DisableCarrier(host, moves, notice, logging, refusal);
             Runnable carrying = () -> {
-                if (ClusterVersions.of(state.directory()) >= 3) {
-                    edit.whenOver.add(carrier::withdrawNotices);
+                if (ClusterVersions.of(state.directory()) >= 3 && !hasAnotherBase(edit, draft.version)) {
+                    edit.whenOver.add(carrier::conclude);
                     carrier.next();
                 } else {
                     logging.run();
@@ -216,6 +216,10 @@ final class SiteEditor {
                 || state.sites().stream().anyMatch(kept -> kept.getSource().equals(edit.site.getSource()));
     }
 
+    private static boolean hasAnotherBase(Edit edit, long version) {
+        return edit.site.getBase() != 0 && edit.site.getBase() != version - 1;
+    }
+
     private boolean hasFilesInForce(Edit edit) {
         List<StoredSite> sites = state.sites();
         return !sites.isEmpty() && sites.get(sites.size() - 1).getSource().equals(edit.site.getSource());
@@ -242,7 +246,7 @@ final class SiteEditor {
             install(edit, summary.setVersion(version - 1).setChanged(repeated));
             return;
         }
-        if (edit.site.getBase() != 0 && edit.site.getBase() != version - 1) {
+        if (hasAnotherBase(edit, version)) {
             refuse(
                     edit,
                     CatalogLeader.mistakes(List.of("the change was made against version " + edit.site.getBase()
@@ -292,7 +296,7 @@ final class SiteEditor {
             installing--;
             List<String> failures = leader.installFailures();
             if (failures.isEmpty()) {
-                edit.whenOver.forEach(Runnable::run);
+                edit.whenOver.forEach(each -> each.accept(true));
             }
             edit.answer.accept(
                     failures.isEmpty()
@@ -304,7 +308,7 @@ final class SiteEditor {
     }
 
     private void refuse(Edit edit, Result why) {
-        edit.whenOver.forEach(Runnable::run);
+        edit.whenOver.forEach(each -> each.accept(false));
         edit.answer.accept(why);
         queue.remove();
         compileNext();
@@ -317,6 +321,6 @@ final class SiteEditor {
     private record Draft(
             long version, SortedSet<String> buildings, CompiledSite compiled, SiteSummary.Builder summary) {}
 
-    /** {@code whenOver} is run once it is installed, or is sure never to be. */
-    private record Edit(long request, StoredSite site, Consumer<Result> answer, long id, List<Runnable> whenOver) {}
+    /** {@code whenOver} are told whether it is installed, once it is or is sure never to be. */
+    private record Edit(long request, StoredSite site, Consumer<Result> answer, long id, List<Consumer<Boolean>> whenOver) {}
 }

@@ -28,15 +28,12 @@ public final class RenameGuard {
 
     public void notice(RenameNotice notice, Consumer<ShardReply> reply) {
         if (tenure.log().latestVersion() >= 3) {
-            for (RenameNotice old : tenure.state().notes().renameNotices()) {
-                if (!stands(old)) {
-                    record(RenameNotice.newBuilder().setEdit(old.getEdit()));
-                }
-            }
             record(RenameNotice.newBuilder()
                     .setEdit(notice.getEdit())
                     .setVersion(notice.getVersion())
                     .addAllRules(notice.getRulesList())
+                    .setInstalled(notice.getInstalled())
+                    .setSinceSteadyUs(tenure.steadyUs())
                     .setUntilSteadyUs(tenure.steadyUs() + ABANDONED_AFTER_US));
         }
         answer(ShardReply.newBuilder().setExplanation(Explanation.getDefaultInstance()), reply);

@@ -145,6 +145,11 @@ public final class Firings {
         review(trigger);
     }
 
+    /** Some rules may no longer be disabled. */
+    public void reviewAll() {
+        triggers.values().forEach(this::review);
+    }
+
     public void bagChanged(String bag) {
         for (Trigger trigger : watching.getOrDefault(bag, List.of())) {
             trigger.changed = bag;
@@ -174,14 +179,16 @@ public final class Firings {
         ShardReply.Builder answer =
                 ShardReply.newBuilder().setNotFound("there is no rule or template " + Names.quoted(order.getRule()));
         long nowUs = tenure.steadyUs();
+        boolean carried = order.getCarried() && tenure.log().latestVersion() >= 3;
         Disabled fact = Disabled.newBuilder()
+                .setEdit(carried ? order.getEdit() : 0)
+                .setSparesLonger(order.getForMs() > 0 && tenure.log().latestVersion() >= 3)
                 .setRule(order.getRule())
                 .setSinceSteadyUs(nowUs)
                 .setUntilSteadyUs(nowUs + order.getForMs() * 1000)
                 .setBy(order.getBy())
                 .build();
-        boolean carried = order.getCarried() && tenure.log().latestVersion() >= 3;
-        if (carried ? outlastsOthers(fact) : !named.isEmpty() || replacesAnother(fact)) {
+        if (carried ? fact.getEdit() != 0 || outlastsOthers(fact) : !named.isEmpty() || replacesAnother(fact)) {
             tenure.log().record(Fact.newBuilder().setDisabled(fact));
         }
         if (carried) {

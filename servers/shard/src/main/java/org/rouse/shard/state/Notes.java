@@ -21,7 +21,7 @@ import org.rouse.shard.proto.StateImage;
 
 /** What a shard keeps for its operators: what they did, the disabled rules, the cells without a gateway, and what last changed each bag. */
 public final class Notes {
-    private final Map<String, Disabled> disabled = new LinkedHashMap<>();
+    private final Map<OrderKey, Disabled> disabled = new LinkedHashMap<>();
     private final Map<Long, RenameNotice> renameNotices = new LinkedHashMap<>();
     final BagMap<Change> changes = new BagMap<>();
     private final Map<String, CellOutage> outages = new LinkedHashMap<>();
@@ -33,6 +33,12 @@ public final class Notes {
             LastChange.Builder last =
                     LastChange.newBuilder().setBag(bag).setCause(cause).setSteadyUs(steadyUs);
             return (txn == null ? last : last.setTxn(txn)).build();
+        }
+    }
+
+    private record OrderKey(String rule, long edit) {
+        static OrderKey of(Disabled order) {
+            return new OrderKey(order.getRule(), order.getEdit());
         }
     }
 
@@ -88,20 +94,36 @@ public final class Notes {
         }
     }
 
+    /** An edit that is installed ends the orders under the names that it took away. One that is refused ends those that it carried. */
     void note(RenameNotice notice) {
-        if (notice.getRulesCount() == 0) {
-            renameNotices.remove(notice.getEdit());
-        } else {
-            renameNotices.put(notice.getEdit(), notice);
+        long edit = notice.getEdit();
+        if (notice.getRulesCount() > 0) {
+            renameNotices.values().removeIf(old -> old.getUntilSteadyUs() < notice.getSinceSteadyUs() && old.getVersion() >= notice.getVersion());
+            renameNotices.put(edit, notice);
+            return;
+        }
+        RenameNotice given = renameNotices.remove(edit);
+        if (!notice.getInstalled()) {
+            disabled.values().removeIf(order -> order.getEdit() == edit);
+        } else if (given != null) {
+            disabled.values()
+                    .removeIf(order -> order.getEdit() != edit
+                            && order.getSinceSteadyUs() <= given.getSinceSteadyUs()
+                            && given.getRulesList().contains(order.getRule()));
         }
     }
 
-    /** An order for a template replaces those for its rules. */
     void disable(Disabled order) {
-        disabled.put(order.getRule(), order);
+        disabled.put(OrderKey.of(order), order);
         disabled.values()
-                .removeIf(other -> other.getUntilSteadyUs() <= order.getSinceSteadyUs()
-                        || (!other.equals(order) && names(order.getRule(), other.getRule())));
+                .removeIf(other -> other.getUntilSteadyUs() <= order.getSinceSteadyUs() || replaces(order, other));
+    }
+
+    private static boolean replaces(Disabled order, Disabled other) {
+        boolean spared = order.getSparesLonger()
+                && !order.getRule().equals(other.getRule())
+                && other.getUntilSteadyUs() > order.getUntilSteadyUs();
+        return order.getEdit() == 0 && !other.equals(order) && names(order.getRule(), other.getRule()) && !spared;
     }
 
     /** Of two orders for one name, the longer stands. */
@@ -113,7 +135,7 @@ public final class Notes {
                 .setBy(saved.getBy())
                 .build();
         disabled.merge(
-                order.getRule(),
+                OrderKey.of(order),
                 order,
                 (present, old) -> present.getUntilSteadyUs() >= old.getUntilSteadyUs() ? present : old);
     }
@@ -153,7 +175,7 @@ public final class Notes {
         actions.restore(image.getActions());
         image.getCellOutagesList().forEach(this::note);
         image.getRenameNoticesList().forEach(this::note);
-        image.getDisabledList().forEach(order -> disabled.put(order.getRule(), order));
+        image.getDisabledList().forEach(order -> disabled.put(OrderKey.of(order), order));
         for (LastChange last : image.getLastChangesList()) {
             changes.put(
                     last.getBag(),
