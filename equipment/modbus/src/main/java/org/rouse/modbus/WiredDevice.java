@@ -118,6 +118,7 @@ final class WiredDevice {
             journal.note(new Change.Installed(board.provisioning().flashDigest()));
         }
         if (memory.isBlank() || isBehind(member)) {
+            keepUnseenReadings(member);
             forget();
             if (member.getOverridden()) {
                 outputs.adoptIfUnknown();
@@ -142,6 +143,7 @@ final class WiredDevice {
             asked.clear();
             lease.sessionOpened(member.getLeased());
             if (isBehind(member)) {
+                keepUnseenReadings(member);
                 forget();
             } else if (!memory.isBlank() && memory.incarnation() == member.getIncarnation()) {
                 voter.raiseFloor(member.getFloor());
@@ -241,6 +243,13 @@ final class WiredDevice {
                 && (member.getIncarnation() > memory.incarnation()
                         || (member.getIncarnation() == memory.incarnation()
                                 && member.getLoggedSample() > memory.backlog().newest()));
+    }
+
+    private void keepUnseenReadings(Member member) {
+        if (!memory.isBlank() && member.getFormerIncarnation() > 0) {
+            logged(member.getFormerIncarnation() == memory.incarnation() ? member.getFormerSample() : 0);
+            sampler.keepReadings();
+        }
     }
 
     private void logged(long sample) {

@@ -1,5 +1,8 @@
 package org.rouse.shard;
 
+import org.rouse.messages.proto.ShardItem;
+import org.rouse.messages.proto.Pause;
+import org.rouse.messages.proto.Mend;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Reason.MISSED;
 import static org.rouse.messages.proto.Reason.NOK;
@@ -279,6 +282,42 @@ class MissedTest {
                 "a",
                 ShardRequest.newBuilder()
                         .setDisable(Disable.newBuilder().setRule("r").setForMs(600_000)));
+    }
+
+    @Test
+    void aSampleThatWasOvertakenAsAPauseBeganIsNotPassedOver() {
+        TestCampus campus = paused();
+        campus.gateway("a").send("a/co2", reading(2, 0));
+        campus.pass(100);
+        assertThat(acknowledged(campus)).isZero();
+
+        campus.gateway("a").send("a/co2", reading(1, 11));
+        campus.pass(100);
+        assertThat(reasons(campus)).containsExactly(MISSED);
+        assertThat(acknowledged(campus)).isEqualTo(2);
+    }
+
+    @Test
+    void aDeviceThatIsAheadOfAPausedLogIsAcknowledgedOnceItRepeatsItself() {
+        TestCampus campus = paused();
+        for (int report = 0; report < 3; report++) {
+            campus.gateway("a").send("a/co2", reading(1_000, 0), reading(1_001, 1));
+            campus.pass(300);
+        }
+
+        assertThat(acknowledged(campus)).isEqualTo(1_001);
+    }
+
+    private static TestCampus paused() {
+        TestCampus campus = new TestCampus(SMOKE);
+        campus.ask("a", ShardRequest.newBuilder().setMend(Mend.newBuilder().setPause(Pause.getDefaultInstance())));
+        campus.pass(2_000);
+        campus.gateway("a").items.clear();
+        return campus;
+    }
+
+    private static long acknowledged(TestCampus campus) {
+        return campus.gateway("a").items.stream().mapToLong(ShardItem::getLogged).max().orElse(0);
     }
 
     private static List<Reason> reasons(TestCampus campus) {

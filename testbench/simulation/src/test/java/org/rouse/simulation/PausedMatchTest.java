@@ -149,7 +149,6 @@ class PausedMatchTest {
     }
 
     @Test
-    @KnownBug(name = "unheard-reading-lost-at-resume", failsWith = "the alarms after the pause")
     void aReadingThatCameAndWentUnheardInThePauseIsMissed() throws IOException {
         Workshop shop = new Workshop(folder);
         shop.apply(shop.edited("rule purge\n", "rule purge\npriority safety\n"));
@@ -162,6 +161,39 @@ class PausedMatchTest {
         shop.pass(200);
 
         assertThat(shop.alarms("b1")).as("the alarms after the pause").contains("missed");
+    }
+
+    @Test
+    void aReadingThatWasHeardInThePauseAndEndedUnheardIsMissed() throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.apply(shop.edited("rule purge\n", "rule purge\npriority safety\n"));
+        pause(shop);
+        shop.sample("b1/co2", "ppm", 1500);
+        shop.campus.fault(Target.DEVICE, "b1/co2", Action.JAM, true);
+        shop.sample("b1/co2", "ppm", 400);
+        resume(shop);
+        shop.campus.fault(Target.DEVICE, "b1/co2", Action.JAM, false);
+        shop.pass(200);
+
+        assertThat(shop.alarms("b1")).containsExactly("blocked", "missed");
+        assertThat(shop.tuples("b1/purges")).isEmpty();
+    }
+
+    @Test
+    void unheardReadingsThatMadeNoMatchCallNobodyAndOneThatLastsFiresOnce() throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.apply(shop.edited("rule purge\n", "rule purge\npriority safety\n"));
+        pause(shop);
+        shop.campus.fault(Target.DEVICE, "b1/co2", Action.JAM, true);
+        for (int ppm : List.of(500, 600, 1500, 1600)) {
+            shop.sample("b1/co2", "ppm", ppm);
+        }
+        resume(shop);
+        shop.campus.fault(Target.DEVICE, "b1/co2", Action.JAM, false);
+        shop.pass(200);
+
+        assertThat(shop.alarms("b1")).doesNotContain("missed");
+        assertThat(shop.tuples("b1/purges")).hasSize(1);
     }
 
     @Test

@@ -1,5 +1,9 @@
 package org.rouse.device.sensing;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Comparator;
+import java.util.ArrayList;
 import static org.rouse.device.Uptime.MS;
 
 import java.math.BigDecimal;
@@ -43,6 +47,9 @@ public final class Sampler {
     /** Events that occur before the device has joined are kept in RAM for this long. */
     private static final long EARLY_EVENT_US = 10 * Uptime.SECOND;
 
+    /** As many as a backlog can hold. */
+    private static final int MOST_UNTOLD = Room.BACKLOG_BYTES / Backlog.bytesFor(null);
+
     /** No tuple holds more places after its point. */
     private static final int MOST_PLACES = 18;
 
@@ -54,6 +61,9 @@ public final class Sampler {
     private final Voter voter;
 
     private final ArrayDeque<Sensed> earlyEvents = new ArrayDeque<>(0);
+    /** The readings that no shard has seen, oldest first, while the device is blank after a pause. */
+    private @Nullable List<Sensed> untold;
+
     private final OwedReadings owedReadings;
     private final TreeSet<Integer> owedOverflows = new TreeSet<>();
     /** The sensors whose gaps have begun and not ended. */
@@ -80,14 +90,19 @@ public final class Sampler {
         inGap.clear();
         owesBoot = true;
         earlyEvents.removeIf(event -> board.uptimeUs() - event.atUptimeUs > EARLY_EVENT_US);
-        if (!earlyEvents.isEmpty() || droppedAt.isPresent()) {
-            // Sample times never go back, so the join is dated with the first event that waited for it.
-            long joinedUs = earlyEvents.isEmpty() ? board.uptimeUs() : earlyEvents.element().atUptimeUs;
+        List<Sensed> waiting = new ArrayList<>(untold == null ? List.of() : untold);
+        waiting.addAll(earlyEvents);
+        waiting.sort(Comparator.comparingLong(Sensed::atUptimeUs));
+        untold = null;
+        earlyEvents.clear();
+        dropPresentReadings(waiting);
+        if (!waiting.isEmpty() || droppedAt.isPresent()) {
+            // Sample times never go back, so the join is dated with the first sample that waited for it.
+            long joinedUs = waiting.isEmpty() ? board.uptimeUs() : waiting.get(0).atUptimeUs;
             owesBoot = !number(Kind.BOOT, 0, null, joinedUs);
             droppedAt.ifPresent(point -> lose(point, joinedUs));
             droppedAt = OptionalInt.empty();
-            earlyEvents.forEach(event -> numberEvent(event.reading, event.atUptimeUs));
-            earlyEvents.clear();
+            waiting.forEach(this::numberLate);
         }
         fitnessChanged();
         for (int point = 0; point < memory.points().size(); point++) {
@@ -106,12 +121,29 @@ public final class Sampler {
                 .findFirst();
     }
 
+    /**
+     * Before the device becomes blank, if it has been told which of its samples the shard has seen. It tells of the other readings
+     * once it has joined, since a rule may have matched on one that no longer stands.
+     */
+    public void keepReadings() {
+        untold = new ArrayList<>();
+        for (Change.Sampled sample : memory.backlog().samples()) {
+            Value value = sample.value();
+            if (sample.kind() == Kind.READING && value != null && roleOf(sample.point()) == DevicePoint.Role.SENSOR) {
+                long atUs = Math.max(0, Math.min(board.uptimeUs(), (sample.atMs() - clockAtBootMs) * MS));
+                untold.add(new Sensed(new Reading(sample.point(), value, 0), atUs));
+            }
+        }
+    }
+
     public void sampled(Reading sensed) {
         Reading reading = rounded(sensed);
         if (roleOf(reading.point()) == DevicePoint.Role.EVENT) {
             occurred(reading);
         } else if (roleOf(reading.point()) == DevicePoint.Role.SENSOR && !memory.isBlank()) {
             measured(reading);
+        } else if (roleOf(reading.point()) == DevicePoint.Role.SENSOR && untold != null && untold.size() < MOST_UNTOLD && isValid(reading)) {
+            untold.add(new Sensed(reading, board.uptimeUs()));
         }
     }
 
@@ -227,6 +259,28 @@ public final class Sampler {
             inGap.clear(point);
         }
         return !isNews || numberReading(reading);
+    }
+
+    /** A sensor's last reading, if it still stands, is about to be sensed afresh. */
+    private void dropPresentReadings(List<Sensed> waiting) {
+        Set<Integer> seen = new HashSet<>();
+        for (int index = waiting.size() - 1; index >= 0; index--) {
+            Reading reading = waiting.get(index).reading;
+            if (roleOf(reading.point()) == DevicePoint.Role.SENSOR
+                    && seen.add(reading.point())
+                    && board.sense(reading.point()).filter(now -> rounded(now).value().equals(reading.value())).isPresent()) {
+                waiting.remove(index);
+            }
+        }
+    }
+
+    private void numberLate(Sensed late) {
+        Reading reading = late.reading;
+        if (roleOf(reading.point()) == DevicePoint.Role.EVENT) {
+            numberEvent(reading, late.atUptimeUs);
+        } else if (!owesBoot && isNews(reading) && fits(reading, memory.heldAt(reading.point()), Room.POOL_FOR_READINGS_BYTES)) {
+            number(Kind.READING, reading.point(), reading, late.atUptimeUs);
+        }
     }
 
     private boolean isNews(Reading reading) {

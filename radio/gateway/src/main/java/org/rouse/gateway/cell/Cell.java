@@ -252,7 +252,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
             policy.heard(peer, received.items());
             peer.joining.asked(peer, (Uplink.Join) received.items().get(0), nowUs, random, joinTurns);
         } else if (incarnation < peer.incarnation) {
-            peer.reply(new Downlink.Rejoin(peer.address(), incarnation));
+            peer.replyRejoin();
         } else if (incarnation > peer.incarnation) {
             UplinkItems.passOn(peer, incarnation, received.items());
         } else {

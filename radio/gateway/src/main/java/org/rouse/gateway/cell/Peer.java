@@ -39,6 +39,11 @@ public final class Peer {
     /** The older incarnation in which the device was last heard, or zero. */
     int staleIncarnation;
 
+    /** As in {@link org.rouse.messages.proto.Member}. */
+    int formerIncarnation;
+
+    long formerSample;
+
     long floor;
 
     /** The highest number that it has been heard to lock or finish. */
@@ -183,6 +188,9 @@ public final class Peer {
                 return;
             }
         }
+        if (hasReplies() && reply.get(0) instanceof Downlink.Logged) {
+            replyItemsPacked -= replyItemsPacked % reply.size();
+        }
     }
 
     /** Whether, since this was last asked, the device has had reason to wait for {@link #logged}. */
@@ -238,7 +246,7 @@ public final class Peer {
         if (isProbed(nowUs) || nowUs < phaseWantedUntilUs) {
             if (staleIncarnation != 0) {
                 // As a reply to the pong it would find the device asleep.
-                errands.add(new Downlink.Rejoin(address(), staleIncarnation));
+                errands.addAll(rejoin());
             }
             // A device whose replies are lost can be locked without the gateway knowing.
             errands.add(new Downlink.Floor(address(), floor));
@@ -333,6 +341,18 @@ public final class Peer {
     void reply(Downlink item) {
         reply = Fragments.split(item);
         replyItemsPacked = 0;
+    }
+
+    void replyRejoin() {
+        reply = rejoin();
+        replyItemsPacked = 0;
+    }
+
+    /** After a pause the device is first told which of its samples have been seen, in the same frame. */
+    private List<Downlink> rejoin() {
+        Downlink rejoin = new Downlink.Rejoin(address(), staleIncarnation);
+        long seen = staleIncarnation == formerIncarnation ? formerSample : 0;
+        return formerIncarnation == 0 ? List.of(rejoin) : List.of(new Downlink.Logged(address(), staleIncarnation, seen), rejoin);
     }
 
     GatewayItem.Builder item() {

@@ -35,6 +35,8 @@ final class ShardItems {
             peer.heardUs = Long.MIN_VALUE / 2;
             peer.windows().endAttention();
         }
+        peer.formerIncarnation = member.getFormerIncarnation();
+        peer.formerSample = member.getFormerSample();
         peer.joining.forgetWelcome();
         peer.floor = 0;
         peer.enrolledUs = nowUs;

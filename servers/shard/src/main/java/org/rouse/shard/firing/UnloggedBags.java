@@ -30,8 +30,11 @@ import org.rouse.tuples.Value;
  * The newest readings are noted in the log for the next leader, since a device does not repeat what has been acknowledged.
  */
 final class UnloggedBags implements Bags {
-    /** More than a device can keep. */
+    /** More than twice what a device can keep. */
     private static final int MOST_SAMPLES = 512;
+
+    /** A device repeats from its oldest sample, so one that has come so often with none before it is that. */
+    private static final int HEARINGS_OF_THE_OLDEST = 3;
 
     private final Tenure tenure;
     private final Consumer<String> onChange;
@@ -46,6 +49,10 @@ final class UnloggedBags implements Bags {
 
         int incarnation;
         long heardUpTo;
+        /** Whether the device is known to have had the sample after {@link #heardUpTo}. It may be ahead of the log. */
+        boolean isInStep;
+
+        int hearingsOfTheLowest;
         final Map<String, Shown> sensors = new LinkedHashMap<>();
 
         @Nullable
@@ -62,24 +69,43 @@ final class UnloggedBags implements Bags {
         Said said = said(device.getName());
         long number = sample.getNumber();
         if (said == null || said.incarnation != incarnation) {
-            // The device may be ahead of the log, after a restore or an earlier leader's part of the pause.
             DeviceState state = tenure.state().device(device.getName());
             said = new Said();
             said.incarnation = incarnation;
-            said.heardUpTo = Math.max(number - 1, incarnation == state.incarnation() ? state.loggedSample() : 0);
+            said.heardUpTo = incarnation == state.incarnation() ? state.loggedSample() : 0;
             devices.put(device.getName(), said);
         }
-        if (number > said.heardUpTo && number - said.heardUpTo <= MOST_SAMPLES && said.numbers.add(number)) {
-            while (said.numbers.remove(said.heardUpTo + 1)) {
-                said.heardUpTo++;
-            }
+        long before = said.heardUpTo;
+        if (!said.isInStep) {
+            skipWhatTheDeviceHasDropped(said, number);
+        }
+        boolean isNew = number > said.heardUpTo && number - said.heardUpTo <= MOST_SAMPLES && said.numbers.add(number);
+        while (said.numbers.remove(said.heardUpTo + 1)) {
+            said.heardUpTo++;
+            said.isInStep = true;
+        }
+        if (isNew) {
             show(device, said, sample);
             if (sample.getKind() == Sample.Kind.OVERFLOW) {
                 raiseOverflow(device.getName());
             }
+        }
+        if (isNew || said.heardUpTo != before) {
             note(device.getName(), said);
         }
         return said.heardUpTo;
+    }
+
+    /** After a restore, the samples that follow the log's last will never come. But the first to come may just have overtaken them. */
+    private static void skipWhatTheDeviceHasDropped(Said said, long number) {
+        if (said.numbers.isEmpty()) {
+            said.heardUpTo = Math.max(said.heardUpTo, number - MOST_SAMPLES / 2);
+        }
+        if (said.numbers.isEmpty() || number < said.numbers.first()) {
+            said.hearingsOfTheLowest = 1;
+        } else if (number == said.numbers.first() && ++said.hearingsOfTheLowest == HEARINGS_OF_THE_OLDEST) {
+            said.heardUpTo = number - 1;
+        }
     }
 
     /** No rule can be held against an event that was never told, and the device will not repeat this news. */

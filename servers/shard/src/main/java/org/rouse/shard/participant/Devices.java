@@ -1,5 +1,7 @@
 package org.rouse.shard.participant;
 
+import static java.util.Objects.requireNonNullElse;
+import org.rouse.shard.proto.HeardInPause;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -119,7 +121,10 @@ public final class Devices implements Cells.Listener {
     @Override
     public Member member(DeviceSpec device) {
         DeviceState state = tenure.state().device(device.getName());
+        HeardInPause former = requireNonNullElse(state.beforeResume(), HeardInPause.getDefaultInstance());
         return Member.newBuilder()
+                .setFormerIncarnation(former.getIncarnation())
+                .setFormerSample(former.getUpTo())
                 .setSpec(
                         device.getLabelsCount() == 0
                                 ? device
@@ -232,6 +237,7 @@ public final class Devices implements Cells.Listener {
             }
             if (tenure.clusterVersion() >= 3 && state.fits()) {
                 noteWhatNoSnapshotCarries(device, state);
+                recallThePause(device, state);
             } else if (tenure.clusterVersion() < 3) {
                 tenure.earlySettlings().note(device.getName(), state.pending().values());
             }
@@ -243,6 +249,14 @@ public final class Devices implements Cells.Listener {
             tenure.wakeups().signal(device.getName());
         }
         orders.welcome(device);
+    }
+
+    private void recallThePause(DeviceSpec device, DeviceState state) {
+        HeardInPause heard = state.beforeResume();
+        if (heard != null && heard.getSensorsCount() > 0) {
+            tenure.log().record(Fact.newBuilder().setRecalled(device.getName()));
+            tenure.agenda().matchNow();
+        }
     }
 
     private void noteWhatNoSnapshotCarries(DeviceSpec device, DeviceState state) {

@@ -1,5 +1,6 @@
 package org.rouse.shard.state;
 
+import org.rouse.shard.proto.HeardInPause;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashSet;
@@ -41,6 +42,7 @@ final class DeviceFacts {
         DeviceState device = state.device(name);
         device.incarnation = Math.max(device.incarnation + 1, state.epoch.leastIncarnation());
         device.mustJoin = false;
+        device.beforeResume = null;
         device.nonce = joined.getNonce();
         device.leftStanding = device.fits() ? List.of() : device.leftStanding;
         device.loggedSample = 0;
@@ -56,6 +58,19 @@ final class DeviceFacts {
         for (Entry entry : state.shelves.entries(name)) {
             if (state.plan.role(name, entry.tuple()) == PointSpec.Role.EVENT) {
                 state.take(name, entry.id());
+            }
+        }
+    }
+
+    /** The device will tell of the readings after these, which may end a match that these began. */
+    static void recall(ShardState state, String name) {
+        for (HeardInPause.Sensor sensor : requireNonNull(state.device(name).beforeResume).getSensorsList()) {
+            Entry reading = sensor.hasReading() ? Protos.entry(sensor.getReading()) : null;
+            if (reading != null
+                    && state.plan.role(name, reading.tuple()) == PointSpec.Role.SENSOR
+                    && state.shelves.entries(name).stream()
+                            .noneMatch(entry -> entry.id() == reading.id() || entry.tuple().equals(reading.tuple()))) {
+                state.shelves.replace(name, reading);
             }
         }
     }

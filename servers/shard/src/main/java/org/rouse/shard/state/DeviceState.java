@@ -38,6 +38,9 @@ public final class DeviceState {
     @Nullable
     HeardInPause heardInPause;
 
+    @Nullable
+    HeardInPause beforeResume;
+
     /** Without the device's name, which may change. */
     Leased leased = Leased.getDefaultInstance();
 
@@ -94,6 +97,7 @@ public final class DeviceState {
         quietSinceUs = other.quietSinceUs;
         overflows = other.overflows;
         heardInPause = other.heardInPause;
+        beforeResume = other.beforeResume;
         leased = other.leased;
         booked = other.booked;
         outageUs = other.outageUs;
@@ -122,6 +126,7 @@ public final class DeviceState {
         quietSinceUs = image.getQuietSinceSteadyUs();
         overflows = image.getOverflows();
         heardInPause = image.hasHeardInPause() ? image.getHeardInPause() : null;
+        beforeResume = image.hasBeforeResume() ? image.getBeforeResume() : null;
         leased = image.getLeased();
         booked = image.hasBooked() ? image.getBooked() : null;
         outageUs = image.getOutageUs();
@@ -166,6 +171,9 @@ public final class DeviceState {
         }
         if (booked != null) {
             image.setBooked(booked);
+        }
+        if (beforeResume != null) {
+            image.setBeforeResume(beforeResume);
         }
         leftStanding.forEach(tuple -> image.addLeftStanding(Protos.data(tuple)));
         expiries.forEach((id, atUs) ->
@@ -289,6 +297,11 @@ public final class DeviceState {
     /** It names no gateway unless the device has been on a wire. */
     public Leased leased() {
         return leased;
+    }
+
+    /** Null unless it has yet to join again after a pause. */
+    public @Nullable HeardInPause beforeResume() {
+        return beforeResume;
     }
 
     /** An overflow that follows the boot of a join tells of events which the device dropped when it became blank. */

@@ -1,5 +1,6 @@
 package org.rouse.shard.state;
 
+import org.rouse.shard.proto.HeardInPause;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,9 @@ final class MendingFacts {
             }
         } else {
             epoch = new Epoch(epoch.number(), epoch.termOffset(), null);
+            if (state.factVersion >= 3) {
+                state.roll().forEach(MendingFacts::keepWhatWasHeard);
+            }
             state.devices.values().forEach(device -> device.heardInPause = null);
             for (String device : state.plan.devices().keySet()) {
                 fence(state, device, epoch.leastIncarnation());
@@ -75,6 +79,14 @@ final class MendingFacts {
         device.incarnation = Math.max(device.incarnation + 1, leastIncarnation);
         device.mustJoin = true;
         device.loggedSample = 0;
+    }
+
+    private static void keepWhatWasHeard(DeviceState device) {
+        if (device.heardInPause != null) {
+            device.beforeResume = device.heardInPause;
+        } else if (!device.mustJoin && device.incarnation > 0) {
+            device.beforeResume = HeardInPause.newBuilder().setIncarnation(device.incarnation).setUpTo(device.loggedSample).build();
+        }
     }
 
     private static boolean isDropped(ShardState state, Op hold) {

@@ -112,6 +112,7 @@ public final class ShardState {
                 device(fact.getBooked().getDevice()).booked =
                         fact.getBooked().toBuilder().clearDevice().build();
             case CASCADED -> cascades.put(fact.getCascaded().getRule(), fact.getCascaded());
+            case RECALLED -> DeviceFacts.recall(this, fact.getRecalled());
             case MARKED -> mark(fact.getMarked());
             case RESTED ->
                 rests.replace(fact.getRested().getRule(), fact.getRested().getSinceSteadyUs());

@@ -42,6 +42,7 @@ public final class UnitCounters {
     static void pass(ShardState state, String name, Counters used) {
         DeviceState device = state.device(name);
         device.nextNumber = Math.max(device.nextNumber, used.getNextNumber());
+        device.beforeResume = null;
         MendingFacts.fence(state, name, used.getIncarnation() + 1);
     }
 }
