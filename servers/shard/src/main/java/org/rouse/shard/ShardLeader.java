@@ -281,9 +281,9 @@ final class ShardLeader {
                 case DISABLE ->
                     renameGuard.screen(request.getDisable(), reply, () -> firings.disable(request.getDisable(), reply));
                 case RENAME_NOTICE -> {
-renameGuard.notice(request.getRenameNotice(), reply);
-firings.reviewAll();
-}
+                    renameGuard.notice(request.getRenameNotice(), reply);
+                    firings.reviewAll();
+                }
                 case INSPECT -> inspector.inspect(request.getInspect(), reply);
                 case MEND -> mender.request(request.getMend(), reply);
                 case DUMP -> reads.dump(request.getMostBytes(), reply);

@@ -1,8 +1,5 @@
 package org.rouse.shard;
 
-import org.rouse.messages.proto.ShardItem;
-import org.rouse.messages.proto.Pause;
-import org.rouse.messages.proto.Mend;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Reason.MISSED;
 import static org.rouse.messages.proto.Reason.NOK;
@@ -18,9 +15,12 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Mend;
 import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Sample;
+import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.ValueData;
@@ -317,7 +317,10 @@ class MissedTest {
     }
 
     private static long acknowledged(TestCampus campus) {
-        return campus.gateway("a").items.stream().mapToLong(ShardItem::getLogged).max().orElse(0);
+        return campus.gateway("a").items.stream()
+                .mapToLong(ShardItem::getLogged)
+                .max()
+                .orElse(0);
     }
 
     private static List<Reason> reasons(TestCampus campus) {

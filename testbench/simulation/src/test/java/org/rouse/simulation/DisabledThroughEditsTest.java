@@ -1,6 +1,5 @@
 package org.rouse.simulation;
 
-import org.rouse.site.SiteFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +16,7 @@ import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
+import org.rouse.site.SiteFiles;
 import org.rouse.tuples.Value;
 
 /** A rule stays disabled whatever an edit makes of its name and its home, or the edit is refused. */
@@ -141,7 +141,9 @@ class DisabledThroughEditsTest {
         site.apply(labs, RULES, Map.of());
         disable("purge:b1/a", 3_600_000);
         SiteFiles swapped = EditedCampus.files(
-                labs, RULES, Map.of("b1/a/co2", "b1/b/co2", "b1/a/fan", "b1/b/fan", "b1/b/co2", "b1/a/co2", "b1/b/fan", "b1/a/fan"));
+                labs,
+                RULES,
+                Map.of("b1/a/co2", "b1/b/co2", "b1/a/fan", "b1/b/fan", "b1/b/co2", "b1/a/co2", "b1/b/fan", "b1/a/fan"));
 
         assertThatThrownBy(() -> site.await(site.node().apply(swapped, "ann", "a swap", 1, List.of(), true)))
                 .hasMessageContaining("plan it again");
@@ -154,9 +156,16 @@ class DisabledThroughEditsTest {
     @Test
     void whatARefusedEditHasCarriedIsTakenBack() {
         disable("purge:b1/a", 1_000_000);
-        Disable.Builder carried = Disable.newBuilder().setRule("purge:b1/a").setForMs(3_600_000).setCarried(true).setEdit(7);
+        Disable.Builder carried = Disable.newBuilder()
+                .setRule("purge:b1/a")
+                .setForMs(3_600_000)
+                .setCarried(true)
+                .setEdit(7);
         site.ask("b1", ShardRequest.newBuilder().setDisable(carried));
-        site.ask("b1", ShardRequest.newBuilder().setRenameNotice(RenameNotice.newBuilder().setEdit(7)));
+        site.ask(
+                "b1",
+                ShardRequest.newBuilder()
+                        .setRenameNotice(RenameNotice.newBuilder().setEdit(7)));
         assertThat(disabledRules()).containsExactly("purge:b1/a");
 
         site.pass(1_000);

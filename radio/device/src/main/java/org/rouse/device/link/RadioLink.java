@@ -266,7 +266,8 @@ public final class RadioLink {
         } else if (item instanceof Downlink.Groups groups) {
             takeGroups(groups.groups(), frame);
         } else if (item instanceof Downlink.Rejoin rejoin && rejoin.incarnation() == memory.incarnation()) {
-            if (frame.items().stream().anyMatch(other -> other instanceof Downlink.Logged && other.device() == item.device())) {
+            if (frame.items().stream()
+                    .anyMatch(other -> other instanceof Downlink.Logged && other.device() == item.device())) {
                 sampler.keepReadings();
             }
             forget();

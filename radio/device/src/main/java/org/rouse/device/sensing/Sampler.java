@@ -1,17 +1,17 @@
 package org.rouse.device.sensing;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Comparator;
-import java.util.ArrayList;
 import static org.rouse.device.Uptime.MS;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.BoardCondition;
@@ -142,7 +142,10 @@ public final class Sampler {
             occurred(reading);
         } else if (roleOf(reading.point()) == DevicePoint.Role.SENSOR && !memory.isBlank()) {
             measured(reading);
-        } else if (roleOf(reading.point()) == DevicePoint.Role.SENSOR && untold != null && untold.size() < MOST_UNTOLD && isValid(reading)) {
+        } else if (roleOf(reading.point()) == DevicePoint.Role.SENSOR
+                && untold != null
+                && untold.size() < MOST_UNTOLD
+                && isValid(reading)) {
             untold.add(new Sensed(reading, board.uptimeUs()));
         }
     }
@@ -268,7 +271,9 @@ public final class Sampler {
             Reading reading = waiting.get(index).reading;
             if (roleOf(reading.point()) == DevicePoint.Role.SENSOR
                     && seen.add(reading.point())
-                    && board.sense(reading.point()).filter(now -> rounded(now).value().equals(reading.value())).isPresent()) {
+                    && board.sense(reading.point())
+                            .filter(now -> rounded(now).value().equals(reading.value()))
+                            .isPresent()) {
                 waiting.remove(index);
             }
         }
@@ -278,7 +283,9 @@ public final class Sampler {
         Reading reading = late.reading;
         if (roleOf(reading.point()) == DevicePoint.Role.EVENT) {
             numberEvent(reading, late.atUptimeUs);
-        } else if (!owesBoot && isNews(reading) && fits(reading, memory.heldAt(reading.point()), Room.POOL_FOR_READINGS_BYTES)) {
+        } else if (!owesBoot
+                && isNews(reading)
+                && fits(reading, memory.heldAt(reading.point()), Room.POOL_FOR_READINGS_BYTES)) {
             number(Kind.READING, reading.point(), reading, late.atUptimeUs);
         }
     }

@@ -16,7 +16,6 @@ import org.rouse.messages.proto.Roster;
 import org.rouse.messages.proto.ShardItem;
 import org.rouse.platform.Loop;
 import org.rouse.wire.CellSecret;
-import org.rouse.wire.Downlink;
 import org.rouse.wire.Drops;
 import org.rouse.wire.Frame;
 import org.rouse.wire.GatewayLink;

@@ -352,7 +352,9 @@ public final class Peer {
     private List<Downlink> rejoin() {
         Downlink rejoin = new Downlink.Rejoin(address(), staleIncarnation);
         long seen = staleIncarnation == formerIncarnation ? formerSample : 0;
-        return formerIncarnation == 0 ? List.of(rejoin) : List.of(new Downlink.Logged(address(), staleIncarnation, seen), rejoin);
+        return formerIncarnation == 0
+                ? List.of(rejoin)
+                : List.of(new Downlink.Logged(address(), staleIncarnation, seen), rejoin);
     }
 
     GatewayItem.Builder item() {

@@ -1,13 +1,13 @@
 package org.rouse.coordinator.catalog;
 
-import java.util.TreeSet;
-import java.util.Set;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.rouse.coordinator.peers.LeaderCaller;
@@ -66,7 +66,8 @@ final class DisableCarrier {
     /** Once the change is installed, the orders under the old names end. Once it is sure not to be logged, the carried ones do. */
     void conclude(boolean installed) {
         Question ending = Question.newBuilder()
-                .setShard(ShardRequest.newBuilder().setRenameNotice(notice.toBuilder().setInstalled(installed)))
+                .setShard(ShardRequest.newBuilder()
+                        .setRenameNotice(notice.toBuilder().setInstalled(installed)))
                 .build();
         involved.forEach(building -> host.call(building, ending, result -> {}));
     }

@@ -322,5 +322,6 @@ final class SiteEditor {
             long version, SortedSet<String> buildings, CompiledSite compiled, SiteSummary.Builder summary) {}
 
     /** {@code whenOver} are told whether it is installed, once it is or is sure never to be. */
-    private record Edit(long request, StoredSite site, Consumer<Result> answer, long id, List<Consumer<Boolean>> whenOver) {}
+    private record Edit(
+            long request, StoredSite site, Consumer<Result> answer, long id, List<Consumer<Boolean>> whenOver) {}
 }

@@ -19,13 +19,16 @@ import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.firing.LinePast.Step;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.RulePast;
 import org.rouse.tuples.Value;
 
 /**
  * Judges a rule on several bags by when its readings were taken. After an outage each device's samples come in a bunch, so the
  * shard's bags pass through states that the building never had, and leave out some that it did have.
  *
- * <p>It only sets the record of missed matches right, and starts no firing. In doubt a match counts.
+ * <p>It only sets the record of missed matches right, and starts no firing. In doubt a match counts. What it remembers is logged with the
+ * changes that it follows, so the next leader goes on from there.
  */
 final class Hindsight {
     /** Samples of two devices that are closer than this, and a fiftieth of their age, may have been taken in either order. */
@@ -35,11 +38,16 @@ final class Hindsight {
 
     private final Tenure tenure;
     private final FailureLog failures;
+    private final long id;
     private final Rule rule;
     private final List<LinePast> lines = new ArrayList<>(0);
     /** A time within each match that is on record although the shard's bags never showed it. */
     private final NavigableSet<Long> recordedUs = new TreeSet<>();
 
+    /** Whether the last leader may have been waiting to record a match. */
+    private boolean isInherited;
+
+    private boolean hasUnloggedRecord;
     private long turn;
     private boolean isMet;
     private long metSinceTurn;
@@ -48,9 +56,10 @@ final class Hindsight {
 
     private Loop.@Nullable Timer settling;
 
-    Hindsight(Tenure tenure, FailureLog failures, Rule rule, List<String> watched) {
+    Hindsight(Tenure tenure, FailureLog failures, long id, Rule rule, List<String> watched) {
         this.tenure = tenure;
         this.failures = failures;
+        this.id = id;
         this.rule = rule;
         List<Line.Seek> seeks = rule.when().stream()
                 .filter(Line.Seek.class::isInstance)
@@ -61,7 +70,18 @@ final class Hindsight {
                         .anyMatch(bag -> tenure.plan().devices().containsKey(bag)
                                 || tenure.plan().imports(bag))
                 && seeks.stream().noneMatch(this::asksForAnEvent)) {
-            seeks.forEach(line -> lines.add(new LinePast(tenure, line)));
+            RulePast past = tenure.state().pasts().of(id);
+            for (Line.Seek line : seeks) {
+                int index = lines.size();
+                lines.add(new LinePast(
+                        tenure,
+                        line,
+                        index < past.getLinesCount() ? past.getLines(index).getStepsList() : List.of()));
+                turn = Math.max(turn, lines.get(index).last().turn);
+            }
+            recordedUs.addAll(past.getRecordedSteadyUsList());
+            metSinceTurn = turn;
+            isInherited = turn > 0;
             isMet = meets(lines.stream().map(LinePast::last).toList());
         }
     }
@@ -103,7 +123,7 @@ final class Hindsight {
                 return false;
             }
             if (meets(steps) && !(wasShown(steps) && lastTurn(steps) <= metSinceTurn)) {
-                recordedUs.add(Math.max(ended.atUs, Math.min(atUs, endUs - 1)));
+                noteRecorded(Math.max(ended.atUs, Math.min(atUs, endUs - 1)));
                 return false;
             }
         }
@@ -112,9 +132,10 @@ final class Hindsight {
 
     /** After the trigger has followed the change. */
     void conclude() {
-        if (late != null || settling != null) {
+        if (late != null || settling != null || isInherited) {
             recordUnshown(false);
         }
+        isInherited = false;
         late = null;
         if (settling == null && !lines.isEmpty()) {
             long keptUs = tenure.steadyUs();
@@ -127,6 +148,7 @@ final class Hindsight {
             }
             recordedUs.headSet(knownSinceUs()).clear();
         }
+        logNews();
     }
 
     void stop() {
@@ -152,14 +174,30 @@ final class Hindsight {
             }
             if (beganUs != null && steps != null && !shown && counts(beganUs, atUs)) {
                 if (sure || isSettled) {
-                    recordedUs.add(atUs - 1);
+                    noteRecorded(atUs - 1);
                     String bag = lines.get(0).line.bag();
                     new OwedFiring(tenure, failures, rule).lapse(bag, "its match ended", false);
                 } else if (settling == null) {
-                    settling = tenure.agenda().after(SETTLED_AFTER_US, () -> recordUnshown(true));
+                    settling = tenure.agenda().after(SETTLED_AFTER_US, () -> {
+                        recordUnshown(true);
+                        logNews();
+                    });
                 }
             }
             beganUs = null;
+        }
+    }
+
+    private void noteRecorded(long atUs) {
+        hasUnloggedRecord |= recordedUs.add(atUs);
+    }
+
+    private void logNews() {
+        if ((hasUnloggedRecord || lines.stream().anyMatch(LinePast::hasNews)) && tenure.clusterVersion() >= 3) {
+            hasUnloggedRecord = false;
+            RulePast.Builder news = RulePast.newBuilder().setRule(id).addAllRecordedSteadyUs(recordedUs);
+            lines.forEach(line -> news.addLines(line.takeNews()));
+            tenure.log().recordLazily(Fact.newBuilder().setLookedBack(news));
         }
     }
 
@@ -168,7 +206,7 @@ final class Hindsight {
                 && recordedUs.subSet(beganUs, endUs).isEmpty();
     }
 
-    /** A new leader does not know what another device showed before its last change. */
+    /** What another device showed that long ago may be forgotten, as it is after an outage of the whole shard. */
     private void warnIfUnknown(LinePast line) {
         Step ended = line.lastButOne();
         if (rule.priority() == Priority.SAFETY

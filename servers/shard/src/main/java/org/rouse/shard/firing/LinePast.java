@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.RulePast;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.Notes;
 import org.rouse.tuples.Entry;
@@ -25,6 +27,7 @@ final class LinePast {
     private final boolean hasVariables;
     private final List<Step> steps = new ArrayList<>(2);
     private Notes.@Nullable Change lastChange;
+    private long loggedTurn = -1;
 
     /** It stood from {@code atUs}, and the shard had it from its turn until the next step's. */
     static final class Step {
@@ -44,9 +47,30 @@ final class LinePast {
             this.turn = turn;
             this.tuples = tuples;
         }
+
+        static Step of(RulePast.Step logged) {
+            List<Entry> tuples =
+                    logged.getTuplesList().stream().map(Protos::entry).toList();
+            return new Step(
+                    logged.getAtSteadyUs(),
+                    !logged.getTimeIsAGuess(),
+                    logged.getTurn(),
+                    logged.getTooManyTuples() ? null : tuples);
+        }
+
+        RulePast.Step logged() {
+            RulePast.Step.Builder step =
+                    RulePast.Step.newBuilder().setAtSteadyUs(atUs).setTurn(turn).setTimeIsAGuess(!isDated);
+            if (tuples == null) {
+                return step.setTooManyTuples(true).build();
+            }
+            tuples.forEach(entry -> step.addTuples(Protos.data(entry)));
+            return step.build();
+        }
     }
 
-    LinePast(Tenure tenure, Line.Seek line) {
+    /** It goes on from the {@code logged} steps, if there are any. */
+    LinePast(Tenure tenure, Line.Seek line, List<RulePast.Step> logged) {
         this.tenure = tenure;
         this.line = line;
         pattern = new Pattern(line.fields().stream().map(Line.Field::condition).toList());
@@ -56,7 +80,33 @@ final class LinePast {
                 || line.bag().equals(tenure.plan().health());
         long sinceUs =
                 isBuiltIn || isAbroad() ? tenure.steadyUs() : lastChange == null ? EVER_US : lastChange.steadyUs();
-        steps.add(new Step(sinceUs, true, 0, fitting()));
+        for (RulePast.Step step : logged) {
+            if (!steps.isEmpty()) {
+                last().nextTurn = step.getTurn();
+            }
+            steps.add(Step.of(step));
+        }
+        if (logged.isEmpty()) {
+            steps.add(new Step(sinceUs, true, 0, fitting()));
+        } else {
+            loggedTurn = last().turn;
+        }
+    }
+
+    boolean hasNews() {
+        return last().turn > loggedTurn;
+    }
+
+    /** The steps that the log lacks, which it is taken to have from now on. */
+    RulePast.Line takeNews() {
+        int kept = steps.size();
+        while (kept > 0 && steps.get(kept - 1).turn > loggedTurn) {
+            kept--;
+        }
+        RulePast.Line.Builder news = RulePast.Line.newBuilder().setKept(kept);
+        steps.subList(kept, steps.size()).forEach(step -> news.addSteps(step.logged()));
+        loggedTurn = last().turn;
+        return news.build();
     }
 
     /** Whether it has a new step. {@code takenAbroadUs} is the time of another building's sample that has just come. */

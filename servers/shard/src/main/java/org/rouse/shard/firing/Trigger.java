@@ -99,7 +99,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
                 .filter(Objects::nonNull)
                 .distinct()
                 .toList();
-        hindsight = new Hindsight(tenure, firings.failures, rule, watched);
+        hindsight = new Hindsight(tenure, firings.failures, id, rule, watched);
         taken = bagsOf(rule, Line.Verb.GET);
         wantedEmpty = bagsOf(rule, Line.Verb.NONE);
         noteGone(tenure.state().takenAbroad().by(rule.name()));

@@ -1,8 +1,7 @@
 package org.rouse.shard.participant;
 
-import static java.util.Objects.requireNonNullElse;
-import org.rouse.shard.proto.HeardInPause;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,6 +30,7 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Dropped;
 import org.rouse.shard.proto.Expired;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.HeardInPause;
 import org.rouse.shard.proto.Holding;
 import org.rouse.shard.proto.Joined;
 import org.rouse.shard.proto.PendingPart;

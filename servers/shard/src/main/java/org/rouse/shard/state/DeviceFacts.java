@@ -1,6 +1,5 @@
 package org.rouse.shard.state;
 
-import org.rouse.shard.proto.HeardInPause;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashSet;
@@ -15,6 +14,7 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
 import org.rouse.shard.proto.Expired;
 import org.rouse.shard.proto.Fitting;
+import org.rouse.shard.proto.HeardInPause;
 import org.rouse.shard.proto.HoldDated;
 import org.rouse.shard.proto.Joined;
 import org.rouse.shard.proto.Numbered;
@@ -64,12 +64,14 @@ final class DeviceFacts {
 
     /** The device will tell of the readings after these, which may end a match that these began. */
     static void recall(ShardState state, String name) {
-        for (HeardInPause.Sensor sensor : requireNonNull(state.device(name).beforeResume).getSensorsList()) {
+        for (HeardInPause.Sensor sensor :
+                requireNonNull(state.device(name).beforeResume).getSensorsList()) {
             Entry reading = sensor.hasReading() ? Protos.entry(sensor.getReading()) : null;
             if (reading != null
                     && state.plan.role(name, reading.tuple()) == PointSpec.Role.SENSOR
                     && state.shelves.entries(name).stream()
-                            .noneMatch(entry -> entry.id() == reading.id() || entry.tuple().equals(reading.tuple()))) {
+                            .noneMatch(entry ->
+                                    entry.id() == reading.id() || entry.tuple().equals(reading.tuple()))) {
                 state.shelves.replace(name, reading);
             }
         }

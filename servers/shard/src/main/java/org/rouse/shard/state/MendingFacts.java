@@ -1,6 +1,5 @@
 package org.rouse.shard.state;
 
-import org.rouse.shard.proto.HeardInPause;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +11,7 @@ import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.StorePage;
 import org.rouse.shard.proto.Fitted;
+import org.rouse.shard.proto.HeardInPause;
 import org.rouse.shard.proto.Holding;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.Mending;
@@ -85,7 +85,10 @@ final class MendingFacts {
         if (device.heardInPause != null) {
             device.beforeResume = device.heardInPause;
         } else if (!device.mustJoin && device.incarnation > 0) {
-            device.beforeResume = HeardInPause.newBuilder().setIncarnation(device.incarnation).setUpTo(device.loggedSample).build();
+            device.beforeResume = HeardInPause.newBuilder()
+                    .setIncarnation(device.incarnation)
+                    .setUpTo(device.loggedSample)
+                    .build();
         }
     }
 
@@ -154,6 +157,7 @@ final class MendingFacts {
         }
         state.staged.forgetAll();
         state.marks.clear();
+        state.pasts.forgetAll();
         Map<Long, Long> newIds = state.factVersion >= 3 ? GainedOwners.idsByFormer(state.plan.source()) : Map.of();
         for (BuildingImage.Fired fired : image.getFiredList()) {
             long rule = newIds.getOrDefault(fired.getRule(), fired.getRule());

@@ -98,7 +98,10 @@ public final class Notes {
     void note(RenameNotice notice) {
         long edit = notice.getEdit();
         if (notice.getRulesCount() > 0) {
-            renameNotices.values().removeIf(old -> old.getUntilSteadyUs() < notice.getSinceSteadyUs() && old.getVersion() >= notice.getVersion());
+            renameNotices
+                    .values()
+                    .removeIf(old -> old.getUntilSteadyUs() < notice.getSinceSteadyUs()
+                            && old.getVersion() >= notice.getVersion());
             renameNotices.put(edit, notice);
             return;
         }

@@ -51,6 +51,7 @@ public final class ShardState {
     final Map<Long, Cascade> cascades = new LinkedHashMap<>();
 
     final Copies copies = new Copies(this);
+    final RulePasts pasts = new RulePasts();
     final TakenAbroad takenAbroad = new TakenAbroad();
     final SpreadCommits spread = new SpreadCommits(this);
     final RaisedAlarms alarms = new RaisedAlarms();
@@ -91,6 +92,9 @@ public final class ShardState {
             case TOOK_OVER -> {
                 TransactionFacts.abortUndecided(this, fact.getTookOver(), listener);
                 DeviceFacts.noteOutage(this, fact.getTookOver());
+                if (fact.getTookOver().getAfterOutage()) {
+                    pasts.forgetAll();
+                }
             }
             case INSTALLED -> Installation.install(this, new Plan(fact.getInstalled(), plan.rules()));
             case SERVED -> cells.put(fact.getServed().getCell(), fact.getServed());
@@ -113,6 +117,7 @@ public final class ShardState {
                         fact.getBooked().toBuilder().clearDevice().build();
             case CASCADED -> cascades.put(fact.getCascaded().getRule(), fact.getCascaded());
             case RECALLED -> DeviceFacts.recall(this, fact.getRecalled());
+            case LOOKED_BACK -> pasts.extend(fact.getLookedBack());
             case MARKED -> mark(fact.getMarked());
             case RESTED ->
                 rests.replace(fact.getRested().getRule(), fact.getRested().getSinceSteadyUs());
@@ -212,6 +217,10 @@ public final class ShardState {
     /** Of the tuples in this building's own bags. */
     public long ownHeapBytes() {
         return shelves.heapBytes() - copies.heapBytes();
+    }
+
+    public RulePasts pasts() {
+        return pasts;
     }
 
     public TakenAbroad takenAbroad() {

@@ -50,6 +50,7 @@ public final class StateImages {
         image.addAllUntoldGaps(state.shelves.untoldGaps);
         state.takenAbroad.writeTo(image);
         state.copies.writeTo(image);
+        state.pasts.writeTo(image);
         state.spread.writeTo(image);
         state.alarms.writeTo(image);
         state.unapplied.writeTo(image);
@@ -83,6 +84,7 @@ public final class StateImages {
         state.epoch = new Epoch(image.getEpoch(), image.getTermOffset(), image.hasPause() ? image.getPause() : null);
         state.takenAbroad.readFrom(image);
         state.copies.readFrom(image);
+        state.pasts.readFrom(image);
         state.spread.readFrom(image);
         state.alarms.readFrom(image);
         state.unapplied.readFrom(image);

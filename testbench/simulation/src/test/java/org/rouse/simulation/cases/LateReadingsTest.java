@@ -10,7 +10,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.Attempt;
 
 /** A rule on several sensors whose readings reach the shard in another order than they were taken in. */
@@ -72,7 +71,7 @@ class LateReadingsTest {
     }
 
     @Test
-    void aNewLeaderThatCannotTellCallsAPerson() {
+    void aNewLeaderCallsAPersonToo() {
         Stage stage = acrossAFailover();
         CompletableFuture<List<String>> alarms = stage.alarmsAt(240_000);
         stage.play(250);
@@ -81,11 +80,35 @@ class LateReadingsTest {
     }
 
     @Test
-    @KnownBug(name = "two-sensor-match-lost-at-failover", failsWith = "the attempts on record")
     void aMatchWhoseReadingsCameToTwoLeadersIsOnRecord() {
         assertThat(acrossAFailover().play(250).attempts("purge"))
                 .as("the attempts on record")
                 .hasSize(1);
+    }
+
+    @Test
+    void aMatchThatOneLeaderPutOnRecordIsNotPutThereByTheNext() {
+        Stage stage = smokeAnd("a/hood", "when")
+                .fault("at: 10s, do: jam, target: device a/smoke, for: 75s")
+                .sample(20_000, "a/smoke", 1, "")
+                .sample(25_000, "a/hood", 1, "")
+                .sample(30_000, "a/hood", 0, "")
+                .sample(50_000, "a/smoke", 0, "")
+                .fault("at: 200s, do: kill, target: leader a, for: 5s");
+
+        assertOutcome(stage, List.of("missed"), List.of("missed purge"));
+    }
+
+    @Test
+    void readingsThatNeverStoodTogetherAreNoMatchForTheNextLeaderEither() {
+        Stage stage = smokeAnd("a/hood", "when")
+                .fault("at: 10s, do: jam, target: device a/smoke, for: 75s")
+                .sample(20_000, "a/smoke", 1, "")
+                .sample(30_000, "a/smoke", 0, "")
+                .sample(60_000, "a/hood", 1, "")
+                .fault("at: 75s, do: kill, target: leader a, for: 5s");
+
+        assertOutcome(stage, List.of(), List.of());
     }
 
     private Stage acrossAFailover() {
