@@ -8,7 +8,7 @@
 
 **Bugs of that fix.** A cell with Modbus equipment went to a backup that may not write to it, so a dead radio also stopped a fan that had worked. A gateway that runs such equipment now keeps its cell, and the alarm stands. A backup that had never served said nothing of its own absent radio, so it took the cell whenever a driver that both share stood still; it now says so. And a gateway whose driver had dated frames never greeted one written for 0.2.0 that took its place; it does once the radio is lost.
 
-**Open.** `wired-cell-keeps-a-dead-radio`: such a cell's radio devices are not served by its backup. That needs two gateways in session with a shard for one cell, which was not tried.
+Such a cell's radio has since been [given to its backup](bug-wired-cell-keeps-a-dead-radio.md) after all.
 
 **Cost.** A gateway of 0.2.0 says nothing of its radio. A gateway that restarts with a dead radio takes its cell back for a few seconds.
 

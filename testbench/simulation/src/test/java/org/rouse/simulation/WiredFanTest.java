@@ -18,7 +18,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.mending.Repairs;
 import org.rouse.hardware.MemoryFlash;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Inspect;
@@ -479,13 +478,42 @@ class WiredFanTest {
     }
 
     @Test
-    @KnownBug(name = "wired-cell-keeps-a-dead-radio", failsWith = "a command over the backup's radio")
     void theBackupServesTheRadioThatAGatewayWithAFanHasLost() {
         loseTheRadio();
 
         assertThat(decide("put b1/damper (\"position\", 5)").getOutcome())
                 .as("a command over the backup's radio")
                 .isEqualTo(Outcome.COMMITTED);
+    }
+
+    @Test
+    void oneTransactionSpansTheBackupsRadioAndTheGatewaysWireThroughANewLeaderAndTheRadiosReturn() {
+        loseTheRadio();
+        assertThat(decide(BOTH).getOutcome()).isEqualTo(Outcome.COMMITTED);
+
+        site.campus.fault(Target.COORDINATOR, requireNonNull(site.campus.leaderOf("b1")), Action.KILL, true);
+        site.pass(15);
+        assertThat(decide(BOTH).getOutcome()).isEqualTo(Outcome.COMMITTED);
+
+        site.campus.setRadioDead("b1/gw", "b1/gw", false);
+        site.pass(30);
+        assertThat(decide(BOTH).getOutcome()).isEqualTo(Outcome.COMMITTED);
+        assertThat(drive.writes).containsOnly("b1/gw HOLDING 1 [800]");
+        assertThat(site.ask("b1", ShardRequest.newBuilder().setStatus(true))
+                        .getStatus()
+                        .getAlarmsList())
+                .extracting(Alarm::getKind)
+                .doesNotContain("radio", "backup");
+    }
+
+    @Test
+    void theFanIsOutOfReachOnceAGatewayWithoutARadioDiesToo() {
+        loseTheRadio();
+        site.campus.fault(Target.GATEWAY, "b1/gw", Action.KILL, true);
+        site.pass(5);
+
+        assertThat(decide(BOTH).getReason()).isEqualTo(Reason.UNREACHABLE);
+        assertThat(decide("put b1/damper (\"position\", 5)").getOutcome()).isEqualTo(Outcome.COMMITTED);
     }
 
     private void loseTheRadio() {

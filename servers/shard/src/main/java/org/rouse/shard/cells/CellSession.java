@@ -26,6 +26,8 @@ import org.rouse.shard.leading.Tenure;
 /**
  * The session with whichever gateway serves one cell. It opens with a roster, and opens again after a lost batch or a
  * change of gateway, so neither side has to remember what the other has had.
+ *
+ * <p>Only the cell's own gateway can run its wired equipment. While the backup has the radio, it does so in a second session.
  */
 final class CellSession {
     /** After this a roster counts as lost, even if its gateway has not said so. */
@@ -44,15 +46,28 @@ final class CellSession {
     final CellVersions versions = new CellVersions();
     private final Map<Integer, DeviceSpec> devices = new LinkedHashMap<>();
     private final Map<Integer, RadioPath> paths = new HashMap<>();
-    private final List<ShardItem> outbox = new ArrayList<>();
+    private final Link main = new Link();
+    private final Link wire = new Link();
     private CellSpec spec;
     private List<Integer> urgent = List.of();
-    private @Nullable Session session;
-    /** The session whose roster has been sent. It lags {@link #session} by a commit. */
-    private @Nullable Session sending;
-
+    private List<DeviceSpec> wired = List.of();
     private long heardUs;
     private boolean radioLost;
+    private long ownerHeardUs;
+    private boolean ownerLostRadio;
+    /** Whether the wired equipment is left to the cell's own gateway, so that the backup's word of it does not count. */
+    private boolean wireIsApart;
+
+    private static final class Link {
+        final List<ShardItem> outbox = new ArrayList<>();
+
+        @Nullable
+        Session session;
+
+        /** The session whose roster has been sent. It lags {@link #session} by a commit. */
+        @Nullable
+        Session sending;
+    }
 
     private static final class Session {
         final long id;
@@ -95,12 +110,14 @@ final class CellSession {
             members.forEach(device -> devices.put(device.getAddress(), device));
             paths.keySet().retainAll(devices.keySet());
             versions.keepOnly(spec, devices.keySet());
-            session = null;
+            wired = members.stream().filter(DeviceSpec::hasModbus).toList();
+            reopen();
         }
     }
 
     /** Null between sessions. */
     Witnesses.@Nullable Server server() {
+        Session session = main.session;
         return session == null ? null : new Witnesses.Server(session.gateway, session.boot);
     }
 
@@ -112,7 +129,8 @@ final class CellSession {
     }
 
     void reopen() {
-        session = null;
+        main.session = null;
+        wire.session = null;
     }
 
     List<DeviceSpec> devices() {
@@ -128,15 +146,23 @@ final class CellSession {
     }
 
     boolean isServed() {
-        return session != null && tenure.lateness().readUpToUs() - heardUs < UNSERVED_AFTER_US;
+        return main.session != null && tenure.lateness().readUpToUs() - heardUs < UNSERVED_AFTER_US;
     }
 
     boolean hasLostRadio() {
         return radioLost;
     }
 
+    /** Whether the cell's own gateway runs only the wired equipment, for want of a radio. */
+    boolean hasOnlyItsWire() {
+        return wireIsApart && ownerLostRadio;
+    }
+
     void tick() {
         monitor.tick();
+        if (wireIsApart && !canKeepWireApart()) {
+            joinWire();
+        }
         if (serving.missesHolder(spec)) {
             announce();
         }
@@ -160,21 +186,69 @@ final class CellSession {
             return;
         }
         versions.gatewayRuns(gateway, message.getRelease(), message.getNewestVersion());
-        if (!serving.hear(spec, gateway, message)) {
-            tell(gateway, ToGateway.newBuilder().setStandby(true));
+        boolean isOwner = gateway.equals(spec.getGateway());
+        if (isOwner) {
+            ownerHeardUs = tenure.steadyUs();
+            ownerLostRadio = message.getRadioLost();
+        }
+        if (serving.hear(spec, gateway, message)) {
+            if (isOwner && wireIsApart) {
+                joinWire();
+            }
+            wireIsApart |= !isOwner && ownerLostRadio && canKeepWireApart();
+            monitor.heard(gateway, message);
+            heardUs = tenure.steadyUs();
+            radioLost = message.getRadioLost();
+            receive(main, gateway, message, ration, listener);
             return;
         }
-        monitor.heard(gateway, message);
-        heardUs = tenure.steadyUs();
-        radioLost = message.getRadioLost();
-        Transit transit = transit(message);
-        Session current = session;
-        if (current == null || !continues(current, gateway, message)) {
-            ration.chargeRoster(devices.size(), tenure.steadyUs());
-            current = open(gateway, message.getBoot(), listener);
+        Session holder = main.session;
+        wireIsApart |= isOwner && holder != null && !holder.gateway.equals(gateway) && canKeepWireApart();
+        boolean runsWire = isOwner && wireIsApart;
+        if (!runsWire || wire.session == null) {
+            tell(gateway, ToGateway.newBuilder().setStandby(true));
+        }
+        if (runsWire) {
+            receive(wire, gateway, message, ration, listener);
+        }
+    }
+
+    private boolean canKeepWireApart() {
+        return !wired.isEmpty()
+                && tenure.clusterVersion() >= 3
+                && versions.knows(spec.getGateway(), 3)
+                && tenure.lateness().readUpToUs() - ownerHeardUs < UNSERVED_AFTER_US;
+    }
+
+    /** Whoever serves the cell is given the whole of it again. */
+    private void joinWire() {
+        wireIsApart = false;
+        reopen();
+        wire.sending = null;
+        wire.outbox.clear();
+    }
+
+    private Link linkOf(DeviceSpec device) {
+        return wireIsApart && device.hasModbus() ? wire : main;
+    }
+
+    private void receive(
+            Link link, String gateway, FromGateway message, GatewayRation ration, Cells.Listener listener) {
+        long nowUs = tenure.steadyUs();
+        Transit transit = transit(link.sending, message);
+        int epoch = link == main ? serving.issuedEpoch(spec) : 0;
+        Session current = link.session;
+        if (current == null || current.epoch != epoch || !continues(current, gateway, message)) {
+            List<DeviceSpec> members = link == main ? devices() : wired;
+            ration.chargeRoster(members.size(), nowUs);
+            current = new Session(random.nextLong() | 1, gateway, message.getBoot(), epoch);
+            open(link, current, members, listener);
         }
         for (GatewayItem item : message.getItemsList()) {
             DeviceSpec device = devices.get(item.getDevice());
+            if (device != null && linkOf(device) != link) {
+                continue;
+            }
             if (device != null && item.hasPath()) {
                 paths.put(device.getAddress(), item.getPath());
             } else if (device != null && item.hasRadioVersion()) {
@@ -182,29 +256,30 @@ final class CellSession {
                         device.getAddress(),
                         item.getRadioVersion(),
                         tenure.loop().wallUs());
-            } else if (device != null && (!item.hasSample() || ration.allowsSample(heardUs))) {
-                GatewayItem meant = isForThisLeader(message) ? item : withoutVerdict(item);
+            } else if (device != null && (!item.hasSample() || ration.allowsSample(nowUs))) {
+                GatewayItem meant = isForThisLeader(link.sending, message) ? item : withoutVerdict(item);
                 if (meant != null) {
                     listener.heard(device, transit.aged(meant));
                 }
             }
         }
-        if (current == sending && outbox.isEmpty() && heardUs - current.sentUs > HEARTBEAT_US) {
-            flush(current);
+        if (current == link.sending && link.outbox.isEmpty() && nowUs - current.sentUs > HEARTBEAT_US) {
+            flush(link, current);
         }
     }
 
-    void send(ShardItem item) {
-        Session to = sending;
+    void send(DeviceSpec device, ShardItem item) {
+        Link link = linkOf(device);
+        Session to = link.sending;
         if (to != null) {
-            if (outbox.isEmpty()) {
-                tenure.agenda().atEnd(() -> flushIfFor(to));
+            if (link.outbox.isEmpty()) {
+                tenure.agenda().atEnd(() -> flushIfFor(link, to));
             }
-            outbox.add(item);
+            link.outbox.add(item);
         }
     }
 
-    private boolean isForThisLeader(FromGateway message) {
+    private static boolean isForThisLeader(@Nullable Session sending, FromGateway message) {
         return sending != null && message.getSession() == sending.id;
     }
 
@@ -222,8 +297,7 @@ final class CellSession {
     }
 
     /** A batch of another session may echo another leader's clock. */
-    private Transit transit(FromGateway message) {
-        Session of = sending;
+    private Transit transit(@Nullable Session of, FromGateway message) {
         if (of == null || message.getSession() != of.id || !message.hasLeaderUs()) {
             return Transit.UNKNOWN;
         }
@@ -233,9 +307,7 @@ final class CellSession {
     }
 
     private boolean continues(Session current, String gateway, FromGateway message) {
-        if (!current.gateway.equals(gateway)
-                || current.boot != message.getBoot()
-                || current.epoch != serving.issuedEpoch(spec)) {
+        if (!current.gateway.equals(gateway) || current.boot != message.getBoot()) {
             return false;
         }
         if (message.getSession() == current.id) {
@@ -247,34 +319,32 @@ final class CellSession {
                 && tenure.lateness().readUpToUs() - LONGEST_ROSTER_TRIP_US < current.rosterSentUs;
     }
 
-    private Session open(String gateway, long boot, Cells.Listener listener) {
-        Session opened = new Session(random.nextLong() | 1, gateway, boot, serving.issuedEpoch(spec));
-        session = opened;
+    private void open(Link link, Session opened, List<DeviceSpec> members, Cells.Listener listener) {
+        link.session = opened;
         Roster.Builder roster = Roster.newBuilder()
                 .setSession(opened.id)
-                .setBoot(boot)
+                .setBoot(opened.boot)
                 .setEpoch(opened.epoch)
                 .addAllUrgent(urgent);
-        devices.values().forEach(device -> roster.addMembers(listener.member(device)));
+        members.forEach(device -> roster.addMembers(listener.member(device)));
         tenure.log().afterBarrier(() -> {
-            if (sending != null) {
-                flushIfFor(sending);
+            if (link.sending != null) {
+                flushIfFor(link, link.sending);
             }
-            sending = opened;
+            link.sending = opened;
             opened.rosterSentUs = tenure.steadyUs();
-            tell(gateway, ToGateway.newBuilder().setRoster(roster.setStampUs(opened.rosterSentUs)));
+            tell(opened.gateway, ToGateway.newBuilder().setRoster(roster.setStampUs(opened.rosterSentUs)));
         });
-        devices.values().forEach(listener::sessionOpened);
-        return opened;
+        members.stream().filter(device -> linkOf(device) == link).forEach(listener::sessionOpened);
     }
 
-    private void flushIfFor(Session to) {
-        if (to == sending && !outbox.isEmpty()) {
-            flush(to);
+    private void flushIfFor(Link link, Session to) {
+        if (to == link.sending && !link.outbox.isEmpty()) {
+            flush(link, to);
         }
     }
 
-    private void flush(Session to) {
+    private void flush(Link link, Session to) {
         to.sentUs = tenure.steadyUs();
         tell(
                 to.gateway,
@@ -284,8 +354,8 @@ final class CellSession {
                                 .setBatch(++to.sent)
                                 .setStampUs(to.sentUs)
                                 .setReportGapMs(intake.gapMs())
-                                .addAllItems(outbox)));
-        outbox.clear();
+                                .addAllItems(link.outbox)));
+        link.outbox.clear();
     }
 
     private void tell(String gateway, ToGateway.Builder message) {

@@ -124,7 +124,7 @@ public final class Cells {
     public void send(DeviceSpec device, ShardItem.Builder item) {
         CellSession cell = cells.get(device.getCell());
         if (cell != null) {
-            cell.send(item.setDevice(device.getAddress()).build());
+            cell.send(device, item.setDevice(device.getAddress()).build());
         }
     }
 
@@ -239,6 +239,12 @@ public final class Cells {
     public boolean hasLostRadio(String name) {
         CellSession cell = cells.get(name);
         return cell != null && cell.hasLostRadio();
+    }
+
+    /** Whether its own gateway has lost its radio, and runs the wired equipment beside the backup. */
+    public boolean hasOnlyItsWire(String name) {
+        CellSession cell = cells.get(name);
+        return cell != null && cell.hasOnlyItsWire();
     }
 
     /** Whether some gateway can talk to the device. */

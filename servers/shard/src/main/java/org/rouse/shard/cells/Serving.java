@@ -142,10 +142,10 @@ final class Serving {
         return true;
     }
 
-    /** To lose the radio is worse than to lose any number of shards. But equipment that works is not given up for it. */
-    private static long handicap(FromGateway message) {
-        return (message.getRadioLost() && !message.getRunsWired() ? 1L << Integer.SIZE : 0)
-                + message.getShardsUnheard();
+    /** To lose the radio is worse than to lose any number of shards. But until version 3 some shards would give up wired equipment with it. */
+    private long handicap(FromGateway message) {
+        boolean keepsItsCell = message.getRunsWired() && tenure.clusterVersion() < 3;
+        return (message.getRadioLost() && !keepsItsCell ? 1L << Integer.SIZE : 0) + message.getShardsUnheard();
     }
 
     private boolean keeps(CellSpec cell) {

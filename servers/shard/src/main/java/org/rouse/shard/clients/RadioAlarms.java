@@ -54,7 +54,9 @@ final class RadioAlarms {
                         cell.getName(),
                         cells.hasLostRadio(cell.getName())
                                 ? "its gateway's radio is gone or sends nothing, so no device on it can be reached"
-                                : null);
+                                : cells.hasOnlyItsWire(cell.getName())
+                                        ? "its gateway's radio is gone or sends nothing, so that runs only the wired equipment"
+                                        : null);
                 note(standing, "crowded", cell.getName(), whyCrowded(cell));
             }
             for (SafetyRule rule : tenure.plan().source().getSafetyRulesList()) {
