@@ -16,6 +16,6 @@ A `safety` rule that is due for a second in a pause raises `blocked` before it i
 
 **Cost.** One fact for each sample in a pause.
 
-**Open.** `unheard-reading-lost-at-resume`: a reading that came and went while its sensor was unheard is dropped at the join, with no record. An alarm for every dropped reading would be raised by each thermometer that was unheard; only the rules know which matter, and they would need the samples of the old incarnation. That was not tried.
+**Readings that were never heard** have [a file of their own](bug-unheard-reading-lost-at-resume.md).
 
 **Tests.** `PausedMatchTest`.

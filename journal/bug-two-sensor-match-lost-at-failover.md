@@ -1,7 +1,14 @@
-# A match of several sensors has no record if their late readings reach two leaders (open)
+# A match of several sensors had no record if their late readings reached two leaders
 
-**How it showed.** It is what the fix for [two-sensor-match-lost](bug-two-sensor-match-lost.md) left.
+**Found by.** The author of the fix for [two-sensor-match-lost](bug-two-sensor-match-lost.md).
 
-**Cause.** The past of each line is in the leader's memory. If one device's readings were logged by an earlier leader than the other's, a `safety` rule raises "may have missed a match", but no rule gets its attempt. That past would have to be part of the replicated state. There was no time to try that.
+**How it showed.** One leader logged a hood's readings, and the next the smoke that had overlapped them. A `safety` rule raised "may have missed a match", but no rule got its attempt.
 
-**Test.** `LateReadingsTest.aMatchWhoseReadingsCameToTwoLeadersIsOnRecord`, as an expected failure.
+**Cause.** The past of each line was in the leader's memory.
+
+**Fix.** `Hindsight` logs each new step of a line, and the matches that it has recorded, with the change that caused them (`RulePast`, cluster version 3). A new leader goes on from those.
+They are forgotten after an outage of the whole shard, when its clock has missed an unknown time and a late reading cannot be set beside them. A `safety` rule then raises the alarm as before.
+
+**Cost.** One fact each time that a line of a rule on several bags begins or ceases to be met, or gets a new value for a variable, and up to 64 steps a line in snapshots. Neither was measured.
+
+**Tests.** `LateReadingsTest`.

@@ -6,8 +6,8 @@
 
 **Fix.** `Hindsight` keeps the last 64 changes of each line, by when they were taken, in other buildings too. It records a match that the bags never showed, and drops the record of one that never was. In doubt a match counts.
 
-**Still open**, as `two-sensor-match-lost-at-failover`. That past is in the leader's memory. If one device's readings were logged by an earlier leader than the other's, a `safety` rule raises "may have missed a match", but no rule gets its attempt. It would have to be part of the replicated state, and there was no time for that.
+That past was at first only in the leader's memory: see [two-sensor-match-lost-at-failover](bug-two-sensor-match-lost-at-failover.md).
 
 **Cost.** One more search of each line at every review of a rule on several bags, and the memory for its past. Neither was measured.
 
-**Tests.** `LateReadingsTest`, where the open part is an expected failure.
+**Tests.** `LateReadingsTest`.

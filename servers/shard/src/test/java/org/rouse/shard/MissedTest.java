@@ -5,6 +5,7 @@ import static org.rouse.messages.proto.Reason.MISSED;
 import static org.rouse.messages.proto.Reason.NOK;
 import static org.rouse.messages.proto.Reason.NO_REASON;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -309,9 +310,10 @@ class MissedTest {
     }
 
     private static TestCampus paused() {
-        TestCampus campus = new TestCampus(SMOKE);
+        TestCampus campus = new TestCampus(Instant.parse("2027-01-04T12:00:00Z").toEpochMilli() * 1_000, SMOKE);
         campus.ask("a", ShardRequest.newBuilder().setMend(Mend.newBuilder().setPause(Pause.getDefaultInstance())));
         campus.pass(2_000);
+        assertThat(campus.alarms("a")).contains("paused a");
         campus.gateway("a").items.clear();
         return campus;
     }
