@@ -14,6 +14,17 @@ import org.rouse.scenario.generation.RoughWorkload;
 import org.rouse.verification.history.History;
 
 class JammedCellTest {
+    /** It is short of the promise, which the next test states. It keeps the cell from collapsing altogether. */
+    @Test
+    void mostOfTheFiringsOfAJammedCellAreServed() {
+        History history = play(1_050_502);
+
+        assertThat(history.expected().stream()
+                        .filter(firing -> firing.servedBy() != null)
+                        .count())
+                .isGreaterThan(history.expected().size() / 2);
+    }
+
     /** About every second seed fails, so a change in the random streams only moves the failure. */
     @Test
     @KnownBug(name = "jammed-far-cell-misses-firings", failsWith = "the firings that were not served")
