@@ -207,6 +207,11 @@ final class FakeCoordinator implements Coordinator {
     }
 
     @Override
+    public CompletableFuture<List<Unit>> departedUnits() {
+        return CompletableFuture.completedFuture(List.of());
+    }
+
+    @Override
     public Revocations revocations() {
         return revocations;
     }

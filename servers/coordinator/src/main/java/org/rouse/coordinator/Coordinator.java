@@ -103,6 +103,9 @@ public interface Coordinator {
      */
     CompletableFuture<Void> revokeCertificate(String node, OptionalInt renewalsIssued, String by);
 
+    /** For a backup: the units that have left their cells. */
+    CompletableFuture<List<Unit>> departedUnits();
+
     /** For a backup, from this node's copy. */
     Revocations revocations();
 

@@ -65,11 +65,7 @@ public final class CoordinatorNode implements Coordinator {
     public static CoordinatorNode start(NodeSettings settings, NodeResources resources, NodeListener listener) {
         StoredToken first = stored(TokenGrant.FIRST, settings.firstTokenHash());
         Hosting hosting = new Hosting(
-                Directories.founding(settings.founders(), settings.replicas(), first),
-                settings.sizes(),
-                settings.release(),
-                resources,
-                listener);
+                Directories.founding(settings.founders(), settings.replicas(), first), settings, resources, listener);
         hosting.start();
         CoordinatorNode node =
                 new CoordinatorNode(hosting, resources.background(), Warrant.getDefaultInstance(), () -> true);
@@ -274,6 +270,11 @@ public final class CoordinatorNode implements Coordinator {
         CatalogRequest.Builder request = CatalogRequest.newBuilder().setBy(by).setRevokeCertificate(node);
         renewalsIssued.ifPresent(request::setRenewalsIssued);
         return change(request);
+    }
+
+    @Override
+    public CompletableFuture<List<Unit>> departedUnits() {
+        return ask(CatalogRequest.newBuilder().setVersions(true).setWithDeparted(true), CatalogReply::getDepartedList);
     }
 
     @Override

@@ -54,7 +54,12 @@ final class Group {
     private long appliedBytes;
 
     /** What the groups of one node share. {@code listed} are the coordinators that it was told of at its start. */
-    record Node(GuardedTransport transport, ReplicaNode replicas, NodeHeartbeats peers, List<String> listed) {}
+    record Node(
+            GuardedTransport transport,
+            ReplicaNode replicas,
+            NodeHeartbeats peers,
+            List<String> listed,
+            boolean listsTheFirst) {}
 
     Group(Placement placement, Loop loop, Node node, long firstCallId, Supplier<ReplicatedService> services) {
         this.name = placement.getGroup();

@@ -29,8 +29,24 @@ record GroupOutlook(Group group, Group.Node node) implements Outlook {
                     + (catalog ? "empty every coordinator" : "start a member with --force-recovery")
                     + ", and restore a backup";
         }
+        if (!catalog) {
+            return "";
+        }
         // One more than a majority, like a recovery, so that one who remembers is among them even if a disk is empty.
-        return catalog ? againstActingUnheard(census, 2, "founding a cluster") : "";
+        String tooFew = againstActingUnheard(census, 2, "founding a cluster");
+        return tooFew.isEmpty() ? againstOverlookingALoneNode(census) : tooFew;
+    }
+
+    /** However many newcomers agree that they have no cluster, the first may have been one by itself. */
+    private String againstOverlookingALoneNode(PeerSurvey census) {
+        String first = node.listed().get(0);
+        return !node.listsTheFirst()
+                        || first.equals(node.transport().self())
+                        || census.kin().containsKey(first)
+                ? ""
+                : "founding a cluster takes word from " + first
+                        + ", which may hold one by itself, and there is no answer."
+                        + " Start it, or if it is gone for good take it out of the cluster file and start this node again";
     }
 
     @Override

@@ -49,7 +49,6 @@ import org.rouse.messages.proto.Warrant;
 import org.rouse.platform.Loop;
 import org.rouse.replication.Aides;
 import org.rouse.replication.ReplicaNode;
-import org.rouse.replication.Sizes;
 import org.rouse.replication.disk.Disk;
 import org.rouse.shard.ReplicaContents;
 import org.rouse.shard.Shard;
@@ -96,8 +95,8 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     private volatile long tokensVersion;
     private volatile boolean stopping;
 
-    Hosting(Directory founding, Sizes sizes, Release release, NodeResources resources, NodeListener listener) {
-        this.release = release;
+    Hosting(Directory founding, NodeSettings settings, NodeResources resources, NodeListener listener) {
+        release = settings.release();
         this.founding = founding;
         this.resources = resources;
         this.listener = listener;
@@ -116,9 +115,10 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
                         new Aides(resources.standIn(), resources.background(), peers::isReluctant),
                         random.split(),
                         listener::fatal,
-                        sizes),
+                        settings.sizes()),
                 peers,
-                founding.getCoordinatorsList().stream().map(Seat::getNode).toList());
+                founding.getCoordinatorsList().stream().map(Seat::getNode).toList(),
+                settings.listsTheFirst());
         onDisk = new HashSet<>(shared.replicas().groupsOnDisk());
         desk = new GatewayDesk(loop, transport);
         file = new DirectoryFile(resources.disk(), loop, this::adopt, listener::fatal);
@@ -217,7 +217,12 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     }
 
     Revocations revocations() {
-        return Revoked.of(directory, founding.getTokens(0).getHash());
+        return Revoked.of(directory, firstTokenHash());
+    }
+
+    @Override
+    public String firstTokenHash() {
+        return founding.getTokens(0).getHash();
     }
 
     /** Only on the loop. */

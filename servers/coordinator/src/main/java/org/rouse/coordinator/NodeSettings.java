@@ -11,8 +11,19 @@ import org.rouse.replication.Sizes;
  *     node that is not among them waits to be added
  * @param replicas the members of each group: 3 or 5, or 1 for a lone node
  * @param firstTokenHash {@link TokenGrant#hash} of the secret of {@link TokenGrant#FIRST}
+ * @param listsTheFirst whether the cluster file still has a row for the first of the founders
  */
-public record NodeSettings(List<String> founders, int replicas, String firstTokenHash, Sizes sizes, Release release) {
+public record NodeSettings(
+        List<String> founders,
+        int replicas,
+        String firstTokenHash,
+        Sizes sizes,
+        Release release,
+        boolean listsTheFirst) {
+    public NodeSettings(List<String> founders, int replicas, String firstTokenHash, Sizes sizes, Release release) {
+        this(founders, replicas, firstTokenHash, sizes, release, true);
+    }
+
     public NodeSettings(List<String> founders, int replicas, String firstTokenHash, Sizes sizes) {
         this(founders, replicas, firstTokenHash, sizes, Release.CURRENT);
     }

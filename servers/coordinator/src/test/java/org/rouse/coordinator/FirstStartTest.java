@@ -49,7 +49,7 @@ class FirstStartTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5})
+    @ValueSource(ints = {2, 3, 4, 5})
     void fourOfFiveFoundAClusterAndTheLateOneJoins(int late) {
         int via = late % 5 + 1;
         TestOperator site = new TestOperator(5, 5, 1);
@@ -62,6 +62,55 @@ class FirstStartTest {
         site.start(late);
 
         site.cluster.runUntil(() -> site.cluster.status(via).margin().failuresToSpare() == 2, 60);
+    }
+
+    @Test
+    void fiveFoundAClusterWhenTheFirstOfThemComes() {
+        TestOperator site = new TestOperator(5, 5, 1);
+        site.wipe(1, 2, 3, 4, 5);
+        site.start(2, 3, 4, 5);
+        site.waitS(60);
+
+        site.start(1);
+        site.waitS(5);
+
+        site.apply(2, Sites.of(2, ""));
+        site.commit(2, "b2", "first");
+        site.cluster.runUntil(() -> site.cluster.status(2).margin().failuresToSpare() == 2, 60);
+    }
+
+    @Test
+    void fourFoundAClusterWithoutTheFirstOnceItIsOutOfTheClusterFile() {
+        TestOperator site = new TestOperator(5, 5, 1);
+        site.wipe(1, 2, 3, 4, 5);
+        site.cluster.listsTheFirst = false;
+
+        site.start(2, 3, 4, 5);
+        site.waitS(5);
+
+        site.apply(2, Sites.of(2, ""));
+        site.commit(2, "b2", "first");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void newcomersFoundNothingWhileTheLoneNodeThatTheyAreToJoinIsDown(int replicas) {
+        TestOperator site = new TestOperator(1, 1, 1);
+        site.commit(1, "b1", "kept");
+        site.kill(1);
+        site.cluster.list(5, replicas);
+        site.start(2, 3, 4, 5);
+        site.waitS(60);
+
+        site.start(1);
+        site.waitS(10);
+        for (int node = 2; node <= 5; node++) {
+            site.cluster.await(site.cluster.node(1).addCoordinator(TestCluster.name(node), "admin"));
+        }
+        site.waitS(10);
+
+        assertThat(IntStream.rangeClosed(1, 5).mapToLong(via -> site.notes(via, "b1")))
+                .containsOnly(1L);
     }
 
     @ParameterizedTest

@@ -163,6 +163,30 @@ class ForcingTest {
                 .hasMessageContaining("only " + building + " can tell");
     }
 
+    @Test
+    void noUnitIsReplacedUntilAForcedCatalogHasTheFilesThatItsBuildingsRun() {
+        TestOperator site = new TestOperator(6, 3, 2);
+        String building = site.buildingOn(4, 5, 6);
+        SiteFiles newest = Sites.of(2, "bag " + building + "/permits\n");
+        site.waitS(1);
+        site.kill(3);
+        site.apply(1, newest);
+        site.kill(1, 2);
+        site.start(3);
+        site.waitS(5);
+        site.force(3);
+        site.waitS(2);
+        Repairs repairs = new Repairs(site.cluster.node(3));
+
+        assertThatThrownBy(() -> site.cluster.await(repairs.replace(building + "/lamp", 2, "ann")))
+                .hasMessageContaining("apply the newest files first");
+        assertThat(site.hasBag(4, building + "/permits")).isTrue();
+
+        site.apply(3, newest);
+        site.cluster.await(repairs.replace(building + "/lamp", 2, "ann"));
+        assertThat(site.hasBag(4, building + "/permits")).isTrue();
+    }
+
     private static SiteFiles withFans(String building, String... fans) {
         Map<String, String> files = new HashMap<>(Sites.of(2, "").files());
         for (String fan : fans) {

@@ -12,6 +12,8 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.mending.Backups;
 import org.rouse.coordinator.mending.Repairs;
 import org.rouse.messages.proto.Backup;
@@ -165,6 +167,19 @@ class RevocationTest {
         assertThat(anew.node(3).tokens()).containsExactly(HEIR);
         assertThat(anew.life(3).leastGenerations).isEqualTo(Map.of("b1/gw", 1));
         assertThat(anew.life(3).issuedAfterS).isEqualTo(cluster.life(3).issuedAfterS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRestoreEndsCertificatesOnlyOfTheCredentialsThatItWasTakenUnder(boolean sameCredentials) {
+        TestOperator site = new TestOperator(3, 3, 1);
+        site.cluster.await(site.cluster.node(1).revokeCertificate("b1/gw", OptionalInt.of(1), "admin"));
+        List<BackupPiece> backup = site.backUp(1);
+        site.cluster.startAgainFrom(sameCredentials ? ADMIN_SECRET : "another");
+
+        site.restore(1, backup);
+
+        assertThat(site.cluster.life(3).leastGenerations).isEqualTo(sameCredentials ? Map.of("b1/gw", 2) : Map.of());
     }
 
     @Test

@@ -63,6 +63,9 @@ final class TestCluster {
     /** For the nodes that start from now on. */
     Sizes sizes = Sizes.DEFAULT;
 
+    /** Whether their cluster file has a row for the first. */
+    boolean listsTheFirst = true;
+
     private final SplittableRandom random = new SplittableRandom(1);
     private final Map<Integer, SpareLoop> spareLoops = new HashMap<>();
     private final boolean hasSpareLoops;
@@ -136,6 +139,16 @@ final class TestCluster {
         settings = new NodeSettings(names, replicas, settings.firstTokenHash());
     }
 
+    /** Empties every node, and starts them on credentials that came with this first token. */
+    void startAgainFrom(String firstSecret) {
+        settings = new NodeSettings(settings.founders(), settings.replicas(), TokenGrant.hash(firstSecret));
+        List<Integer> all = List.copyOf(nodes.keySet());
+        all.forEach(this::kill);
+        all.forEach(node -> disk(node).wipe());
+        all.forEach(this::start);
+        clock.advance(5 * SECOND_US);
+    }
+
     SpareLoop spareLoop(int number) {
         return Objects.requireNonNull(spareLoops.get(number));
     }
@@ -153,7 +166,12 @@ final class TestCluster {
                 number,
                 CoordinatorNode.start(
                         new NodeSettings(
-                                settings.founders(), settings.replicas(), settings.firstTokenHash(), sizes, release),
+                                settings.founders(),
+                                settings.replicas(),
+                                settings.firstTokenHash(),
+                                sizes,
+                                release,
+                                listsTheFirst),
                         resources,
                         new NodeListener() {
                             @Override

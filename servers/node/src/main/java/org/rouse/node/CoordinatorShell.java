@@ -17,6 +17,7 @@ import org.rouse.coordinator.CoordinatorNode;
 import org.rouse.coordinator.NodeListener;
 import org.rouse.coordinator.NodeResources;
 import org.rouse.coordinator.NodeSettings;
+import org.rouse.messages.Release;
 import org.rouse.network.Identity;
 import org.rouse.network.NodeCredentials;
 import org.rouse.network.ThreadLoop;
@@ -24,6 +25,7 @@ import org.rouse.network.TlsTransport;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 import org.rouse.platform.mesh.Mesh;
+import org.rouse.replication.Sizes;
 import org.rouse.replication.disk.Disk;
 import org.rouse.replication.disk.file.FileDisk;
 import org.rouse.shard.warmup.WarmUp;
@@ -70,7 +72,14 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
             Threads.daemon("warm-up", WarmUp::run).start();
         }
         NodeCredentials credentials = NodeCredentials.load(settings.credentials());
-        NodeSettings own = new NodeSettings(founders(settings), settings.replicas(), credentials.firstTokenHash());
+        List<String> founders = founders(settings);
+        NodeSettings own = new NodeSettings(
+                founders,
+                settings.replicas(),
+                credentials.firstTokenHash(),
+                Sizes.DEFAULT,
+                Release.CURRENT,
+                settings.coordinators().containsKey(founders.get(0)));
         boolean thrifty = Threads.cores() <= FEW_CORES;
         FileDisk disk = new FileDisk(
                 settings.data(), thrifty ? THRIFTY_SYNCS : Duration.ZERO, task -> Threads.vital("disk", task));

@@ -38,4 +38,7 @@ public interface CatalogHost {
 
     /** Asks a building's leader, and answers exactly once. */
     void call(String building, Question question, Consumer<Result> answer);
+
+    /** Of the token that came with this node's credentials, revoked or not. */
+    String firstTokenHash();
 }

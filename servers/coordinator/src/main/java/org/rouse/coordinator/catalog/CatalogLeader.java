@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.Redundancy;
 import org.rouse.coordinator.RevokedException;
 import org.rouse.coordinator.peers.LeaderCaller;
+import org.rouse.coordinator.plans.DepartedUnits;
 import org.rouse.coordinator.proto.CatalogFact;
 import org.rouse.coordinator.proto.CatalogReply;
 import org.rouse.coordinator.proto.CatalogRequest;
@@ -124,7 +125,7 @@ final class CatalogLeader {
     private void serve(CatalogRequest request, Consumer<Result> result) {
         switch (request.getKindCase()) {
             case APPLY -> editor.apply(request.getId(), request.getApply(), result);
-            case VERSIONS -> result.accept(versions());
+            case VERSIONS -> result.accept(versions(request.getWithDeparted()));
             case SOURCE -> result.accept(source(request.getSource()));
             case ACTIONS ->
                 result.accept(reply(CatalogReply.newBuilder().setActions(state.actions(request.getActions()))));
@@ -134,7 +135,8 @@ final class CatalogLeader {
             case RESTORE_REVOCATIONS ->
                 revoke(
                         request,
-                        d -> Revoked.restored(d, request.getRestoreRevocations(), request.getWarrant()),
+                        d -> Revoked.restored(
+                                d, request.getRestoreRevocations(), request.getWarrant(), host.firstTokenHash()),
                         result);
             case RENEW_CERTIFICATES ->
                 change(request, d -> Certificates.withRenewals(d, request.getRenewCertificates()), result);
@@ -311,8 +313,11 @@ final class CatalogLeader {
         }
     }
 
-    private Result versions() {
+    private Result versions(boolean withDeparted) {
         CatalogReply.Builder reply = CatalogReply.newBuilder();
+        if (withDeparted) {
+            reply.addAllDeparted(DepartedUnits.of(state.book()));
+        }
         shownSites().forEach(site -> reply.addSites(site.toBuilder().clearSource()));
         return reply(reply);
     }

@@ -24,11 +24,17 @@ public final class Revoked {
                 .noneMatch(token -> token.getHash().equals(firstTokenHash))) {
             saved.setFirstToken(firstTokenHash);
         }
+        if (saved.getCertificatesCount() > 0) {
+            saved.setCredentials(Tokens.shortened(firstTokenHash));
+        }
         return saved.build();
     }
 
-    /** Whatever either has ended stays ended. */
-    static Directory restored(Directory directory, Revocations saved, Warrant restorer) {
+    /** Whatever either has ended stays ended. Other credentials count their certificates afresh, and the backup has ended none. */
+    static Directory restored(Directory directory, Revocations saved, Warrant restorer, String firstTokenHash) {
+        if (saved.getCredentials() != 0 && saved.getCredentials() != Tokens.shortened(firstTokenHash)) {
+            return directory;
+        }
         Directory.Builder next = withoutFirstToken(directory, saved.getFirstToken(), restorer).toBuilder();
         for (Revocations.Certificate certificate : saved.getCertificatesList()) {
             CertificateStanding now = Certificates.standing(directory, certificate.getNode());

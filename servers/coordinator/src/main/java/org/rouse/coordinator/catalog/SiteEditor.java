@@ -109,6 +109,14 @@ final class SiteEditor {
         long heapBytes = host.heapBytes();
         List<StoredPlan> logged = state.plans();
         List<CellEntry> book = state.book();
+        if (unsettled && isReplacement(edit) && !plans.equals(logged)) {
+            refuse(
+                    edit,
+                    CatalogLeader.mistakes(
+                            List.of("the catalog was forced, and some buildings run newer files than it has;"
+                                    + " apply the newest files first, and then replace the unit")));
+            return;
+        }
         background.execute(() -> {
             Runnable next = compile(
                     edit,
@@ -218,6 +226,11 @@ final class SiteEditor {
 
     private static boolean hasAnotherBase(Edit edit, long version) {
         return edit.site.getBase() != 0 && edit.site.getBase() != version - 1;
+    }
+
+    /** It means to change units alone, so its files are whichever the catalog has. A restore names no base. */
+    private static boolean isReplacement(Edit edit) {
+        return edit.site.getUnitsCount() > 0 && edit.site.getBase() != 0;
     }
 
     private boolean hasFilesInForce(Edit edit) {

@@ -13,7 +13,9 @@ import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.EntryData;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.StorePage;
+import org.rouse.messages.proto.Unit;
 import org.rouse.messages.proto.Verb;
+import org.rouse.rules.Fitness;
 import org.rouse.rules.Names;
 import org.rouse.site.Point;
 import org.rouse.site.Site;
@@ -89,6 +91,11 @@ final class BackupCheck {
                     "its bags are not those of its site, which may have been changing");
             require(pagesByBuilding.size() == backup.getBuildingsCount(), "it has pages of another building");
             idsByBag.forEach(BackupCheck::checkIds);
+            for (Unit unit : backup.getDepartedList()) {
+                require(
+                        unit.getDevice().isEmpty() && unit.getAddress() > 0 && unit.getAddress() < MOST_COUNT,
+                        "a unit that has left has a name, or an address out of range");
+            }
         } catch (IllegalArgumentException wrong) {
             throw unusable(String.valueOf(wrong.getMessage()));
         }
@@ -123,8 +130,25 @@ final class BackupCheck {
         require(
                 image.getOversight().getEpoch() >= 0 && image.getOversight().getEpoch() < Integer.MAX_VALUE,
                 "an epoch is out of range");
+        require(
+                image.getOversight().getHighestIncarnation() >= 0
+                        && image.getOversight().getHighestIncarnation() < MOST_COUNT,
+                "an incarnation is out of range");
+        checkHealth(image);
         image.getFiredList()
                 .forEach(fired -> fired.getSignature().getFieldsList().forEach(Protos::value));
+    }
+
+    private static void checkHealth(BuildingImage image) {
+        LongStream.Builder ids = LongStream.builder();
+        for (EntryData data : image.getOversight().getHealthList()) {
+            Tuple tuple = Protos.entry(data).tuple();
+            require(
+                    tuple.size() == 2 && tuple.get(0) instanceof Value.Text && Fitness.of(tuple.get(1)) != null,
+                    image.getBuilding() + " has a tuple in its health that is no device's");
+            ids.add(data.getId());
+        }
+        checkIds(Names.health(image.getBuilding()), ids);
     }
 
     /** Gives the heap that the tuples would take in a shard. */

@@ -18,6 +18,7 @@ import org.rouse.coordinator.InstalledSite;
 import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.SiteRevision;
 import org.rouse.coordinator.UnavailableException;
+import org.rouse.coordinator.plans.DepartedUnits;
 import org.rouse.messages.ActionLog;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Backup;
@@ -64,6 +65,10 @@ public final class Backups {
                     .source(version)
                     .thenCompose(files -> {
                         backup.putAllFiles(files.files());
+                        return coordinator.departedUnits();
+                    })
+                    .thenCompose(departed -> {
+                        backup.addAllDeparted(departed);
                         return new Imaging(new Shards(coordinator, coordinator.buildings())).images();
                     })
                     .thenCompose(images -> version().thenCompose(after -> {
@@ -105,10 +110,11 @@ public final class Backups {
         List<String> buildings = backup.getBuildingsList().stream()
                 .map(BuildingImage::getBuilding)
                 .toList();
-        List<Unit> units = backup.getBuildingsList().stream()
+        List<Unit> inSite = backup.getBuildingsList().stream()
                 .flatMap(image -> image.getDevicesList().stream())
                 .map(BuildingImage.Device::getUnit)
                 .toList();
+        List<Unit> units = DepartedUnits.toRestore(inSite, backup.getDepartedList(), buildings);
         String why = "restoring a backup of version " + backup.getSiteVersion();
         Pause pause = Pause.newBuilder()
                 .setBy(who)
@@ -169,7 +175,8 @@ public final class Backups {
     public static List<String> lacks(Backup backup) {
         List<String> lacks = new ArrayList<>();
         if (!backup.getBuildingsList().stream().allMatch(BuildingImage::hasOversight)) {
-            lacks.addAll(List.of("timed holds", "disabled rules", "open alarms", "the answers for keys"));
+            lacks.addAll(List.of(
+                    "timed holds", "disabled rules", "open alarms", "the devices' health", "the answers for keys"));
         }
         if (!backup.hasRevocations()) {
             lacks.add("revocations");
@@ -193,7 +200,9 @@ public final class Backups {
     private CompletableFuture<Void> revokeAgain(Revocations revocations, int clusterVersion, String who) {
         return revocations.equals(Revocations.getDefaultInstance())
                         || (clusterVersion < Warrants.LOGGED_FROM_VERSION
-                                && revocations.equals(coordinator.revocations()))
+                                && revocations.equals(coordinator.revocations().toBuilder()
+                                        .setCredentials(revocations.getCredentials())
+                                        .build()))
                 ? CompletableFuture.completedFuture(null)
                 : coordinator.restoreRevocations(revocations, who);
     }

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.CellEntry;
 import org.rouse.messages.Units;
@@ -19,6 +21,7 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.DeviceSpecOrBuilder;
 import org.rouse.messages.proto.Unit;
 import org.rouse.rules.Names;
+import org.rouse.wire.HardwareId;
 
 /**
  * Device addresses and cell keepers, carried from one version of the site to the next. An address is only ever given to one
@@ -28,12 +31,18 @@ final class AddressBook {
     /** A lost cluster may have given out addresses after its backup, or a forced catalog after the end of its log. */
     static final int SKIPPED_AFTER_A_LOSS = 1_024;
 
+    /** An id does not show its unit's number, so those of a name that has left are tried in turn, past gaps of this many. */
+    private static final int MOST_UNITS_SKIPPED = 50;
+
     private final SortedMap<String, CellEntry.Builder> cells = new TreeMap<>();
     private final Map<String, DeviceSpec> known = new LinkedHashMap<>();
     private final Map<Long, DeviceSpec> knownHardware = new HashMap<>();
     private final Set<Map.Entry<String, Integer>> fitted = new HashSet<>();
     private final Map<String, Unit> named = new HashMap<>();
     private final Set<Map.Entry<String, Integer>> inUse = new HashSet<>();
+    private final Set<Long> departed = new HashSet<>();
+    /** The counts of replacements of the devices that have a listed hardware id, as a renamed one has. */
+    private final SortedSet<Integer> listedCounts = new TreeSet<>();
 
     AddressBook(List<CellEntry> entries, Collection<BuildingPlan> earlier, List<Unit> units) {
         units.forEach(unit -> named.put(unit.getDevice(), unit));
@@ -47,7 +56,32 @@ final class AddressBook {
                 earlier.forEach(plan -> cell.addBuildings(plan.getBuilding()));
             }
         }
+        known.values().stream()
+                .filter(spec -> spec.getHardwareId() != 0)
+                .forEach(spec -> listedCounts.add(spec.getReplacements()));
+        takeInDeparted(units);
+        cells.values().forEach(cell -> departed.addAll(cell.getLeftMap().keySet()));
         known.values().forEach(this::noteBuilding);
+    }
+
+    /** Those of a backup. Wherever this cluster has given out the address or placed the unit itself, its own word stands. */
+    private void takeInDeparted(List<Unit> units) {
+        Set<Map.Entry<String, Integer>> given = new HashSet<>(inUse);
+        cells.forEach((name, cell) -> cell.getLeftMap().values().forEach(left -> given.add(Map.entry(name, left))));
+        for (Unit unit : units) {
+            DeviceSpec placed = knownHardware.get(unit.getDepartedId());
+            if (unit.getDepartedId() == 0 || (placed != null && placed.getCell().equals(unit.getCell()))) {
+                continue;
+            }
+            CellEntry.Builder cell = cells.computeIfAbsent(unit.getCell(), name -> {
+                CellEntry.Builder opened = CellEntry.newBuilder().setCell(name).setKeeper(unit.getKeeper());
+                return unit.getKeeper().isEmpty() ? opened : opened.addBuildings(unit.getKeeper());
+            });
+            if (!cell.containsLeft(unit.getDepartedId()) && given.add(Map.entry(unit.getCell(), unit.getAddress()))) {
+                cell.putLeft(unit.getDepartedId(), unit.getAddress())
+                        .setLastAddress(Math.max(cell.getLastAddress(), unit.getAddress() + SKIPPED_AFTER_A_LOSS));
+            }
+        }
     }
 
     /** Opens the cell's entry if it has none. The first keeper is the building with the most devices in the cell. */
@@ -56,9 +90,9 @@ final class AddressBook {
                 .max(Map.Entry.comparingByValue())
                 .orElseThrow()
                 .getKey();
-        return cells.computeIfAbsent(
-                        cell, c -> CellEntry.newBuilder().setCell(c).setKeeper(largest))
-                .getKeeper();
+        CellEntry.Builder entry =
+                cells.computeIfAbsent(cell, c -> CellEntry.newBuilder().setCell(c));
+        return entry.getKeeper().isEmpty() ? entry.setKeeper(largest).getKeeper() : entry.getKeeper();
     }
 
     boolean hasNewUnit(DeviceSpec device) {
@@ -69,8 +103,7 @@ final class AddressBook {
     /** Gives a device that has its name and cell the number of its unit, and its address. Another hardware id is a new unit. */
     void fit(DeviceSpec.Builder device) {
         int replacements = Math.max(
-                known.getOrDefault(device.getName(), DeviceSpec.getDefaultInstance())
-                        .getReplacements(),
+                replacementsSoFar(device),
                 named.getOrDefault(device.getName(), Unit.getDefaultInstance()).getReplacements());
         device.setReplacements(replacements);
         DeviceSpec before = known.get(device.getName());
@@ -84,6 +117,34 @@ final class AddressBook {
         }
         device.setAddress(address(device));
         fitted.add(Map.entry(device.getCell(), device.getAddress()));
+    }
+
+    /** A name that comes back without a hardware id means the last unit that was named after it, and none that was shut out. */
+    private int replacementsSoFar(DeviceSpecOrBuilder device) {
+        DeviceSpec before = known.get(device.getName());
+        int ofTheName = before == null ? 0 : before.getReplacements();
+        if (device.getHardwareId() != 0 || (before != null && before.getHardwareId() == 0)) {
+            return ofTheName;
+        }
+        int last = -1;
+        for (int count : listedCounts) {
+            last = knownHardware.containsKey(HardwareId.of(device.getName(), count + 1)) ? count : last;
+        }
+        if (last < 0 && !hasServed(device.getName(), 0)) {
+            return ofTheName;
+        }
+        last = Math.max(last, 0);
+        for (int count = last + 1; count <= last + MOST_UNITS_SKIPPED + 1; count++) {
+            last = hasServed(device.getName(), count) ? count : last;
+        }
+        return before == null || knownHardware.containsKey(HardwareId.of(device.getName(), last + 1))
+                ? last
+                : ofTheName;
+    }
+
+    private boolean hasServed(String name, int replacements) {
+        long id = HardwareId.of(name, replacements + 1);
+        return knownHardware.containsKey(id) || departed.contains(id);
     }
 
     /** The same hardware in the last version, under whatever name. */

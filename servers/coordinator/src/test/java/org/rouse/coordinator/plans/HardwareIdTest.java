@@ -12,6 +12,7 @@ import org.rouse.coordinator.proto.CellEntry;
 import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.messages.Units;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.Unit;
 import org.rouse.site.Site;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
@@ -60,13 +61,53 @@ class HardwareIdTest {
                 .hasMessageContaining("a/fan and a/lamp would be the same hardware");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 500})
+    void undoingARenameKeepsTheUnit(int unit) {
+        DeviceSpec installed = replaced(unit);
+        install("a/exhaust,gw,5,yes," + HardwareId.text(Units.hardwareId(installed)));
+
+        assertThat(fan("", "")).isEqualTo(installed);
+    }
+
+    @Test
+    void soDoesUndoingASwapOfNames() {
+        DeviceSpec installed = replaced(3);
+        fan(HardwareId.text(HardwareId.of("a/lamp")), HardwareId.text(Units.hardwareId(installed)));
+
+        assertThat(fan("", "")).isEqualTo(installed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 52})
+    void aDeviceThatIsPutBackIsItsLastUnit(int unit) {
+        DeviceSpec installed = replaced(unit);
+        install("a/lamp,gw,5,yes,");
+
+        assertThat(fan("", ""))
+                .isEqualTo(installed.toBuilder().setReturning(true).build());
+    }
+
+    private DeviceSpec replaced(int unit) {
+        fan("", "");
+        Unit next =
+                Unit.newBuilder().setDevice("a/fan").setReplacements(unit - 1).build();
+        Refit refit = Refit.of(++version, plans, book, List.of(next));
+        plans = refit.changedPlans();
+        book = refit.book();
+        return Packing.plan(plans.get(0)).getDevices(0);
+    }
+
     private DeviceSpec fan(String fanId, String lampId) {
+        return install("a/fan,gw,5,yes," + fanId + "\na/lamp,gw,5,yes," + lampId);
+    }
+
+    private DeviceSpec install(String rows) {
         Site site = SiteLoader.load(SiteFiles.of(Map.of(
                 SiteFiles.GATEWAYS,
                 "gateway\ngw\n",
                 SiteFiles.DEVICES,
-                "device,gateway,wake_period_s,on_demand,Hardware ID\na/fan,gw,5,yes," + fanId + "\na/lamp,gw,5,yes,"
-                        + lampId,
+                "device,gateway,wake_period_s,on_demand,Hardware ID\n" + rows,
                 SiteFiles.POINTS,
                 "device,point,role,type\n")));
         CompiledSite compiled = PlanCompiler.compile(site, ++version, plans, book, List.of());

@@ -34,7 +34,8 @@ import org.rouse.tuples.Tuple;
  * </pre>
  *
  * <p>Quiet counts from the newest logged sample, so no run of elections keeps a dead device healthy. A device is blamed
- * for it only once it has had time to be heard, so an outage above it does not turn a whole cell silent.
+ * for it only once it has had time to be heard, so an outage above it does not turn a whole cell silent. A paused shard takes in no sign
+ * of life, so it judges none; and each device is sought when it resumes, since it must join again.
  */
 public final class HealthBag implements Cells.Listener {
     /** Firmware sends a heartbeat in its first window after at most ten quiet minutes. The rest is for retries. */
@@ -161,6 +162,9 @@ public final class HealthBag implements Cells.Listener {
         if (!state.fits()) {
             return Fitness.MISMATCH;
         }
+        if (tenure.isPaused()) {
+            return shown;
+        }
         Service service =
                 (device.hasModbus() ? services : radios).getOrDefault(device.getCell(), new Service(false, nowUs));
         long heardUs = state.heardUs();
@@ -175,7 +179,8 @@ public final class HealthBag implements Cells.Listener {
         long quietUs = nowUs - Math.max(state.sampledUs(), heardUs);
         if (quietUs > LONGEST_QUIET_US + device.getWakePeriodMs() * 1000L) {
             boolean hadItsChance = service.served && nowUs - service.sinceUs >= CATCH_UP_US;
-            return hadItsChance ? Fitness.SILENT : state.incarnation() == 0 ? shown : Fitness.UNREACHABLE;
+            boolean awaited = state.incarnation() == 0 || state.mustJoin();
+            return hadItsChance ? Fitness.SILENT : awaited ? shown : Fitness.UNREACHABLE;
         }
         if (state.loggedSample() > 0) {
             return state.unreadable(device).isEmpty() ? state.condition() : Fitness.FAULT;

@@ -17,7 +17,7 @@ import org.rouse.tuples.HoldTerms;
 final class BuildingImages {
     private BuildingImages() {}
 
-    /** What its operators have ordered or have yet to see, and a floor for its epoch. */
+    /** What its operators have ordered or have yet to see, its devices' health, and floors for its counters. */
     static BuildingImage.Oversight oversight(ShardState state, long term, long steadyUs) {
         long partNumber = state.devices.values().stream()
                 .mapToLong(DeviceState::nextNumber)
@@ -34,6 +34,8 @@ final class BuildingImages {
                     .setBy(order.getBy());
         }
         state.alarms.writeTo(oversight);
+        state.shelves.entries(state.plan.health()).forEach(entry -> oversight.addHealth(Protos.data(entry)));
+        oversight.setHighestIncarnation(UnitCounters.highest(state).getIncarnation());
         return oversight.build();
     }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.EntryData;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.proto.Diagnosed;
 import org.rouse.tuples.Condition;
@@ -72,6 +73,16 @@ public final class HealthFacts {
         DeviceState known = state.device(device);
         known.diagnosedUs = diagnosed.getSteadyUs();
         known.shown = Fitness.of(entry.tuple().get(1));
+    }
+
+    /** What this shard has found for itself is newer than a backup's word, and stays. */
+    static void restore(ShardState state, EntryData saved, long steadyUs) {
+        String device = ((Value.Text) Protos.tuple(saved.getTuple()).get(0)).text();
+        if (state.plan.devices().containsKey(device) && shown(state, device) == null) {
+            diagnose(
+                    state,
+                    Diagnosed.newBuilder().setEntry(saved).setSteadyUs(steadyUs).build());
+        }
     }
 
     static void forget(ShardState state, String device) {

@@ -150,6 +150,10 @@ final class MendingFacts {
             }
         }
         state.devices.values().forEach(device -> device.knowsShown = false);
+        image.getOversight().getHealthList().forEach(entry -> HealthFacts.restore(state, entry, steadyUs));
+        if (image.getOversight().hasHighestIncarnation()) {
+            UnitCounters.restore(state, image.getOversight().getHighestIncarnation());
+        }
         image.getOversight().getDisabledList().forEach(order -> state.notes.restore(order, steadyUs));
         state.alarms.restore(image.getOversight());
         if (state.factVersion >= 3) {

@@ -31,6 +31,16 @@ public final class UnitCounters {
                 .build();
     }
 
+    /** A unit that had left before the backup may come back, and may have been served again by the lost cluster. */
+    static void restore(ShardState state, int highestIncarnation) {
+        state.highest = higher(
+                state.highest,
+                Counters.newBuilder()
+                        .setIncarnation(Math.max(highestIncarnation, state.epoch.leastIncarnation()))
+                        .setNextNumber(state.epoch.leastPartNumber())
+                        .build());
+    }
+
     static void handedOver(ShardState state, HandedOver handover) {
         for (String name : handover.getDevicesList()) {
             state.device(name).awaitsHandover = false;

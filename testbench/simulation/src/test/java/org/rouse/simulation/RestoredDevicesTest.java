@@ -1,0 +1,160 @@
+package org.rouse.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.rouse.coordinator.mending.BackupReader;
+import org.rouse.coordinator.mending.BackupWriter;
+import org.rouse.knownbugs.KnownBug;
+import org.rouse.messages.proto.Backup;
+import org.rouse.messages.proto.BackupPiece;
+import org.rouse.record.FaultLine.Target;
+import org.rouse.scenario.Fault.Action;
+import org.rouse.site.SiteFiles;
+
+/** A new cluster knows what the lost one knew of its devices: their health, and those that had left. */
+@SuppressWarnings("NullAway.Init")
+class RestoredDevicesTest {
+    private static final String ON_HEALTH = """
+            bag b1/purges
+            rule dose
+            when
+              rd health ("b1/fan", "ok")
+              rd health ("b2/valve", "ok")
+            do
+              put b1/notes ("dose")
+            end
+            rule standby
+            when
+              none health ("b1/fan", "ok")
+            do
+              put b2/notes ("standby")
+            end
+            """;
+
+    private Workshop shop;
+
+    @BeforeEach
+    void open(@TempDir Path folder) throws IOException {
+        shop = new Workshop(folder);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,0,0", "true,30,0", "true,0,1500", "false,30,1500"})
+    void noRuleOnHealthFiresForDevicesThatWereWellThroughout(boolean lost, int withoutGatewayS, int pausedS) {
+        shop.apply(shop.edited("bag b1/purges\n", ON_HEALTH));
+        byte[] backup = shop.backUp();
+        if (lost) {
+            shop.loseCoordinators(Action.WIPE);
+        }
+        shop.restore(backup);
+        shop.campus.fault(Target.GATEWAY, "b1/gw", Action.KILL, true);
+        shop.pass(withoutGatewayS);
+        shop.campus.fault(Target.GATEWAY, "b1/gw", Action.KILL, false);
+        shop.pass(5 + pausedS);
+
+        shop.resume();
+        shop.pass(120);
+
+        assertThat(shop.tuples("b2/notes")).isEmpty();
+        assertThat(shop.tuples("b1/notes")).containsExactly("(\"dose\")");
+    }
+
+    @Test
+    @KnownBug(name = "older-backup-lacks-health", failsWith = "what the rule on a failed fan put")
+    void norAfterABackupThatHasNoHealth() {
+        shop.apply(shop.edited("bag b1/purges\n", ON_HEALTH));
+        byte[] backup = withoutHealth(shop.backUp());
+        shop.loseCoordinators(Action.WIPE);
+        shop.restore(backup);
+
+        shop.resume();
+
+        assertThat(shop.tuples("b2/notes"))
+                .as("what the rule on a failed fan put")
+                .isEmpty();
+    }
+
+    private static byte[] withoutHealth(byte[] backup) {
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        try (BackupReader reader = new BackupReader(new ByteArrayInputStream(backup));
+                BackupWriter writer = new BackupWriter(file)) {
+            BackupPiece piece = reader.next();
+            for (; piece.hasPage(); piece = reader.next()) {
+                writer.add(piece.getPage());
+            }
+            Backup.Builder rest = piece.getRest().toBuilder();
+            rest.getBuildingsBuilderList()
+                    .forEach(image -> image.getOversightBuilder().clearHealth());
+            writer.finish(rest.build());
+        }
+        return file.toByteArray();
+    }
+
+    @Test
+    void oneFiresForADeviceThatDiedAfterTheBackup() {
+        shop.apply(shop.edited("bag b1/purges\n", ON_HEALTH));
+        byte[] backup = shop.backUp();
+        shop.campus.fault(Target.DEVICE, "b1/fan", Action.KILL, true);
+        shop.loseCoordinators(Action.WIPE);
+        shop.restore(backup);
+
+        shop.resume();
+        shop.pass(20);
+
+        assertThat(shop.tuples("b2/notes")).containsExactly("(\"standby\")");
+    }
+
+    @Test
+    void devicesThatLeftBeforeTheBackupAreServedWhenTheyArePutBack() {
+        shop.assertServes();
+        shop.apply(without("b1/door", "b1/fan", "b1/lamp", "b2/valve"));
+        loseAndRestore();
+
+        shop.apply(shop.files());
+        shop.pass(60);
+
+        assertThat(shop.alarms("b1")).doesNotContain("halted");
+        shop.assertServes();
+        shop.assertNothingRepeated();
+    }
+
+    @Test
+    void aUnitThatWasShutOutStaysSoWhenItsDeviceIsPutBack() {
+        shop.replace("b1/fan");
+        shop.apply(without("b1/fan"));
+        loseAndRestore();
+        loseAndRestore();
+
+        shop.apply(shop.files());
+        shop.pass(60);
+
+        assertThat(shop.await(shop.repairs().unit("b1/fan"))).isEqualTo(2);
+        shop.assertServes();
+    }
+
+    private void loseAndRestore() {
+        byte[] backup = shop.backUp();
+        shop.loseCoordinators(Action.WIPE);
+        shop.restore(backup);
+        shop.resume();
+    }
+
+    private SiteFiles without(String... devices) {
+        SortedMap<String, String> texts = new TreeMap<>(shop.files().files());
+        for (String device : devices) {
+            texts.replaceAll((name, text) -> text.replaceAll("(?m)^" + device + ",.*\n", ""));
+        }
+        return new SiteFiles(texts);
+    }
+}
