@@ -174,7 +174,7 @@ final class Patience {
 
     /** The backlog has shrunk. */
     void logged() {
-        if (hasSamples() && !(state == State.QUIET && account.samplesCostTooMuch())) {
+        if (hasSamples() && !(state == State.QUIET && savesOnReports())) {
             enter(State.REPORTING);
             retryUs = outbox.isBusy() ? NEVER : board.uptimeUs() + brief().receiptMs() * MS;
             listenUntilUs = Math.max(listenUntilUs, Math.min(retryUs, board.uptimeUs() + SECOND));
@@ -296,7 +296,7 @@ final class Patience {
         Backlog backlog = memory.backlog();
         boolean staysQuiet = state == State.QUIET && (reported > backlog.logged() || backlog.hasOnlyAHeartbeat());
         if (!staysQuiet) {
-            enter(account.samplesCostTooMuch() && !hasLocks() ? State.QUIET : State.REPORTING);
+            enter(savesOnReports() && !hasLocks() ? State.QUIET : State.REPORTING);
         } else if (mayHurry() && !backlog.hasOnlyAHeartbeat()) {
             hurriedUs = board.uptimeUs();
         }
@@ -415,7 +415,7 @@ final class Patience {
         if (!hasSamples() || newestReportable() <= reported) {
             return NEVER;
         }
-        if (account.samplesCostTooMuch()) {
+        if (savesOnReports()) {
             return reportedUs + COSTLY_SPACING_US;
         }
         boolean unanswered = state == State.QUIET && reported > memory.backlog().logged();
@@ -439,7 +439,7 @@ final class Patience {
             // Nobody waits for a heartbeat, and during an outage every device has one.
             return MINUTE * (isCallable() ? 1 : 3);
         }
-        if (account.samplesCostTooMuch() && !hasLocks()) {
+        if (savesOnReports() && !hasLocks()) {
             return 2 * COSTLY_SPACING_US;
         }
         mostUs *= !isCallable() && waitedUs > MINUTE ? 5 : 1;
@@ -471,6 +471,13 @@ final class Patience {
                         board.provisioning().nameplate().toValue(),
                         sample.beforeCut(),
                         sample.ms());
+    }
+
+    /** Rare reports may leave a restless point behind, but neither another point nor a vote may queue behind that. */
+    private boolean savesOnReports() {
+        Backlog backlog = memory.backlog();
+        return account.samplesCostTooMuch()
+                && (backlog.newest() - backlog.logged() <= QUIET_SAMPLES || (backlog.isOfOnePoint() && !hasLocks()));
     }
 
     private boolean isCallable() {

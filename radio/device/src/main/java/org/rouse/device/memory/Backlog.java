@@ -46,6 +46,11 @@ public final class Backlog {
         return List.copyOf(samples);
     }
 
+    public boolean isOfOnePoint() {
+        return samples.stream()
+                .allMatch(sample -> sample.point() == samples.getFirst().point());
+    }
+
     public boolean hasOnlyAHeartbeat() {
         return samples.size() == 1 && heartbeat == newest();
     }

@@ -111,6 +111,17 @@ final class Stage {
         return this;
     }
 
+    /** Gives the device one more point. */
+    Stage withSensor(String device, String point) {
+        points.append(device + "," + point + ",sensor,number,,,0\n");
+        return this;
+    }
+
+    Stage sample(long atMs, String device, String point, long value) {
+        stimuli.add(new Row(atMs, atMs + "," + device + "," + point + "," + value + ",\n"));
+        return this;
+    }
+
     Stage actuators(String... names) {
         List.of(names).forEach(name -> device(name, "actuator", "0"));
         return this;
