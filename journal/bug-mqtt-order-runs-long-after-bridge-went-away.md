@@ -6,8 +6,8 @@
 
 **Cause.** The message lay in the socket, and its 5 s began when it was read.
 
-**Fix.** The bridge notices, as [a coordinator does](bug-frozen-coordinator-replays-admin-orders.md), that it has stood still for over 5 s. What it reads in the next 2 s is answered `unavailable`.
+**Fix.** The bridge notices, as [a coordinator does](bug-frozen-coordinator-replays-admin-orders.md), that it has stood still for over 5 s. Whatever then comes on that connection is answered `unavailable`, and it makes a new one.
 
-**Cost.** Fresh orders in those 2 s must be published again. An order that a failing link holds up can still be as late as the keep-alive allows, which is 20 s: MQTT dates no message.
+**Cost.** Orders in the 2 to 3 s until then must be published again. An order that a failing link holds up can still be as late as the keep-alive allows, which is 20 s: MQTT dates no message.
 
-**Test.** `UnconfirmedEventsTest.anOrderThatIsReadJustAfterTheBridgeStoodStillIsNotRun`.
+**Test.** `UnconfirmedEventsTest.anOrderIsNotRunOnAConnectionThatTheBridgeHadBeforeItStoodStill`.

@@ -16,6 +16,7 @@ public final class Stillness {
     private long lookedUs;
     private long lookedWallUs;
     private long doubtedUntilUs;
+    private boolean hasStoodStill;
 
     public Stillness(long longestUs) {
         this(longestUs, () -> System.nanoTime() / 1_000, () -> System.currentTimeMillis() * 1_000);
@@ -36,10 +37,16 @@ public final class Stillness {
         long nowWallUs = wallUs.getAsLong();
         if (Math.max(nowUs - lookedUs, nowWallUs - lookedWallUs) > longestUs) {
             doubtedUntilUs = nowUs + AFTERMATH_US;
+            hasStoodStill = true;
         }
         lookedUs = nowUs;
         lookedWallUs = nowWallUs;
         return nowUs;
+    }
+
+    /** Whether the process has stood still within about this time. */
+    public synchronized boolean wasStillWithin(long us) {
+        return look() - us < doubtedUntilUs && hasStoodStill;
     }
 
     /** Whether the process has stood still just before, or since, a moment that {@link #look} gave. */

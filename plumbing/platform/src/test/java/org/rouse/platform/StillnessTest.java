@@ -18,6 +18,7 @@ class StillnessTest {
         long before = stillness.look();
         pass(4);
         assertThat(stillness.spoils(before)).isFalse();
+        assertThat(stillness.wasStillWithin(60 * SECOND_US)).isFalse();
 
         wallUs += 6 * SECOND_US;
         steadyUs += steadyClockStops ? 0 : 6 * SECOND_US;
@@ -28,6 +29,8 @@ class StillnessTest {
 
         assertThat(stillness.spoils(justAfter)).isTrue();
         assertThat(stillness.spoils(stillness.look())).isFalse();
+        assertThat(stillness.wasStillWithin(60 * SECOND_US)).isTrue();
+        assertThat(stillness.wasStillWithin(0)).isFalse();
     }
 
     private void pass(long seconds) {

@@ -1,7 +1,6 @@
 package org.rouse.api;
 
 import io.vertx.core.http.HttpServerRequest;
-import java.util.function.BooleanSupplier;
 import org.rouse.api.Rejection.Kind;
 import org.rouse.platform.Stillness;
 
@@ -11,7 +10,10 @@ import org.rouse.platform.Stillness;
  */
 final class LateRequests {
     /** The end of a connection that its client has closed comes right behind the request. */
-    private static final long HANG_UP_SHOWS_WITHIN_MS = 50;
+    private static final int LOOKS_FOR_A_HANG_UP = 5;
+
+    private static final long LOOK_EVERY_MS = 10;
+    private static final long WARY_FOR_US = 300_000_000;
 
     /** Well under the 15 s that the commands give one try. */
     private static final long LONGEST_FOR_AN_ORDER_US = 5_000_000;
@@ -27,28 +29,44 @@ final class LateRequests {
         forTransactions.look();
     }
 
-    /** Whether a transaction that has just arrived may still be passed on. */
-    BooleanSupplier admitTransaction() {
-        long arrivedUs = forTransactions.look();
-        return () -> !forTransactions.spoils(arrivedUs);
+    /** A transaction is spared the wait, unless this node may still be reading what piled up in a standstill. */
+    void admitTransaction(Call call, Runnable then) {
+        if (forTransactions.wasStillWithin(WARY_FOR_US)) {
+            admit(forTransactions, call, then);
+        } else {
+            long arrivedUs = forTransactions.look();
+            call.dependOn(() -> !forTransactions.spoils(arrivedUs));
+            then.run();
+        }
     }
 
-    /** Goes on with an order once it is seen to be awaited. Each of its steps asks again. */
     void admitOrder(Call call, Runnable then) {
-        long arrivedUs = forOrders.look();
+        admit(forOrders, call, then);
+    }
+
+    /** Goes on with a request once it is seen to be awaited. Each of its steps asks again. */
+    private static void admit(Stillness stillness, Call call, Runnable then) {
+        long arrivedUs = stillness.look();
         HttpServerRequest request = call.request();
-        BooleanSupplier awaited =
-                () -> !forOrders.spoils(arrivedUs) && !request.response().closed();
-        call.dependOn(awaited);
+        call.dependOn(() -> !stillness.spoils(arrivedUs) && !request.response().closed());
         request.pause();
-        call.thread().owner().setTimer(HANG_UP_SHOWS_WITHIN_MS, timer -> {
-            if (awaited.getAsBoolean()) {
+        afterLooks(LOOKS_FOR_A_HANG_UP, call, () -> {
+            if (call.awaited().getAsBoolean()) {
                 call.attempt(then);
             } else {
                 call.reject(
-                        new Rejection(Kind.UNAVAILABLE, "this node stood still, so the order may be old; ask again"));
+                        new Rejection(Kind.UNAVAILABLE, "this node stood still, so the request may be old; ask again"));
             }
             request.resume();
         });
+    }
+
+    /** Several timers, since a starved thread may find one due before it has read its sockets again. */
+    private static void afterLooks(int looks, Call call, Runnable then) {
+        if (looks == 0) {
+            then.run();
+        } else {
+            call.thread().owner().setTimer(LOOK_EVERY_MS, timer -> afterLooks(looks - 1, call, then));
+        }
     }
 }

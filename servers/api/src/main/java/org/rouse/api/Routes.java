@@ -66,10 +66,12 @@ final class Routes {
         Function<Call, BackupFiles> backups = call -> new BackupFiles(gate.clusterFor(call));
         Router router = Router.router(vertx);
 
-        router.post("/v1/transactions").handler(admitting(OPERATOR, TokenGrant::safety, (call, token) -> {
-            call.dependOn(late.admitTransaction());
-            transactions.apply(call).submit(call, token);
-        }));
+        router.post("/v1/transactions")
+                .handler(admitting(
+                        OPERATOR,
+                        TokenGrant::safety,
+                        (call, token) -> late.admitTransaction(
+                                call, () -> transactions.apply(call).submit(call, token))));
         router.get("/v1/transactions")
                 .handler(forRole(
                         VIEWER, (call, token) -> transactions.apply(call).lookUp(call)));

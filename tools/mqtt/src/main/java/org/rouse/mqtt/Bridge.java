@@ -60,6 +60,9 @@ public final class Bridge implements RouseClient.Watcher {
         CompletableFuture<Void> stream = CompletableFuture.completedFuture(null);
         for (; ; Thread.sleep(LOOK_EVERY_MS)) {
             try {
+                if (orders != null && broker.isConnected() && orders.needsANewConnection()) {
+                    broker.disconnect();
+                }
                 if (!broker.isConnected()) {
                     connect();
                 }
@@ -109,7 +112,7 @@ public final class Bridge implements RouseClient.Watcher {
     private void connect() throws IOException, InterruptedException {
         broker.connect();
         if (orders != null) {
-            broker.subscribe(PublishedTransactions.TOPIC, orders::receive);
+            broker.subscribe(PublishedTransactions.TOPIC, orders.receiver());
         }
         readings.values().forEach(Readings::startAgain);
         outbox.sendAgain();

@@ -126,6 +126,10 @@ final class Broker {
         List.copyOf(deleting.keySet()).forEach(this::delete);
     }
 
+    void disconnect() throws IOException, InterruptedException {
+        await(client.disconnect());
+    }
+
     /** Hands over the last level of the topic, and the payload, for as long as this connection lasts. */
     void subscribe(String parent, BiConsumer<String, byte[]> receiver) throws IOException, InterruptedException {
         String start = prefix + parent + "/";
@@ -138,7 +142,7 @@ final class Broker {
                             message.getTopic().toString().substring(start.length()), message.getPayloadAsBytes()))
                     .send());
         } catch (IOException refused) {
-            await(client.disconnect());
+            disconnect();
             throw refused;
         }
     }

@@ -13,6 +13,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.client.NoAnswerException;
@@ -39,6 +40,8 @@ final class PublishedTransactions {
     private final ThreadPoolExecutor workers = new ThreadPoolExecutor(
             AT_ONCE, AT_ONCE, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(MOST_WAITING), Bridge::daemon);
 
+    private long connectedUs;
+
     private record Order(
             @Nullable String lines,
             @Nullable Long deadlineMs,
@@ -59,8 +62,19 @@ final class PublishedTransactions {
         this.log = log;
     }
 
+    /** For a new connection. Whatever comes on it after the bridge has stood still may be of any age. */
+    BiConsumer<String, byte[]> receiver() {
+        long sinceUs = stillness.look();
+        connectedUs = sinceUs;
+        return (key, payload) -> receive(key, payload, sinceUs);
+    }
+
+    boolean needsANewConnection() {
+        return stillness.spoils(connectedUs);
+    }
+
     /** It runs on the connection's thread, so it may not wait, even to answer. */
-    void receive(String key, byte[] payload) {
+    private void receive(String key, byte[] payload, long sinceUs) {
         // An empty payload is how a retained message is deleted.
         if (payload.length == 0) {
             return;
@@ -71,8 +85,8 @@ final class PublishedTransactions {
         }
         long receivedUs = stillness.look();
         try {
-            workers.execute(
-                    () -> broker.publish("answers/" + key, Payloads.write(answer(key, payload, receivedUs)), false));
+            workers.execute(() ->
+                    broker.publish("answers/" + key, Payloads.write(answer(key, payload, sinceUs, receivedUs)), false));
         } catch (RejectedExecutionException full) {
             drop("too many wait already");
         }
@@ -85,9 +99,8 @@ final class PublishedTransactions {
         }
     }
 
-    /** One that is read just after the bridge has stood still may have lain in the socket all that time. */
-    private Object answer(String key, byte[] payload, long receivedUs) {
-        if (stillness.spoils(receivedUs) || stillness.look() - receivedUs > LONGEST_WAIT.toNanos() / 1_000) {
+    private Object answer(String key, byte[] payload, long sinceUs, long receivedUs) {
+        if (stillness.spoils(sinceUs) || stillness.look() - receivedUs > LONGEST_WAIT.toNanos() / 1_000) {
             return new Problem("unavailable", "it waited too long at the bridge; publish it again");
         }
         try {

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -163,7 +164,7 @@ class UnconfirmedEventsTest {
     }
 
     @Test
-    void anOrderThatIsReadJustAfterTheBridgeStoodStillIsNotRun() throws Exception {
+    void anOrderIsNotRunOnAConnectionThatTheBridgeHadBeforeItStoodStill() throws Exception {
         try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             Broker broker = brokerAt(server);
             AtomicLong nowUs = new AtomicLong();
@@ -172,8 +173,11 @@ class UnconfirmedEventsTest {
             PublishedTransactions orders = new PublishedTransactions(
                     cluster, broker, line -> {}, new Stillness(5_000_000, nowUs::get, nowUs::get));
             try (Socket link = connect(broker, server)) {
+                BiConsumer<String, byte[]> receiver = orders.receiver();
                 nowUs.set(40_000_000);
-                orders.receive("k", "put b1/door (1)".getBytes(ISO_8859_1));
+                assertThat(orders.needsANewConnection()).isTrue();
+                nowUs.set(44_000_000);
+                receiver.accept("k", "put b1/door (1)".getBytes(ISO_8859_1));
 
                 assertThat(readThrough("again", link.getInputStream())).contains("p/answers/k", "waited too long");
             }
