@@ -7,7 +7,7 @@ The same file is now refused.
 
 **Cause.** A piece of a backup was parsed whole if it was under 512 MiB, whatever the heap, and two bytes of it can become an object. The ids of all tuples were gathered, and the site was loaded, without a bound either.
 
-**Fix.** `BackupReader` weighs each piece before it parses it, and refuses one that would take over a quarter of the heap. `BackupCheck` bounds what it gathers likewise, and refuses a building whose tuples alone would
+**Fix.** `BackupReader` weighs each piece before it parses it, and refuses one that would take over a quarter of the heap, or two thirds for the last. `BackupCheck` bounds what it gathers likewise, and refuses a building whose tuples alone would
 fill the heap, or a site that `apply` would refuse on twice the heap. All of that comes before anything is changed.
 
 **Cost.** Each piece is read twice. A backup may need coordinators with as much heap as those that took it.

@@ -9,6 +9,8 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -19,6 +21,9 @@ import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.BackupPiece;
 import org.rouse.messages.proto.KeyAnswer;
 import org.rouse.messages.proto.StorePage;
+import org.rouse.site.SiteFiles;
+import org.rouse.site.SiteLoader;
+import org.rouse.site.SiteMistakes;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
@@ -71,6 +76,51 @@ class LargeBackupTest {
         site.commit(1, "b1", "saved");
 
         assertThat(read(site.backUp(1)).checkWhole().getBuildingsList()).hasSize(3);
+    }
+
+    @Test
+    void soIsOneWhoseSiteIsAsLargeAsTheHeapAllows() throws IOException {
+        StringBuilder devices = new StringBuilder("device,gateway,wake_period_s,on_demand\n");
+        StringBuilder points = new StringBuilder("device,point,role,type,initial\n");
+        Map<String, String> files = Map.of();
+        for (int device = 0; ; device += 10) {
+            for (int each = device; each < device + 10; each++) {
+                devices.append("b1/d%d,b1/g%d,5,yes\n".formatted(each, each / 100));
+                for (int point = 0; point < 16; point++) {
+                    points.append("b1/d%d,p%d,actuator,number,0\n".formatted(each, point));
+                }
+            }
+            Map<String, String> larger = Map.of(
+                    SiteFiles.GATEWAYS,
+                    IntStream.rangeClosed(0, device / 100)
+                            .mapToObj(cell -> "b1/g" + cell + ",\n")
+                            .collect(Collectors.joining("", "gateway,backup\n", "")),
+                    SiteFiles.DEVICES,
+                    devices.toString(),
+                    SiteFiles.POINTS,
+                    points.toString());
+            if (!isAdmitted(larger)) {
+                break;
+            }
+            files = larger;
+        }
+        TestOperator site = new TestOperator(1, 1, 1);
+        site.apply(1, SiteFiles.of(files));
+        site.waitS(5);
+
+        assertThat(read(site.backUp(1)).checkWhole().getBuildings(0).getDevicesCount())
+                .isGreaterThan(300);
+    }
+
+    private static boolean isAdmitted(Map<String, String> files) {
+        try {
+            return !SiteLoader.loadWithin(SiteFiles.of(files), HEAP_BYTES)
+                    .devices()
+                    .isEmpty();
+        } catch (SiteMistakes refused) {
+            assertThat(refused).hasMessageContaining("too large");
+            return false;
+        }
     }
 
     private static BackupPiece page(StorePage.Builder page) {

@@ -1,6 +1,7 @@
 package org.rouse.coordinator.mending;
 
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -50,9 +51,13 @@ public final class BackupReader implements AutoCloseable {
         try {
             pieces().resetSizeCounter();
             int length = pieces().readRawVarint32();
-            BackupCheck.requireRoom((long) length * PieceWeight.FOR_A_BYTE <= heapBytes / 4, heapBytes);
+            BackupCheck.requireRoom((long) length * PieceWeight.FOR_A_BYTE <= heapBytes / 2, heapBytes);
             byte[] piece = pieces().readRawBytes(length);
-            BackupCheck.requireRoom(PieceWeight.of(piece) <= heapBytes / 4, heapBytes);
+            // The last piece has every device, and must have room for whatever site an apply admits.
+            boolean isLast = WireFormat.getTagFieldNumber(
+                            CodedInputStream.newInstance(piece).readTag())
+                    == BackupPiece.REST_FIELD_NUMBER;
+            BackupCheck.requireRoom(PieceWeight.of(piece) <= (isLast ? heapBytes / 3 * 2 : heapBytes / 4), heapBytes);
             return BackupPiece.parseFrom(piece);
         } catch (IOException unreadable) {
             throw damaged();
