@@ -325,6 +325,20 @@ class MissedTest {
                 .orElse(0);
     }
 
+    @Test
+    void aMatchThatAnEarlierTextOfItsRuleTriedIsNotMissed() {
+        String rule = "rule r; when%s; rd a/co2 (\"v\", > 10); do; get a/store (1); put a/fan (\"v\", 0); end";
+        TestCampus campus = new TestCampus(rule.formatted(""));
+        campus.gateway("a").sample("a/co2", 11);
+        campus.pass(6_000);
+        campus.install(rule.formatted(" for 10m"));
+        campus.pass(4_000);
+        campus.gateway("a").sample("a/co2", 0);
+        campus.pass(1_000);
+
+        assertThat(reasons(campus)).isNotEmpty().doesNotContain(MISSED);
+    }
+
     private static List<Reason> reasons(TestCampus campus) {
         return campus.decisions.stream()
                 .filter(decision -> decision.getRule().equals("r"))

@@ -64,6 +64,11 @@ final class OwedFiring {
         events = newEvents;
     }
 
+    /** The rule's earlier text may have made attempts for this match. */
+    void follow(OwedFiring earlier) {
+        stage = earlier.stage == Stage.ON_RECORD ? Stage.ON_RECORD : stage;
+    }
+
     void tried() {
         stage = stage == Stage.UNTRIED ? Stage.TRIED : stage;
     }

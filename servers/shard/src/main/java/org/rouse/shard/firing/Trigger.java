@@ -163,7 +163,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         }
         due.forget();
         owed = null;
-        heir.owe(same.effects());
+        heir.owe(same.effects()).follow(due);
         return true;
     }
 
