@@ -47,6 +47,10 @@ final class Driver {
     private boolean watched;
 
     private long readUs;
+    private long answeredUs;
+    /** What this round's answers took, up to the limit for each. */
+    private long askingUs;
+
     private boolean endedBlindTime;
     private long roundsBegun;
     private long roundsEnded;
@@ -69,7 +73,7 @@ final class Driver {
         this.loop = loop;
         this.bus = new PatientBus(bus, loop);
         this.registers = registers;
-        this.survey = new RegisterPoll(registers);
+        this.survey = new RegisterPoll(registers, this::answered);
         this.outputs = outputs;
         this.lease = lease;
         this.open = open;
@@ -158,6 +162,8 @@ final class Driver {
         }
         roundsBegun++;
         begunUs = loop.nowUs();
+        answeredUs = begunUs;
+        askingUs = 0;
         hurried = false;
         Write write = outputs.next();
         if (write != null && watched && write.afterRound <= roundsEnded && lease.permits(open.get())) {
@@ -220,10 +226,14 @@ final class Driver {
         schedule();
     }
 
-    /** A slow bus is watched all the same, so the time that this round's answers may have taken does not count. */
+    /** A slow bus is watched all the same, so the time that this round's answers took does not count. */
     private long unreadUs() {
-        long nowUs = loop.nowUs();
-        return nowUs - readUs - Math.min(nowUs - begunUs, survey.requests() * LONGEST_ANSWER_US);
+        return loop.nowUs() - readUs - askingUs;
+    }
+
+    private void answered() {
+        askingUs += Math.min(loop.nowUs() - answeredUs, LONGEST_ANSWER_US);
+        answeredUs = loop.nowUs();
     }
 
     private void judge(List<Integer> changed) {

@@ -9,6 +9,7 @@ import org.rouse.messages.proto.RegisterSpec.Table;
 /** Reads all the points of a piece of equipment, with one request for each run of neighbouring registers. */
 final class RegisterPoll {
     private final List<Register> registers;
+    private final Runnable onAnswer;
     private final List<Run> runs = new ArrayList<>();
 
     /** Equipment may refuse a request that covers an address which it lacks, so a run has no gaps. */
@@ -21,17 +22,14 @@ final class RegisterPoll {
     /** The words of each point, or the reply that ended the survey. */
     record Result(Bus.Reply last, List<List<Integer>> words) {}
 
-    RegisterPoll(List<Register> registers) {
+    RegisterPoll(List<Register> registers, Runnable onAnswer) {
+        this.onAnswer = onAnswer;
         this.registers = registers;
         registers.stream()
                 .sorted(Comparator.comparing(
                                 (Register register) -> register.spec().getTable())
                         .thenComparing(Register::address))
                 .forEach(this::cover);
-    }
-
-    int requests() {
-        return runs.size();
     }
 
     void take(Bus bus, Consumer<Result> then) {
@@ -55,6 +53,7 @@ final class RegisterPoll {
                 then.accept(new Result(reply, List.of()));
                 return;
             }
+            onAnswer.run();
             read.add(done.words());
             if (read.size() < runs.size()) {
                 next(bus, read, then);

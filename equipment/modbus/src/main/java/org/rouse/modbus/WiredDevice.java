@@ -109,6 +109,7 @@ final class WiredDevice {
         voter = new Voter(memory, journal, board::isFit, owed::has);
         sampler = new Sampler(board, memory, journal, voter, owed);
         holdTimers = new HoldTimers(board, memory, journal, sampler);
+        holdTimers.reportEveryEnd();
         talk = new ShardTalk(board, memory, journal, sampler, driver, outputs, shard);
         nonce = random.nextLong();
     }

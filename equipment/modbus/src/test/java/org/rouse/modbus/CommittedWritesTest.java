@@ -14,9 +14,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.Verb;
 import org.rouse.messages.proto.Vote;
 import org.rouse.tuples.Condition;
+import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Value;
 
 /** A committed part reaches the registers whole and in order, and is acknowledged only then. */
@@ -85,6 +87,10 @@ class CommittedWritesTest {
 
         rig.pass(3_000);
         assertThat(rig.writes).containsExactly("run 1", "run 0", "speed 30");
+        assertThat(rig.said)
+                .as("the shard, which would date the hold only now, is told that it has run out")
+                .anyMatch(item -> item.getSample().getKind() == Sample.Kind.READING
+                        && item.getSample().getValue().equals(Protos.data(Value.of(DeviceTupleIds.put(part, 0)))));
     }
 
     @Test

@@ -194,8 +194,10 @@ final class WiredRig {
         } else if (item.hasApplied()) {
             member.setFloor(Math.max(member.getFloor(), item.getApplied() + 1));
         } else if (item.hasSample() && item.getSample().getNumber() > member.getLoggedSample()) {
-            member.setLoggedSample(item.getSample().getNumber())
-                    .setOverridden(item.getSample().getKind() == Sample.Kind.OVERRIDDEN);
+            member.setLoggedSample(item.getSample().getNumber());
+            if (item.getSample().getKind() != Sample.Kind.READING) {
+                member.setOverridden(item.getSample().getKind() == Sample.Kind.OVERRIDDEN);
+            }
             tell(ShardItem.newBuilder().setLogged(member.getLoggedSample()));
         }
     }

@@ -69,6 +69,19 @@ class WiredEditTest {
     }
 
     @Test
+    void aRangeIsEditedOnlyOnceItsBriefHoldsHaveEnded() {
+        drive.refusesWrites = false;
+        site.pass(30);
+        site.submit("b1", Urgency.NORMAL, "hold b1/fan (\"speed\", 0) for 1m");
+
+        assertThatThrownBy(
+                        () -> site.await(site.node().apply(files("b1/gw", 90), "ann", "an edit", 0, List.of(), false)))
+                .hasMessageContaining("would end so brief a hold");
+        site.pass(60);
+        site.await(site.node().apply(files("b1/gw", 90), "ann", "an edit", 0, List.of(), false));
+    }
+
+    @Test
     void itGoesToAnotherGatewayOrLeavesOnlyOnceItsTimedHoldsHaveEnded() {
         drive.refusesWrites = false;
         site.pass(30);

@@ -146,6 +146,22 @@ class WiredFanTest {
     }
 
     @Test
+    void aTimerBeginsAgainWhenTheGatewayHasHungInTheMiddleOfASurvey() {
+        drive.registers.put("INPUT 2", Float.floatToIntBits(2) >>> 16);
+        site.pass(3);
+        drive.readsUs.clear();
+        while (drive.readsUs.isEmpty()) {
+            site.clock.advance(100);
+        }
+        site.campus.fault(Target.GATEWAY, "b1/gw", Action.PAUSE, true);
+        site.clock.advance(3_500_000);
+        site.campus.fault(Target.GATEWAY, "b1/gw", Action.PAUSE, false);
+        site.pass(38);
+
+        assertThat(site.moves("b1/damper")).isEmpty();
+    }
+
+    @Test
     void aTimerOutlastsADriveThatRefusesOneReadingNowAndThen() {
         drive.registers.put("INPUT 2", Float.floatToIntBits(2) >>> 16);
         for (int times = 0; times < 7; times++) {

@@ -27,6 +27,7 @@ public final class HoldTimers {
     private final Sampler sampler;
     private final Map<Long, Long> dueUsById = new HashMap<>();
     private long nextUs = Uptime.NEVER;
+    private boolean reportsAll;
 
     public HoldTimers(Chassis board, Memory memory, ChangeLog changes, Sampler sampler) {
         this.board = board;
@@ -67,6 +68,11 @@ public final class HoldTimers {
         leftMsById.forEach((id, leftMs) -> dueUsById.replace(id, board.uptimeUs() + leftMs * Uptime.MS));
     }
 
+    /** Where a report costs no airtime, the end of a brief hold is reported too. */
+    public void reportEveryEnd() {
+        reportsAll = true;
+    }
+
     public long nextUs() {
         return nextUs;
     }
@@ -78,7 +84,7 @@ public final class HoldTimers {
         if (dueUs <= nowUs) {
             changes.write(new Change.Lapsed(
                     hold.op().point(), hold.op().level(), hold.op().owner()));
-            if (!HoldTerms.isBrief(hold.op().lastsMs())) {
+            if (reportsAll || !HoldTerms.isBrief(hold.op().lastsMs())) {
                 sampler.ranOut(hold);
             }
             return;

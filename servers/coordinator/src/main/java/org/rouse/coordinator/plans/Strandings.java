@@ -17,10 +17,12 @@ import org.rouse.messages.proto.HoldClaim;
 import org.rouse.messages.proto.HoldRow;
 import org.rouse.messages.proto.LockRow;
 import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.RegisterSpec;
 import org.rouse.rules.Names;
 import org.rouse.rules.Owners;
 import org.rouse.shard.state.GainedOwners;
 import org.rouse.shard.state.Succession;
+import org.rouse.tuples.HoldTerms;
 
 /**
  * What a change of the site would strand: the holds that it would lose or leave with no rule to end them, and the pending parts
@@ -40,6 +42,18 @@ public final class Strandings {
     private record Change(DeviceSpec before, @Nullable DeviceSpec after, boolean leavesItsNameToAnother) {
         boolean leavesItsWire() {
             return before.hasModbus() && (after == null || !after.getCell().equals(before.getCell()));
+        }
+
+        /** Wired equipment joins again, as if it were wiped, when more than a deadband of its points changes. */
+        boolean joinsAgain() {
+            return before.hasModbus() && after != null && !mapping(before).equals(mapping(after));
+        }
+
+        private static DeviceSpec mapping(DeviceSpec device) {
+            DeviceSpec.Builder mapping =
+                    DeviceSpec.newBuilder().addAllPoints(device.getPointsList()).setModbus(device.getModbus());
+            mapping.getModbusBuilder().getRegistersBuilderList().forEach(RegisterSpec.Builder::clearDeadband);
+            return mapping.build();
         }
     }
 
@@ -119,6 +133,7 @@ public final class Strandings {
                     && (after == null
                             || change.leavesItsNameToAnother
                             || change.leavesItsWire()
+                            || change.joinsAgain()
                             || !after.getPointsList().containsAll(before.getPointsList())
                             || !after.getClaimsList().containsAll(before.getClaimsList()))) {
                 changes.put(before.getName(), change);
@@ -148,7 +163,8 @@ public final class Strandings {
             return "that point would go or change its kind";
         }
         if (hold.getUntilUs() != 0) {
-            return null;
+            boolean isBrief = HoldTerms.isBrief((hold.getUntilUs() - hold.getSinceUs()) / 1_000);
+            return isBrief && change.joinsAgain() ? "a change of its points would end so brief a hold" : null;
         }
         Predicate<HoldClaim> itsOwn = claim -> claim.getPoint().equals(hold.getPoint())
                 && claim.getPriority().name().equalsIgnoreCase(hold.getPriority())
