@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.rouse.coordinator.TestCluster.name;
 
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** An operator stops a removed coordinator when the status no longer lists it, and may have asked that very node. */
@@ -20,6 +21,21 @@ class RemovalTest {
                 .noneMatch(seat -> seat.name().equals(name(1)));
         assertThatThrownBy(() -> site.cluster.node(1).token(TestCluster.ADMIN_SECRET))
                 .hasMessageContaining("has been removed");
+    }
+
+    @Test
+    void soDoTwoThatAreRemovedTogether() {
+        TestOperator site = new TestOperator(5, 3, 3);
+
+        site.cluster.await(CompletableFuture.allOf(
+                site.cluster.node(3).removeCoordinator(name(1), "admin"),
+                site.cluster.node(3).removeCoordinator(name(2), "admin")));
+        site.waitS(60);
+
+        for (int removed : new int[] {1, 2}) {
+            assertThatThrownBy(() -> site.cluster.node(removed).token(TestCluster.ADMIN_SECRET))
+                    .hasMessageContaining("has been removed");
+        }
     }
 
     @Test

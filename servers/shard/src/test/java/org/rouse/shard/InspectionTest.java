@@ -150,6 +150,21 @@ class InspectionTest {
     }
 
     @Test
+    void aDeviceIsListedAsChangedWhenItsEventExpires() {
+        gateway.sample("a/reader", 7);
+        for (int looks = 0;
+                looks < 200 && (looks == 0 || !campus.tuples("a/reader").isEmpty());
+                looks++) {
+            campus.pass(500);
+        }
+
+        assertThat(inspect(Inspect.newBuilder().setChangedWithinMs(1_000).setLimit(9))
+                        .getDevicesList())
+                .extracting(DeviceRow::getName)
+                .contains("a/reader");
+    }
+
+    @Test
     void eachBatteryIsChargedToWhatCalledItsDevice() {
         gateway.sample("a/co2", 11);
         campus.pass(300);

@@ -201,6 +201,34 @@ class LanguageTest {
         assertThat(campus.tuples("a/store")).containsExactly("(1)", "(2)");
     }
 
+    @Test
+    void anElseThatWaitsGoesThroughItsChoicesOnlyOnceUntilThereIsNews() {
+        campus = new TestCampus("""
+                rule pair
+                when
+                  get a/reader ("v", _)
+                do
+                  get a/store (?first)
+                  get a/store (_)
+                  rd b/store (?other)
+                  if ?other > 9
+                  put a/fan ("v", 1)
+                else
+                  rd a/tokens ("permit", ?first)
+                  put a/count ("sum", ?first)
+                end
+                """);
+        run("put a/store (1); put a/store (2); put a/store (3); put b/store (3); put b/store (4); put b/store (5)");
+        campus.gateway("a").sample("a/reader", 7);
+        campus.pass(1_000);
+        campus.messagesBetweenShards = 0;
+        campus.pass(2_000);
+        assertThat(campus.messagesBetweenShards).isLessThan(600);
+
+        run("put a/tokens (\"permit\", 3)");
+        assertThat(campus.tuples("a/count")).contains("(\"sum\", 3)");
+    }
+
     private Decision run(String lines) {
         List<ShardReply> reply = campus.submit(lines);
         campus.pass(1_000);

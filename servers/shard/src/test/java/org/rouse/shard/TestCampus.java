@@ -61,6 +61,8 @@ final class TestCampus implements ShardHost {
     /** The size of the largest message that one shard has sent another. */
     int mostBetweenShardsBytes;
 
+    int messagesBetweenShards;
+
     /** How far the shards' date and time have run ahead of their steady clocks. */
     long suspendedUs;
 
@@ -213,6 +215,7 @@ final class TestCampus implements ShardHost {
             @Override
             public void send(String to, String mailbox, byte[] message) {
                 if (mailbox.startsWith("shard/")) {
+                    messagesBetweenShards++;
                     mostBetweenShardsBytes = Math.max(mostBetweenShardsBytes, message.length);
                 }
                 clock.after(mailbox.startsWith("shard/") ? betweenShardsUs : 300, () -> {

@@ -279,7 +279,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
                             .setSlowerPercent(slowerPercent)));
         }
         int version = link.versionOf(peer.hardwareId());
-        peer.spoken.heard = version;
+        peer.spoken.remembered(version);
         if (version != peer.toldVersion) {
             peer.toldVersion = version;
             peer.tell(peer.item().setRadioVersion(version));

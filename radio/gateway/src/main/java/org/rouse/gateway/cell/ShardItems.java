@@ -42,7 +42,7 @@ final class ShardItems {
         peer.enrolledUs = nowUs;
         peer.toldHops = 0;
         peer.toldVersion = 0;
-        peer.spoken.listed = member.getRadioVersion();
+        peer.spoken.enrolled(member.getRadioVersion());
         peer.saidOver = false;
         for (Part part : peer.parts()) {
             part.orphaned |= !part.isOutcome();

@@ -10,11 +10,23 @@ import static org.rouse.wire.GatewayLink.VERSION;
  */
 final class SpokenVersion {
     /** By the roster, and by the device's newest frame. Zero if not known. */
-    int listed;
+    private int listed;
 
     int heard;
 
     private int frames;
+
+    void enrolled(int byTheRoster) {
+        listed = byTheRoster;
+        heard = 0;
+    }
+
+    /** The version of the last frame that this process opened. A backup's may be from before the firmware was changed. */
+    void remembered(int version) {
+        if (version != PREVIOUS_VERSION || listed != VERSION) {
+            heard = version;
+        }
+    }
 
     int next(boolean isSilent) {
         int likely = heard != 0 ? heard : listed;

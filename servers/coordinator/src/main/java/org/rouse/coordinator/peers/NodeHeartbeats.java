@@ -236,7 +236,9 @@ public final class NodeHeartbeats {
     }
 
     private String whyRemoved(PeerSurvey census) {
-        return census.hasListened() && census.others().isEmpty() && Directories.hasLeft(census.own(), self)
+        return census.hasListened()
+                        && Directories.hasLeft(census.own(), self)
+                        && census.others().keySet().stream().allMatch(other -> Directories.hasLeft(census.own(), other))
                 ? self + " has been removed from the cluster, and holds nothing. Stop it, and ask another coordinator"
                 : "";
     }

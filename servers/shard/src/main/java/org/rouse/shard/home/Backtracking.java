@@ -20,13 +20,24 @@ final class Backtracking {
     /** A trial is going through its choices for an {@code else}, whose lines may link any of its steps. */
     private boolean retrying;
 
+    /** It has been through them once, and there has been no news since. */
+    private boolean spent;
+
+    private boolean wentBack;
+
     private record Passed(Program trial, Map<Integer, Integer> skips, List<Integer> choices) {}
 
     int skip(int step) {
         return skips.getOrDefault(step, 0);
     }
 
+    void hearNews() {
+        spent = false;
+    }
+
     void reset() {
+        spent |= wentBack;
+        wentBack = false;
         skips.clear();
         backtracks = 0;
         passed = null;
@@ -66,12 +77,13 @@ final class Backtracking {
     @Nullable
     Program backToTrial() {
         Passed last = passed;
-        if (last == null) {
+        if (last == null || spent) {
             return null;
         }
         passed = null;
         skips = last.skips;
         retrying = true;
+        wentBack = true;
         return next(last.choices) ? last.trial : null;
     }
 }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
@@ -310,7 +311,11 @@ public final class HomeTransaction {
     private void awaitTuples(Script latest) {
         Script first = requireNonNullElse(work.program().script, latest);
         await(
-                first.homeBags(),
+                course == work.program()
+                        ? first.homeBags()
+                        : Stream.concat(first.homeBags().stream(), latest.homeBags().stream())
+                                .distinct()
+                                .toList(),
                 first.otherBuildings().isEmpty() && latest.otherBuildings().isEmpty()
                         ? POLL_DEVICE_US
                         : POLL_OTHER_SHARD_US);
@@ -414,6 +419,9 @@ public final class HomeTransaction {
     private void wake(boolean onNews) {
         if (poll != null) {
             stopWaiting();
+            if (onNews) {
+                backtracking.hearNews();
+            }
             standing.lookAgain(tenure.loop().wallUs(), onNews && obstacle.getReason() == Reason.UNREACHABLE);
             start();
         }

@@ -173,7 +173,7 @@ public final class Inspector {
         steadyUs = Math.max(steadyUs, HoldRows.lastEndedUs(tenure.state().device(device), tenure.steadyUs()));
         steadyUs = Math.max(steadyUs, cells.outageChangedUs(spec));
         long changedUs =
-                Math.max(tenure.wallUs(steadyUs), tenure.trace().usage(device).sampleLoggedUs());
+                Math.max(tenure.wallUs(steadyUs), tenure.trace().usage(device).changedUs());
         return Math.min(tenure.trace().countedUs(), tenure.loop().wallUs() - changedUs);
     }
 

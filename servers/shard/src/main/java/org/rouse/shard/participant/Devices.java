@@ -396,6 +396,7 @@ public final class Devices implements Cells.Listener {
     /** One at a time, so that each is its rule's match in turn. */
     private void removeEvent(String name, long id) {
         ballots.expired(name, id);
+        tenure.trace().expired(name);
         tenure.log()
                 .record(Fact.newBuilder()
                         .setExpired(Expired.newBuilder().setDevice(name).setId(id)));

@@ -115,6 +115,10 @@ public final class Trace {
                 .sampled(new Usage.SampleTimes(tupleId, takenWallUs, loop.wallUs()));
     }
 
+    public void expired(String device) {
+        usages.computeIfAbsent(device, any -> new Usage()).expired(loop.wallUs());
+    }
+
     /** At the home, before any device is told. {@code sinceWallUs} is when its match first fired, or its client asked. */
     public void decided(Decision decision, long sinceWallUs, boolean reachedDevices) {
         boolean committed = decision.getOutcome() == Outcome.COMMITTED;

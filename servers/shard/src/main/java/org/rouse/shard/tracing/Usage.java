@@ -23,6 +23,7 @@ public final class Usage {
     private Timeline.@Nullable Part open;
 
     private long samples;
+    private long expiredUs;
     private @Nullable SampleTimes recent;
     private String[] causes = NO_CAUSES;
     private long[] partsByCause = NO_COUNTS;
@@ -43,6 +44,10 @@ public final class Usage {
 
     Usage() {}
 
+    void expired(long wallUs) {
+        expiredUs = wallUs;
+    }
+
     public long parts() {
         return parts;
     }
@@ -51,9 +56,9 @@ public final class Usage {
         return samples;
     }
 
-    /** On the wall clock. */
-    public long sampleLoggedUs() {
-        return recent == null ? 0 : recent.loggedUs;
+    /** When a sample was last logged or an event expired, on the wall clock. */
+    public long changedUs() {
+        return Math.max(expiredUs, recent == null ? 0 : recent.loggedUs);
     }
 
     /** The cause of most of its parts, and their number. */
