@@ -282,6 +282,7 @@ final class Admission {
                 if (leftUs > 0) {
                     againInUs = Math.min(againInUs, leftUs);
                 } else {
+                    branch.hasDisplaced = true;
                     other.gaveWayIn = other.firstBagAmong(branch.unboundBags());
                     onStopped.accept(
                             other, other.lost(other.working().getBag(), "it gave way to an older transaction"));

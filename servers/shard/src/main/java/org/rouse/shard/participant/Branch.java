@@ -110,6 +110,8 @@ final class Branch {
     long convoySinceUs;
     /** Its last lines are bound, after its votes. */
     boolean boundLate;
+    /** It has lost patience, and made a younger branch give way. */
+    boolean hasDisplaced;
 
     Loop.@Nullable Timer patience;
 

@@ -42,6 +42,10 @@ final class Convoys {
         if (isOwn(branch) && !branch.request.getGoesOn()) {
             return !isOwn(first) && held.stream().allMatch(claim -> isOwn(claim.branch) && claim.branch.boundLate);
         }
+        if (isOwn(branch) && first.hasDisplaced) {
+            // It would have to give way at once, and comes back with no trip in between, so it would pass again without end.
+            return false;
+        }
         long openUs = Math.min(tenure.lateness().worstUs() / 2, LONGEST_OPEN_US);
         return !held.isEmpty()
                 && !sharesHome(branch, first)
