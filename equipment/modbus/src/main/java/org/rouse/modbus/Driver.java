@@ -220,7 +220,8 @@ final class Driver {
             words = result.words();
             readUs = loop.nowUs();
             judge(outputs.surveyed(words, loop.nowUs(), afterGap, open.get()));
-            lease.surveyed(writeRefusal == null && !outputs.isOverridden(), endedBlindTime);
+            boolean needsLeaseToRetry = writeRefusal != null && !outputs.owesOnlyEndsOfHolds();
+            lease.surveyed(!needsLeaseToRetry && !outputs.isOverridden(), endedBlindTime);
         }
         onRound.run();
         schedule();

@@ -128,6 +128,10 @@ final class Outputs {
         return !owed.isEmpty();
     }
 
+    boolean owesOnlyEndsOfHolds() {
+        return owed.all().stream().allMatch(write -> write.endsHold);
+    }
+
     boolean isRefused() {
         return owed.isRefused();
     }
@@ -186,6 +190,21 @@ final class Outputs {
         }
         owed.clear();
         save();
+    }
+
+    /** Before a new join: the log knows better than this record, which another gateway may have outdated. */
+    void prefer(List<KnownOutput> logged) {
+        for (int point : actuators) {
+            for (KnownOutput output : logged) {
+                if (output.getPoint().equals(nameOf(point))
+                        && output.getPlace() == equipment.place(point)
+                        && (output.getOverridden()
+                                || !at(point).equals(Optional.of(Protos.value(output.getValue()))))) {
+                    owed.removeAt(point);
+                    put(point, recalled(output).toBuilder());
+                }
+            }
+        }
     }
 
     /** The shard knows of an override. If nothing here does, it is at a point that a lost file or an edit has left unknown. */

@@ -119,8 +119,7 @@ final class WiredDevice {
             journal.note(new Change.Installed(board.provisioning().flashDigest()));
         }
         if (memory.isBlank() || isBehind(member)) {
-            keepUnseenReadings(member);
-            forget();
+            startOver(member);
             if (member.getOverridden()) {
                 outputs.adoptIfUnknown();
             }
@@ -144,8 +143,7 @@ final class WiredDevice {
             asked.clear();
             lease.sessionOpened(member.getLeased());
             if (isBehind(member)) {
-                keepUnseenReadings(member);
-                forget();
+                startOver(member);
             } else if (!memory.isBlank() && memory.incarnation() == member.getIncarnation()) {
                 voter.raiseFloor(member.getFloor());
                 logged(member.getLoggedSample());
@@ -244,6 +242,15 @@ final class WiredDevice {
                 && (member.getIncarnation() > memory.incarnation()
                         || (member.getIncarnation() == memory.incarnation()
                                 && member.getLoggedSample() > memory.backlog().newest()));
+    }
+
+    /** A blank flash does not say whether the record of the outputs is old, so that yields only to a logged override. */
+    private void startOver(Member member) {
+        outputs.prefer(member.getOutputsList().stream()
+                .filter(output -> isBehind(member) || output.getOverridden())
+                .toList());
+        keepUnseenReadings(member);
+        forget();
     }
 
     private void keepUnseenReadings(Member member) {

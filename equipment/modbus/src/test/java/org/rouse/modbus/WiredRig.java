@@ -120,6 +120,11 @@ final class WiredRig {
         }
     }
 
+    /** A new session of the same process. */
+    void reconnect() {
+        requireNonNull(device).enrol(member.build());
+    }
+
     void stop() {
         requireNonNull(device).stop();
     }

@@ -41,6 +41,17 @@ class WriteLeaseTest {
     }
 
     @Test
+    void theEndOfAHoldThatWasRefusedIsTriedAgainWithoutALease() {
+        holdAndLoseTheShard();
+        rig.refusesWrites = true;
+        rig.pass(70_000);
+        rig.refusesWrites = false;
+        rig.pass(2_000);
+
+        assertThat(rig.writes).containsExactly("speed 0");
+    }
+
+    @Test
     void theEndOfAHoldWaitsIfItsRegisterWentUnwatched() {
         holdAndLoseTheShard();
         rig.answers = false;
