@@ -154,6 +154,28 @@ class DisabledThroughEditsTest {
     }
 
     @Test
+    void anOrderStaysWithARoomThatOnlySwapsItsSensor() {
+        swapBetweenADisabledRoomAndAnother("co2");
+        assertThat(disabledRules()).containsExactly("purge:b1/a");
+    }
+
+    @Test
+    void anOrderStaysWithARoomThatOnlySwapsItsActuatorAndAlsoFollowsThat() {
+        swapBetweenADisabledRoomAndAnother("fan");
+        assertThat(disabledRules()).containsExactlyInAnyOrder("purge:b1/a", "purge:b1/b");
+
+        disable("purge:b1/a", 0);
+        assertThat(disabledRules()).containsExactly("purge:b1/b");
+    }
+
+    private void swapBetweenADisabledRoomAndAnother(String device) {
+        String labs = LAB + LAB.replace("b1/a", "b1/b");
+        site.apply(labs, RULES, Map.of());
+        disable("purge:b1/a", 3_600_000);
+        site.apply(labs, RULES, Map.of("b1/a/" + device, "b1/b/" + device, "b1/b/" + device, "b1/a/" + device));
+    }
+
+    @Test
     void whatARefusedEditHasCarriedIsTakenBack() {
         disable("purge:b1/a", 1_000_000);
         Disable.Builder carried = Disable.newBuilder()

@@ -1,9 +1,11 @@
 package org.rouse.coordinator.plans;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -16,6 +18,7 @@ import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.messages.Units;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.PointSpec;
 import org.rouse.shard.state.Notes;
 
 /**
@@ -30,7 +33,7 @@ public final class RuleMoves {
     private final Map<String, String> homesAfter = new LinkedHashMap<>();
     private final Set<String> buildingsBefore = new HashSet<>();
     /** The rules of the new site that carry on one of the old, under another name or in another home. */
-    private final Map<Placed, List<Placed>> heirs = new HashMap<>();
+    private final Map<Placed, Set<Placed>> heirs = new HashMap<>();
     /** By template, the rules that are new and carry on no other. */
     private final Map<String, List<Placed>> newcomers = new HashMap<>();
     /** By template, the rules that are in the new site and were not in the old, in that home. */
@@ -45,21 +48,32 @@ public final class RuleMoves {
         before.forEach(plan -> noteHomes(plan, homesBefore));
         plans.values().forEach(plan -> noteHomes(plan, homesAfter));
 
-        Map<String, Set<String>> zones = renamedZones(before, List.copyOf(plans.values()));
+        List<DeviceSpec> devicesBefore = devices(before);
+        List<DeviceSpec> devicesAfter = devices(plans.values());
+        Map<String, Set<String>> zones = renamedZones(devicesBefore, devicesAfter);
+        Map<String, Set<String>> zonesOfActuators = renamedZones(
+                devicesBefore, devicesAfter.stream().filter(RuleMoves::acts).toList());
+        Set<String> lasting = lastingZones(devicesBefore, devicesAfter);
         Set<String> takenOver = zones.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
         homesBefore.forEach((rule, home) -> {
             if (!homesAfter.getOrDefault(rule, home).equals(home)) {
                 inherit(rule, rule);
             }
             boolean givesUpItsName = !homesAfter.containsKey(rule) || takenOver.contains(zone(rule));
-            for (String zone : givesUpItsName ? zones.getOrDefault(zone(rule), Set.of()) : Set.<String>of()) {
+            // A zone that keeps some of its devices keeps its order, which also follows any plant that leaves it.
+            boolean stays = homesAfter.containsKey(rule) && lasting.contains(zone(rule));
+            Set<String> successors = (stays ? zonesOfActuators : zones).getOrDefault(zone(rule), Set.of());
+            for (String zone : givesUpItsName ? successors : Set.<String>of()) {
                 String heir = template(rule) + ":" + zone;
                 if (homesAfter.containsKey(heir) && (!homesBefore.containsKey(heir) || zones.containsKey(zone))) {
                     inherit(rule, heir);
+                    if (stays) {
+                        inherit(rule, rule);
+                    }
                 }
             }
         });
-        Set<Placed> inheriting = heirs.values().stream().flatMap(List::stream).collect(Collectors.toSet());
+        Set<Placed> inheriting = heirs.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
         homesAfter.forEach((rule, home) -> {
             Placed placed = new Placed(rule, home);
             if (!home.equals(homesBefore.get(rule))) {
@@ -105,7 +119,7 @@ public final class RuleMoves {
 
     /** The rules of the new site that an order in this building has to be given to afresh. */
     public List<Placed> escaping(String building, String order) {
-        List<Placed> rules = new ArrayList<>(heirs.getOrDefault(new Placed(order, building), List.of()));
+        List<Placed> rules = new ArrayList<>(heirs.getOrDefault(new Placed(order, building), Set.of()));
         arrivals.getOrDefault(order, List.of()).stream()
                 .filter(rule -> !rule.home.equals(building) && !rules.contains(rule))
                 .forEach(rules::add);
@@ -149,17 +163,15 @@ public final class RuleMoves {
     }
 
     private void inherit(String rule, String heir) {
-        heirs.computeIfAbsent(new Placed(rule, homesBefore.getOrDefault(rule, "")), any -> new ArrayList<>())
+        heirs.computeIfAbsent(new Placed(rule, homesBefore.getOrDefault(rule, "")), any -> new LinkedHashSet<>())
                 .add(new Placed(heir, homesAfter.getOrDefault(heir, "")));
     }
 
     /** A unit that goes from a/lab/fan to b/lab/fan says so of that name, of a/lab and of a. */
-    private static Map<String, Set<String>> renamedZones(List<BuildingPlan> before, List<BuildingPlan> after) {
-        Map<Long, DeviceSpec> units = before.stream()
-                .flatMap(plan -> plan.getDevicesList().stream())
-                .collect(Collectors.toMap(Units::hardwareId, Function.identity(), (first, second) -> first));
+    private static Map<String, Set<String>> renamedZones(List<DeviceSpec> before, List<DeviceSpec> after) {
+        Map<Long, DeviceSpec> units = byUnit(before);
         Map<String, Set<String>> zones = new HashMap<>();
-        after.stream().flatMap(plan -> plan.getDevicesList().stream()).forEach(device -> {
+        after.forEach(device -> {
             String from = units.getOrDefault(Units.hardwareId(device), device).getName();
             for (String to = device.getName(); !from.equals(to) && !from.isEmpty() && !to.isEmpty(); to = parent(to)) {
                 zones.computeIfAbsent(from, any -> new TreeSet<>()).add(to);
@@ -167,6 +179,35 @@ public final class RuleMoves {
             }
         });
         return zones;
+    }
+
+    /** The zones in which a unit stays, or is replaced under its name. */
+    private static Set<String> lastingZones(List<DeviceSpec> before, List<DeviceSpec> after) {
+        Map<Long, DeviceSpec> units = byUnit(after);
+        Set<String> names = after.stream().map(DeviceSpec::getName).collect(Collectors.toSet());
+        Set<String> zones = new HashSet<>();
+        for (DeviceSpec device : before) {
+            String now = units.getOrDefault(Units.hardwareId(device), device).getName();
+            for (String zone = device.getName(); names.contains(now) && !zone.isEmpty(); zone = parent(zone)) {
+                if ((now + "/").startsWith(zone + "/")) {
+                    zones.add(zone);
+                }
+            }
+        }
+        return zones;
+    }
+
+    private static List<DeviceSpec> devices(Collection<BuildingPlan> plans) {
+        return plans.stream().flatMap(plan -> plan.getDevicesList().stream()).toList();
+    }
+
+    private static Map<Long, DeviceSpec> byUnit(List<DeviceSpec> devices) {
+        return devices.stream()
+                .collect(Collectors.toMap(Units::hardwareId, Function.identity(), (first, second) -> first));
+    }
+
+    private static boolean acts(DeviceSpec device) {
+        return device.getPointsList().stream().anyMatch(point -> point.getRole() == PointSpec.Role.ACTUATOR);
     }
 
     private static void noteHomes(BuildingPlan plan, Map<String, String> homes) {
