@@ -6,9 +6,8 @@
 
 **Cause.** That gateway's old file said that it had written "stop", and a file always won over the shard's log. The register agreed with the file, so no override showed.
 
-**Fix.** A gateway that finds its state behind the log takes the logged outputs over its own, whether it restarts or only reconnects. With a blank flash,
-as after an edit of a range, it cannot tell which is older, and takes only logged overrides.
+**Fix.** A gateway that has to join afresh takes the logged outputs over its own, whether it restarts or only reconnects.
 
-**Limit.** So if the flash is blank, the old file is still there, and the other gateway never saw the override, it is written over once. That is by reading.
+**Cost.** A write that had not reached the log before such a join can be taken for an override, as after a lost file. That is by reading.
 
 **Tests.** `MovedBackTest`.

@@ -244,11 +244,8 @@ final class WiredDevice {
                                 && member.getLoggedSample() > memory.backlog().newest()));
     }
 
-    /** A blank flash does not say whether the record of the outputs is old, so that yields only to a logged override. */
     private void startOver(Member member) {
-        outputs.prefer(member.getOutputsList().stream()
-                .filter(output -> isBehind(member) || output.getOverridden())
-                .toList());
+        outputs.prefer(member.getOutputsList());
         keepUnseenReadings(member);
         forget();
     }

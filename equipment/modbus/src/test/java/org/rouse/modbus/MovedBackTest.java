@@ -32,7 +32,7 @@ class MovedBackTest {
 
     @Test
     void soItDoesIfARangeWasEditedMeanwhile() {
-        startElsewhere(true);
+        startElsewhere(false);
         rig.restartWithBlankFlash();
 
         assertOverridden();
