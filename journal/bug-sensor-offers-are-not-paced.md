@@ -15,4 +15,11 @@ through that wait, and it spends 0.28. The first version also trusted its blind 
 
 **Cost.** While its offers are off, a firing that the sensor sets off needs a prepare. That lasts about half an hour at a time. If the log was slow, a lost report is repeated after up to 255 ms.
 
-**Tests.** The two in `PacingLimitsTest` with a restless sensor.
+**A second cause.** Once merged with other fixes, the test at 700 ms spent 144,229 µC of 129,600. A reader whose pinned reading has changed moves to a new part within its round, and a round that failed was booked for its
+last part alone. Three of the parts that it had left cost 5,600 to 9,200 µC each. A claim now carries the cost of the parts that it has left, and a failed round books that too. The test spends 121,874 µC.
+
+**What is left.** At a round trip of 900 ms the sensor still spends 180,119 µC of 129,600 (275,210 before the second fix), and at 800 ms 192,248 of 188,784. `Listening.PINNED` expects a second of listening, but where the
+log is slow the sensor listens for nearly all of its lock: one of 2.3 s cost 13,500 µC and was booked at 6,900. With two seconds there, 900 ms passed and 800 ms did not change. That was not kept, because the
+run at 700 ms then met a commit on a reading more than 2 s stale, as runs at 660 and 800 ms do without either change.
+
+**Tests.** Those in `PacingLimitsTest` with a restless sensor. The one at 900 ms is expected to fail.

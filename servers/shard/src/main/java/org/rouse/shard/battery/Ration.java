@@ -219,14 +219,19 @@ final class Ration {
         level = Math.max(level, BatteryRation.RESERVE_SPENT + DOUBLES_EVERY / 4);
     }
 
+    /** What a part costs a device that holds it for so long, with no other. */
+    static double partUc(long tookUs, Listening listening) {
+        return Math.max(FAILED_PART_UC + AWAKE_UC_A_MS * listening.awakeMs(tookUs / 1000.0), LEAST_FAILED_UC);
+    }
+
     /** Gives what it has booked. Parts that fail together have shared their listening. */
-    double failed(Spender spender, TxnId txn, long tookUs, Listening listening, boolean counts) {
+    double failed(Spender spender, TxnId txn, long tookUs, Listening listening, double earlierUc, boolean counts) {
         boolean together = settledUs - firstTogetherUs < TOGETHER_US && tookUs > settledUs - failedUs;
         firstTogetherUs = together ? firstTogetherUs : settledUs;
-        double tookMs = Math.min(tookUs, settledUs - failedUs) / 1000.0;
+        long ownUs = Math.min(tookUs, settledUs - failedUs);
         failedUs = settledUs;
-        double listeningUc = AWAKE_UC_A_MS * listening.awakeMs(tookMs);
-        double cost = (together ? listeningUc : Math.max(FAILED_PART_UC + listeningUc, LEAST_FAILED_UC)) / dayUc;
+        double partUc = together ? AWAKE_UC_A_MS * listening.awakeMs(ownUs / 1000.0) : partUc(ownUs, listening);
+        double cost = (earlierUc + partUc) / dayUc;
         Cause cause = reached(spender);
         if (settledUs - cause.countedUs >= TOGETHER_US || cause.failures == 0) {
             cause.countedUs = settledUs;

@@ -113,14 +113,26 @@ public final class Rations {
     /**
      * A round that reached the device so long ago has let it go. Gives what that has wasted, in days of its allowance.
      *
+     * @param earlierUc the {@link #partUc} of the parts that this one took the place of within the round
      * @param counts whether it is held against its cause, which it is not while something else bounds such failures
      */
     public double failed(
-            DeviceSpec device, Spender spender, TxnId txn, long tookUs, Listening listening, boolean counts) {
+            DeviceSpec device,
+            Spender spender,
+            TxnId txn,
+            long tookUs,
+            Listening listening,
+            double earlierUc,
+            boolean counts) {
         Ration ration = open(device);
-        double cost = ration.failed(spender, txn, tookUs, listening, counts);
+        double cost = ration.failed(spender, txn, tookUs, listening, earlierUc, counts);
         noteNews(device, ration);
         return cost;
+    }
+
+    /** What a part costs a device that holds it for so long. */
+    public static double partUc(long tookUs, Listening listening) {
+        return Ration.partUc(tookUs, listening);
     }
 
     /** What the cause wasted on it under earlier leaders. Zero unless it failed so often, and has not been tried since. */

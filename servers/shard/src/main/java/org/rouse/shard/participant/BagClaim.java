@@ -45,6 +45,9 @@ final class BagClaim {
     /** Whether its device took a lock for this claim, and not only for another that it joined. */
     boolean paid;
 
+    /** What the parts that it has paid for, and has moved on from, have cost the device. That is waste too, if the round fails. */
+    double earlierPartsUc;
+
     long boundWallUs;
     long madeRoomUs = Long.MIN_VALUE;
 

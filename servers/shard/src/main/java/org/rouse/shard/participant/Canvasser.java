@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PartId;
+import org.rouse.shard.battery.Rations;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Numbered;
@@ -104,7 +105,13 @@ final class Canvasser {
 
     /** Gives readers other parts in place of the ones that they have. Their transactions' other votes stand. */
     void move(Branch branch, List<BagClaim> readers) {
-        readers.forEach(reader -> sharing.leave(reader, false));
+        for (BagClaim reader : readers) {
+            NumberedPart left = requireNonNull(reader.part);
+            if (reader.paid && left.hasAnswered() && left.served.size() == 1) {
+                reader.earlierPartsUc += Rations.partUc(tenure.steadyUs() - left.firstAskedUs, left.listening(branch));
+            }
+            sharing.leave(reader, false);
+        }
         branch.promised = false;
         ask(branch, readers, false);
     }

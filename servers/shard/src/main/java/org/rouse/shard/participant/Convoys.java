@@ -43,7 +43,8 @@ final class Convoys {
             return !isOwn(first) && held.stream().allMatch(claim -> isOwn(claim.branch) && claim.branch.boundLate);
         }
         if (isOwn(branch) && first.hasDisplaced) {
-            // It would have to give way at once, and comes back with no trip in between, so it would pass again without end.
+            // It would have to give way at once, and comes back with no trip in between, so it would pass again without
+            // end.
             return false;
         }
         long openUs = Math.min(tenure.lateness().worstUs() / 2, LONGEST_OPEN_US);

@@ -67,7 +67,14 @@ final class PartEndings {
         } else if (claim.paid && (part.hasAnswered() || tenure.steadyUs() - part.firstAskedUs < UNANSWERED_US)) {
             long tookUs = tenure.steadyUs() - part.firstAskedUs;
             return tenure.rations()
-                    .failed(part.device, spender, claim.branch.txn, tookUs, part.listening(claim.branch), counts);
+                    .failed(
+                            part.device,
+                            spender,
+                            claim.branch.txn,
+                            tookUs,
+                            part.listening(claim.branch),
+                            claim.earlierPartsUc,
+                            counts);
         }
         return 0;
     }

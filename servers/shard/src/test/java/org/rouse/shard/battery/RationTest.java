@@ -71,7 +71,7 @@ class RationTest {
             pass(20);
             TxnId txn = next();
             if (ration.rule(RULE, txn).waitUs() == 0) {
-                ration.failed(RULE, txn, 5_000, Listening.USUAL, true);
+                ration.failed(RULE, txn, 5_000, Listening.USUAL, 0, true);
                 attempts++;
             }
         }
@@ -83,7 +83,7 @@ class RationTest {
         for (int attempt = 0; attempt < 50; attempt++) {
             fail(new Spender(attempt, false, false, 5 * SECOND_US), 5_000);
             pass(50);
-            ration.failed(RULE, next(), 50_000, Listening.USUAL, true);
+            ration.failed(RULE, next(), 50_000, Listening.USUAL, 0, true);
         }
         assertThat(ration.rule(RULE, null).waitUs()).isPositive();
     }
@@ -94,9 +94,9 @@ class RationTest {
             TxnId first = next();
             TxnId second = next();
             pass(2_000);
-            ration.failed(RULE, first, SECOND_US, Listening.USUAL, true);
+            ration.failed(RULE, first, SECOND_US, Listening.USUAL, 0, true);
             pass(2_000);
-            ration.failed(RULE, second, SECOND_US, Listening.USUAL, true);
+            ration.failed(RULE, second, SECOND_US, Listening.USUAL, 0, true);
             ration.committed(RULE, first, true);
             ration.committed(RULE, second, true);
         }
@@ -121,7 +121,7 @@ class RationTest {
 
     private double fail(Spender spender, long tookMs) {
         pass(tookMs + 200);
-        return ration.failed(spender, next(), tookMs * 1_000, Listening.USUAL, true);
+        return ration.failed(spender, next(), tookMs * 1_000, Listening.USUAL, 0, true);
     }
 
     private void pass(long ms) {

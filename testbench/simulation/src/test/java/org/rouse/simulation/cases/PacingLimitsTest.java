@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.Energy;
 import org.rouse.rules.Priority;
 
@@ -125,7 +126,17 @@ class PacingLimitsTest {
 
     @Test
     void aRestlessSensorKeepsToTheBatteryTableThoughCoordinatorsAreFarApart() {
-        stage.wireDelayMs(350).device("a/temp", "sensor", "0").actuators("a/valve", "b/valve");
+        followARestlessSensor(350);
+    }
+
+    @Test
+    @KnownBug(name = "sensor-offers-are-not-paced", failsWith = "battery-bound")
+    void soDoesOneAtARoundTripOfNineTenthsOfASecond() {
+        followARestlessSensor(450);
+    }
+
+    private void followARestlessSensor(int wireDelayMs) {
+        stage.wireDelayMs(wireDelayMs).device("a/temp", "sensor", "0").actuators("a/valve", "b/valve");
         stage.rules(
                 "rule follow\nwhen\n rd a/temp (\"v\", ?x > 0)\ndo\n put a/valve (\"v\", ?x)\n put b/valve (\"v\", ?x)\nend");
         LongStream.rangeClosed(1, 300).forEach(step -> stage.sample(step * 1_000, "a/temp", step, ""));
