@@ -11,4 +11,4 @@ it is taken for the loop's next turn. A firing outside a cascade strikes the rec
 
 **Test.** `LoopFailoverTest`.
 
-**Cost.** One small fact for each such firing, from cluster version 3 on. If a loop ended just before the change of leader and a new match comes just after, that match may wait out the loop's pause once: at most a second for a `safety` rule.
+**Cost.** One small fact for each such firing, from cluster version 3 on. It also [throttled a cascade for one that had ended](bug-failover-throttles-a-finished-cascade.md), which is mended.

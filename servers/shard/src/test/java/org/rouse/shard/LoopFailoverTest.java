@@ -5,6 +5,7 @@ import static org.rouse.messages.proto.Outcome.COMMITTED;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LoopFailoverTest {
@@ -53,6 +54,25 @@ class LoopFailoverTest {
         campus.pass(1_000);
 
         assertThat(turns(campus) - before).isEqualTo(20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 200", "false, 20000", "true, 20000"})
+    void aFinishedCascadeIsNotCountedWithTheNextLeadersFirst(boolean twoRules, int beforeTheChangeMs) {
+        TestCampus campus = twoRules
+                ? new TestCampus(
+                        "rule r; when; get a/store (?n < 12); do; put a/tokens (?n, 0); end",
+                        "rule s; when; get a/tokens (?n, 0); do; put a/store (?n + 1); end")
+                : new TestCampus(ALONE.replace("(?n)", "(?n < 25)"));
+        campus.submit("put a/store (0)");
+        campus.pass(beforeTheChangeMs);
+        campus.log("a").electAnother();
+        campus.pass(500);
+        campus.submit("put a/store (0)");
+        campus.pass(900);
+
+        assertThat(turns(campus)).isEqualTo(twoRules ? 24 : 50);
+        assertThat(campus.alarms("a")).isEmpty();
     }
 
     private static long turns(TestCampus campus) {

@@ -34,6 +34,8 @@ final class Pace {
     private static final long INHERITS_FOR_US = 10_000_000;
 
     private static final long LONGEST_BREAK_US = 60_000_000;
+    /** In a loop of several rules each loses its match at every turn. The loop is over once the next is this late. */
+    private static final long OVERDUE_US = 2_000_000;
 
     private final Tenure tenure;
     private final long rule;
@@ -56,6 +58,8 @@ final class Pace {
     private long throttledLastUs = Long.MIN_VALUE / 2;
 
     private long inheritsUntilUs;
+    private boolean wasIdle;
+    private Loop.@Nullable Timer strikingOff;
 
     Pace(Tenure tenure, long rule, RandomGenerator random, Priority priority, Runnable onResume) {
         this.tenure = tenure;
@@ -72,6 +76,10 @@ final class Pace {
      * @param rationedUs how long the batteries of its devices ask it to wait
      */
     boolean permits(long rationedUs) {
+        if (strikingOff != null) {
+            strikingOff.cancel();
+            strikingOff = null;
+        }
         inherit();
         long restUs = isThrottled() ? startedUs + throttledEveryUs - tenure.steadyUs() : 0;
         if (pause == null && restUs > 0) {
@@ -91,11 +99,14 @@ final class Pace {
         return true;
     }
 
-    /** The first firing under a new leader is taken for the next turn of a loop that was running under the last. */
+    /**
+     * The first firing under a new leader is taken for the next turn of a loop that was running under the last, if its match was
+     * there already or a firing has set it off.
+     */
     private void inherit() {
         Cascade last = tenure.steadyUs() < inheritsUntilUs ? tenure.state().lastCascade(rule) : null;
         inheritsUntilUs = Long.MIN_VALUE;
-        if (last == null || !isLive(last)) {
+        if (last == null || !isLive(last) || (wasIdle && cascade == 0)) {
             return;
         }
         setOffAfter(Math.max(cascade - 1, last.getLength()));
@@ -123,6 +134,14 @@ final class Pace {
             next.setThrottledSinceUs(throttledSinceUs);
         }
         tenure.log().recordLazily(Fact.newBuilder().setCascaded(next));
+    }
+
+    private void strikeOff() {
+        strikingOff = null;
+        Cascade last = tenure.state().lastCascade(rule);
+        if (last != null && isLive(last)) {
+            tenure.log().record(Fact.newBuilder().setCascaded(last.toBuilder().clearLength()));
+        }
     }
 
     private boolean isLive(Cascade logged) {
@@ -169,6 +188,12 @@ final class Pace {
     void matchEnded() {
         cascade = 0;
         forgetFailures();
+        // A stage that the last leader left may carry a loop on, and does not bring its length.
+        wasIdle = tenure.state().staged().transactions().isEmpty();
+        Cascade last = strikingOff == null ? tenure.state().lastCascade(rule) : null;
+        if (last != null && isLive(last)) {
+            strikingOff = tenure.agenda().after(last.getEveryUs() + OVERDUE_US, this::strikeOff);
+        }
     }
 
     /** The failures so far were those of another match, such as an event that has expired. */
