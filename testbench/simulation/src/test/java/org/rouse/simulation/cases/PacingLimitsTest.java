@@ -135,6 +135,12 @@ class PacingLimitsTest {
         followARestlessSensor(450);
     }
 
+    @Test
+    @KnownBug(name = "slow-log-ages-a-vote", failsWith = "fresh-votes")
+    void itsVotesAreFreshAtTheCommitAtARoundTripOfTwoThirdsOfASecond() {
+        followARestlessSensor(330);
+    }
+
     private void followARestlessSensor(int wireDelayMs) {
         stage.wireDelayMs(wireDelayMs).device("a/temp", "sensor", "0").actuators("a/valve", "b/valve");
         stage.rules(
