@@ -206,7 +206,7 @@ public final class HomeTransaction {
         }
         nextCourse = course;
         endRound();
-        start();
+        beginRound(); // At once, or those that have queued for its tuples would take them first.
         return true;
     }
 

@@ -1,0 +1,61 @@
+package org.rouse.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.messages.proto.Outcome.COMMITTED;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Urgency;
+
+/** A safety transaction and some comfort ones wait for the same tuple. */
+class AwaitedTupleTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"a/fan", "b/fan"})
+    void aSafetyRequestGetsItWhereverItsDeviceIs(String fan) {
+        TestCampus campus = new TestCampus();
+        campus.submit("urgent", "get a/store (1); put " + fan + " (\"v\", 1)", Urgency.SAFETY);
+        offerToRivals(campus, "get a/store (1)", "a/store");
+
+        assertThat(keysCommitted(campus)).containsExactly("permit", "urgent");
+    }
+
+    @Test
+    void soDoesASafetyRuleThatTakesItInItsActions() {
+        TestCampus campus = new TestCampus(
+                "rule r; priority safety; when; rd a/tokens (\"t\"); do; get a/store (1); put b/fan (\"v\", 1); end");
+        offerToRivals(campus, "get a/store (1)", "a/store");
+
+        assertThat(campus.outcomes("r")).contains(COMMITTED);
+    }
+
+    @Test
+    @KnownBug(name = "waiting-safety-loses-a-far-tuple", failsWith = "those that commit")
+    void andARequestWhoseTupleComesInAnotherBuilding() {
+        TestCampus campus = new TestCampus();
+        campus.submit("urgent", "put a/fan (\"v\", 1); get b/store (1)", Urgency.SAFETY);
+        offerToRivals(campus, "get b/store (1)", "b/store");
+
+        assertThat(keysCommitted(campus)).as("those that commit").contains("urgent");
+    }
+
+    private static void offerToRivals(TestCampus campus, String lines, String bag) {
+        campus.pass(100);
+        for (int rival = 0; rival < 3; rival++) {
+            campus.submit("rival" + rival, lines, Urgency.COMFORT);
+        }
+        campus.pass(330);
+        campus.submit("permit", "put " + bag + " (1)", Urgency.NORMAL);
+        campus.pass(1_000);
+    }
+
+    private static List<String> keysCommitted(TestCampus campus) {
+        return campus.decisions.stream()
+                .filter(decision -> decision.getOutcome() == COMMITTED)
+                .map(Decision::getKey)
+                .toList();
+    }
+}
