@@ -46,7 +46,7 @@ record GroupOutlook(Group group, Group.Node node) implements Outlook {
                 ? ""
                 : "founding a cluster takes word from " + first
                         + ", which may hold one by itself, and there is no answer."
-                        + " Start it, or if it is gone for good take it out of the cluster file and start this node again";
+                        + " Start it. If it is one of five and gone for good, take it out of the cluster file, and start the others again with --replicas 5";
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -72,7 +73,7 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
             Threads.daemon("warm-up", WarmUp::run).start();
         }
         NodeCredentials credentials = NodeCredentials.load(settings.credentials());
-        List<String> founders = founders(settings);
+        List<String> founders = founders(settings.coordinators().keySet(), settings.replicas());
         NodeSettings own = new NodeSettings(
                 founders,
                 settings.replicas(),
@@ -163,15 +164,18 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
     }
 
     // The lowest numbers found the catalog whatever is listed, so that every node agrees on them as the list changes.
-    private static List<String> founders(Settings settings) {
-        if (settings.coordinators().size() < settings.replicas()) {
-            throw new IllegalArgumentException(settings.replicas() + " replicas need as many coordinators, but only "
-                    + settings.coordinators().size() + " are listed");
+    static List<String> founders(Collection<String> listed, int replicas) {
+        // Four of five can found a cluster, but wait for the first unless it is taken out of the file.
+        boolean firstIsGone =
+                replicas == 5 && !listed.contains(Identity.coordinator(1).name());
+        if (listed.size() + (firstIsGone ? 1 : 0) < replicas) {
+            throw new IllegalArgumentException(
+                    replicas + " replicas need as many coordinators, but only " + listed.size() + " are listed");
         }
         return Stream.concat(
-                        IntStream.rangeClosed(1, settings.replicas())
+                        IntStream.rangeClosed(1, replicas)
                                 .mapToObj(number -> Identity.coordinator(number).name()),
-                        settings.coordinators().keySet().stream())
+                        listed.stream())
                 .distinct()
                 .toList();
     }
