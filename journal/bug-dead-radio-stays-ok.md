@@ -1,5 +1,7 @@
 # A cell with a dead radio stayed healthy
 
+**Found by.** The review of 0.2.0.
+
 **Showed.** The radio died and its gateway lived. Its devices stayed `ok` with no alarm, and the backup never took over.
 
 **Cause.** A frame that was not sent counted as no try, so no device was ever found silent.

@@ -1,5 +1,7 @@
 # A gateway without its files started a stopped fan
 
+**Found by.** The review of 0.2.0.
+
 **Showed.** A gateway that was started from another directory started a fan that had been stopped at its panel, and cleared the alarm.
 
 **Cause.** Missing files were taken for a blank device, which is written its snapshot.

@@ -1,5 +1,7 @@
 # Moved equipment had two writers
 
+**Found by.** The review of 0.2.0.
+
 **Showed.** A drive with a pending part was given to another gateway while its own hung. When that went on, it wrote over a later stop.
 
 **Cause.** `apply` did not look at pending parts.

@@ -1,5 +1,7 @@
 # One error stopped every leader in turn
 
+**Found by.** The review of 0.2.0.
+
 **Showed.** Each crash that a client's line or a rule could cause halted the node, and the retry took the same input to the next leader,
 until a majority was down. A rule did it again at every start.
 

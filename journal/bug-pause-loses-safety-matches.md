@@ -1,5 +1,7 @@
 # A pause swallowed safety matches
 
+**Found by.** The review of 0.2.0.
+
 **Showed.** Smoke and a staff call during a pause left no record and no alarm. Nor did an event that expired in one.
 
 **Cause.** Rules were not reviewed in a pause, and samples were neither logged nor looked at.

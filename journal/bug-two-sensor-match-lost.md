@@ -1,5 +1,7 @@
 # Late readings of two sensors lost a match, or made one up
 
+**Found by.** The review of 0.2.0.
+
 **Showed.** Two sensors were true together during an outage, and nothing was recorded. Two that never overlapped raised `missed`.
 
 **Cause.** Each device's backlog arrives in a bunch, and rules saw only the order of arrival.

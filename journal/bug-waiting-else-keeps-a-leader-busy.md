@@ -6,7 +6,7 @@
 
 **Cause.** Each look went through all the choices again.
 
-**Fix.** An attempt goes through them once, and again only after a change of a bag at home.
+**Fix.** An attempt goes through them once, and again only after a change of a bag at home. That left 5.2 s. So it now does not go through them at all unless a line of `else` that can fail uses one of their variables.
 
 **Cost.** A change in another building that would let a later choice pass is found by the next attempt.
 

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.proto.CellEntry;
 import org.rouse.coordinator.proto.StoredPlan;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.Units;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Unit;
@@ -86,6 +87,17 @@ class HardwareIdTest {
 
         assertThat(fan("", ""))
                 .isEqualTo(installed.toBuilder().setReturning(true).build());
+    }
+
+    @Test
+    @KnownBug(name = "rollback-of-an-id-names-no-unit", failsWith = "the unit after the rollback")
+    void undoingAMistypedIdGivesTheInstalledUnitBack() {
+        DeviceSpec installed = fan("", "");
+        fan(HardwareId.text(HardwareId.of("a/mistake")), "");
+
+        assertThat(Units.hardwareId(fan("", "")))
+                .as("the unit after the rollback")
+                .isEqualTo(Units.hardwareId(installed));
     }
 
     private DeviceSpec replaced(int unit) {

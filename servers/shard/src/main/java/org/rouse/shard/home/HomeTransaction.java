@@ -296,7 +296,11 @@ public final class HomeTransaction {
             turnTo(course.sequel);
         } else {
             found = values;
-            backtracking.leave(course, script.choicesBefore(script.steps().size()));
+            backtracking.leave(
+                    course,
+                    course.sequel.dependsOnChoices
+                            ? script.choicesBefore(script.steps().size())
+                            : List.of());
             nextCourse = course.sequel;
             start();
         }

@@ -1,7 +1,9 @@
 package org.rouse.shard.home;
 
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Line;
@@ -20,6 +22,9 @@ public final class Program {
 
     /** What to try at once if a trial's lines can be met. Unless that is a trial too, it keeps the values that were found. */
     final @Nullable Program sequel;
+
+    /** Of an {@code else}: whether other values of its trial could let its own lines be met. */
+    boolean dependsOnChoices;
 
     @Nullable
     Script script;
@@ -41,6 +46,10 @@ public final class Program {
             List<Line> guard = guards.get(index);
             Program otherwise = new Program(when, rule.otherwiseAfter(guard));
             if (revisitsABag(guard)) {
+                otherwise.dependsOnChoices = Objects.requireNonNull(rule.otherwise()).stream()
+                        .filter(line -> !(line instanceof Line.Put))
+                        .anyMatch(line -> guard.stream()
+                                .anyMatch(above -> !Collections.disjoint(above.variables(), line.variables())));
                 otherwise = new Program(when, Rule.failed(guard), null, true, otherwise);
             }
             trials = new Program(when, guard, otherwise, true, trials);
