@@ -49,7 +49,7 @@ class ArchitectureTest {
             api: coordinator network
             node: api modbus tether
             client:
-            mqtt: client
+            mqtt: client platform
             cli: node mqtt
             scenario: site
             record: tuples
