@@ -42,6 +42,9 @@ These are `--peak --blackouts --seed 9201` cut down to 12 cores of a busy machin
 
 One process with 100 cells and 1,000 firings a second, which is three times its load at the peak, caught up within 50 s after a pause of 10 s. Some limits were varied during that run.
 
+The whole `--peak --blackouts --seed 9201`, at a6698c85 on 32 cores of which tests used three, committed **1,906** firings a second over 289 s of faults, and kept the bound on actions. It passed 39 of 44;
+[the list of runs](independent-check.md#after-their-finds-were-mended) has the other five. It has not been run on 16 cores.
+
 ## What was tried and not kept
 
 - Starting each rule at three firings under a new leader. A busy door's first events then queue for the radio.

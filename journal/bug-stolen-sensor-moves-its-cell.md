@@ -19,7 +19,7 @@ or after a takeover from the revision in its logged nameplate. Keys and flash ar
 | The cell's tag in the header, and a count and all devices' tags in the payload | Built first. Its 5 more bytes in each shared frame made a `safety` rule in a full cell 1.53 times as slow as in an empty one, where `RightOfWayTest` allows 1.4. |
 | A tag for each device that an attend seeks | That frame must fit a window however many are sought. It stays under the cell's key. It can only cost listening, which the battery account bounds, as it does for wake calls. |
 
-**Cost.** 4 bytes, or 128 µs a hop, for each device of a frame after the first. A frame of 106 bytes holds 15 short commits with a value where it held 35. Its effect at the campus's peak was not measured.
+**Cost.** 4 bytes, or 128 µs a hop, for each device of a frame after the first. A frame of 106 bytes holds 15 short commits with a value where it held 35. Its effect at the campus's peak was not measured apart from the other fixes.
 A cell with both kinds of firmware needs a frame for each. A cell's gateways must be upgraded before its devices, and firmware of 0.2.0 stays open to a thief, who can also still read the downlink.
 
 **Tests.** `StolenKeysTest`, `LinkTest.oneDeviceCannotSpeakAsTheGateway`, `MixedFirmwareTest`.

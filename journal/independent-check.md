@@ -209,6 +209,29 @@ compared answers, bags, history, streams and MQTT. All five passed, though one c
 
 No run judged P13, P86 or P89 from 0.1.0, and the core's runs judged P10, P15, P23, P39, P74, P81, P83, P94 and P97 only in part.
 
+### After their finds were mended
+
+Runs of the fixes' authors are in each bug's file.
+
+| product | options | cores | result |
+|---|---|---|---|
+| bab7aac3 | `--seed 12 --cells 4 --firings 6 --clients 12 --seconds 40 --upgrade-from 0.2.0/rouse --mixed --clocks` | 4, with three other clusters | 39 passed, 5 failed: `action-bound`, `locks-end`, `keeps-serving`, `enough-commits`, `recovers` |
+| bab7aac3 | `--seed 9103 --coordinators 5 --long --every-fault` | the same | stopped before it was judged; it had not settled |
+| c3fe7f7b | `--upgrade-from 0.2.0/rouse --mixed --cells 4 --firings 6 --clients 12 --seconds 30` | 4 | 44 passed |
+| c3fe7f7b | the same, with `--seed 2 --lasting no-devices no-gateways` | 4 | 44 passed |
+| 5ef612d0 | `--seed 32001 --seconds 50 --cells 4 --firings 6 --clients 12 --drills --clocks` | 6 | 82 passed |
+| a0667c2b | `--seed 32002 --seconds 30 --cells 4 --firings 6 --clients 12 --lasting starved-gateways --lasting-seconds 40` | 6 | 42 passed, 2 failed: `no-match-forgotten`, `recovers` |
+| 48cc0bc0 | CI | 16, shared | 44 passed |
+| 6cb75639 | `--seed 9103 --coordinators 5 --long --every-fault` | 8, shared | 42 passed, 2 failed: `no-match-forgotten`, `recovers` |
+| a6698c85 | `--peak --blackouts --seed 9201` | 32, three of them shared | 39 passed, 5 failed: `no-match-forgotten`, `recovers`, `true-history`, `locks-end`, `rejoins-in-time` |
+
+| failure | cause |
+|---|---|
+| Five with seed 12 | Probably the crowded cores. It has not been run again. |
+| `no-match-forgotten`, `recovers` | [else-locks-its-rule-out](bug-else-locks-its-rule-out.md), in each case that was read. |
+| `true-history`, `locks-end` | Probably the same, as that rule began to commit again in the run's last 15 s. The first commits that the history lacks were decided just after its reading began, and the three locks were taken 7 s before the record ends, during the restore. |
+| `rejoins-in-time` | [rejoin-by-snapshots-is-slow](bug-rejoin-by-snapshots-is-slow.md), four times. |
+
 ## The last runs for 0.2.0
 
 One run a row, on 32 virtual cores. Except in the last two rows, a soak and simulations ran beside them. No run was repeated on one commit.
