@@ -231,8 +231,10 @@ class InternalErrorTest {
         cluster.plantedError = null;
         assertCommits("k1", "put b1/notes (1)");
         assertThat(errors("b1"))
-                .filteredOn(alarm -> alarm.getText().startsWith("the leader"))
-                .hasSize(1);
+                .as("one alarm for each of the two planted errors")
+                .satisfiesExactly(
+                        alarm -> assertThat(alarm.getText()).startsWith("the ending of holds met"),
+                        alarm -> assertThat(alarm.getText()).startsWith("the leader met"));
     }
 
     @Test
