@@ -197,7 +197,7 @@ final class SiteEditor {
         SiteFiles files = Packing.files(edit.site.getSource());
         Site site = stored ? SiteLoader.loadStored(files) : SiteLoader.loadWithin(files, heapBytes);
         checkFitsCluster(site);
-        CompiledSite compiled = PlanCompiler.compile(site, version, plans, book, edit.site.getUnitsList());
+        CompiledSite compiled = PlanCompiler.compile(site, stored, version, plans, book, edit.site.getUnitsList());
         return new Draft(
                 version,
                 site.buildings(),

@@ -112,6 +112,7 @@ final class AddressBook {
             device.setReplacements(device.getHardwareId() == 0 ? replacements : same.getReplacements());
         } else if (before != null
                 && before.getReplacements() == replacements
+                && !bringsBackAUnit(device)
                 && Units.hardwareId(before) != Units.hardwareId(device)) {
             device.setReplacements(replacements + 1);
         }
@@ -119,7 +120,22 @@ final class AddressBook {
         fitted.add(Map.entry(device.getCell(), device.getAddress()));
     }
 
-    /** A name that comes back without a hardware id means the last unit that was named after it, and none that was shut out. */
+    /** Whether a device that has lost its listed id would be the unit that served before that, and has been shut out since. */
+    boolean bringsBackAUnit(DeviceSpecOrBuilder device) {
+        DeviceSpec before = known.get(device.getName());
+        return before != null
+                && before.getHardwareId() != 0
+                && device.getHardwareId() == 0
+                && earlier(device) == null
+                && departed.contains(Units.hardwareId(device));
+    }
+
+    @Nullable
+    DeviceSpec inForce(String device) {
+        return known.get(device);
+    }
+
+    /** A name without a hardware id means the last unit that was named after it, and none that a later one of those has replaced. */
     private int replacementsSoFar(DeviceSpecOrBuilder device) {
         DeviceSpec before = known.get(device.getName());
         int ofTheName = before == null ? 0 : before.getReplacements();
@@ -137,9 +153,7 @@ final class AddressBook {
         for (int count = last + 1; count <= last + MOST_UNITS_SKIPPED + 1; count++) {
             last = hasServed(device.getName(), count) ? count : last;
         }
-        return before == null || knownHardware.containsKey(HardwareId.of(device.getName(), last + 1))
-                ? last
-                : ofTheName;
+        return last;
     }
 
     private boolean hasServed(String name, int replacements) {

@@ -38,15 +38,23 @@ import org.rouse.site.SiteMistakes;
 import org.rouse.site.StoreBag;
 import org.rouse.tuples.Nameplate;
 import org.rouse.tuples.Value;
+import org.rouse.wire.HardwareId;
 
 /** Splits a checked site into one plan for each building. It takes seconds for a large site, so keep it off loops. */
 public final class PlanCompiler {
     private final Site site;
+    private final boolean wasInForce;
     private final SortedMap<String, BuildingPlan> earlier = new TreeMap<>();
     private final SortedMap<String, BuildingPlan.Builder> plans = new TreeMap<>();
     private final AddressBook book;
 
-    private PlanCompiler(Site site, List<StoredPlan> earlierPlans, List<CellEntry> earlierBook, List<Unit> units) {
+    private PlanCompiler(
+            Site site,
+            boolean wasInForce,
+            List<StoredPlan> earlierPlans,
+            List<CellEntry> earlierBook,
+            List<Unit> units) {
+        this.wasInForce = wasInForce;
         this.site = site;
         earlierPlans.forEach(stored -> earlier.put(stored.getBuilding(), Packing.plan(stored)));
         book = new AddressBook(earlierBook, earlier.values(), units);
@@ -54,7 +62,18 @@ public final class PlanCompiler {
 
     public static CompiledSite compile(
             Site site, long version, List<StoredPlan> earlierPlans, List<CellEntry> earlierBook, List<Unit> units) {
-        PlanCompiler compiler = new PlanCompiler(site, earlierPlans, earlierBook, units);
+        return compile(site, false, version, earlierPlans, earlierBook, units);
+    }
+
+    /** {@code wasInForce} says that these files are an earlier version's, as in a rollback or a restore. */
+    public static CompiledSite compile(
+            Site site,
+            boolean wasInForce,
+            long version,
+            List<StoredPlan> earlierPlans,
+            List<CellEntry> earlierBook,
+            List<Unit> units) {
+        PlanCompiler compiler = new PlanCompiler(site, wasInForce, earlierPlans, earlierBook, units);
         List<GatewayDirectory.Cell> cells = compiler.addCells();
         compiler.addDevices();
         compiler.book.keepTheRest();
@@ -122,9 +141,23 @@ public final class PlanCompiler {
                     .setOutOfService(device.outOfService());
             ModbusSpecs.addIfWired(device, spec);
             book.fit(spec);
+            checkUnitIsMeant(spec);
             claimHardware(spec, namesByHardwareId);
             inEarlierOrder(device.points(), book.earlier(spec)).forEach(point -> spec.addPoints(spec(point)));
             plan(device.building()).addDevices(spec);
+        }
+    }
+
+    /** A unit that was shut out may have been stolen, so an id that is merely left out does not let it back in. */
+    private void checkUnitIsMeant(DeviceSpec.Builder device) {
+        if (!wasInForce && book.bringsBackAUnit(device)) {
+            long present = Units.hardwareId(Objects.requireNonNull(book.inForce(device.getName())));
+            throw new SiteMistakes(List.of(new Mistake(
+                    SiteFiles.DEVICES,
+                    0,
+                    device.getName() + " has lost its hardware_id; write " + HardwareId.text(present)
+                            + " to keep its present unit, or " + HardwareId.text(Units.hardwareId(device))
+                            + " to let the earlier one back in")));
         }
     }
 

@@ -3,14 +3,15 @@ package org.rouse.coordinator.plans;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.proto.CellEntry;
 import org.rouse.coordinator.proto.StoredPlan;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.Units;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Unit;
@@ -21,7 +22,9 @@ import org.rouse.wire.HardwareId;
 
 class HardwareIdTest {
     private static final String OF_ITS_NAME = "%016x".formatted(HardwareId.of("a/fan"));
+    private static final String MISTYPED = HardwareId.text(HardwareId.of("a/mistake"));
 
+    private final Set<String> versions = new HashSet<>();
     private List<StoredPlan> plans = List.of();
     private List<CellEntry> book = List.of();
     private long version;
@@ -89,19 +92,39 @@ class HardwareIdTest {
                 .isEqualTo(installed.toBuilder().setReturning(true).build());
     }
 
-    @Test
-    @KnownBug(name = "rollback-of-an-id-names-no-unit", failsWith = "the unit after the rollback")
-    void undoingAMistypedIdGivesTheInstalledUnitBack() {
-        DeviceSpec installed = fan("", "");
-        fan(HardwareId.text(HardwareId.of("a/mistake")), "");
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 52})
+    void undoingAMistypedIdGivesTheInstalledUnitBack(int unit) {
+        DeviceSpec installed = replaced(unit);
+        fan(MISTYPED, "");
 
-        assertThat(Units.hardwareId(fan("", "")))
+        assertThat(fan("", ""))
                 .as("the unit after the rollback")
-                .isEqualTo(Units.hardwareId(installed));
+                .isEqualTo(installed.toBuilder().setReturning(true).build());
+    }
+
+    @Test
+    void soDoesUndoingAnIdThatWasAnotherDevicesUnit() {
+        DeviceSpec installed = fan("", "");
+        install("a/fan,gw,5,yes," + HardwareId.text(HardwareId.of("a/lamp")));
+
+        assertThat(Units.hardwareId(fan("", ""))).isEqualTo(Units.hardwareId(installed));
+    }
+
+    @Test
+    void newFilesThatLeaveAnIdOutAreRefusedWithBothUnits() {
+        fan("", "");
+        fan(MISTYPED, "");
+
+        assertThatThrownBy(() -> install("a/fan,gw,6,yes,"))
+                .hasMessageContainingAll(MISTYPED, HardwareId.text(HardwareId.of("a/fan")));
     }
 
     private DeviceSpec replaced(int unit) {
-        fan("", "");
+        DeviceSpec first = fan("", "");
+        if (unit == 1) {
+            return first;
+        }
         Unit next =
                 Unit.newBuilder().setDevice("a/fan").setReplacements(unit - 1).build();
         Refit refit = Refit.of(++version, plans, book, List.of(next));
@@ -122,7 +145,7 @@ class HardwareIdTest {
                 "device,gateway,wake_period_s,on_demand,Hardware ID\n" + rows,
                 SiteFiles.POINTS,
                 "device,point,role,type\n")));
-        CompiledSite compiled = PlanCompiler.compile(site, ++version, plans, book, List.of());
+        CompiledSite compiled = PlanCompiler.compile(site, !versions.add(rows), ++version, plans, book, List.of());
         plans = compiled.changedPlans();
         book = compiled.book();
         return Packing.plan(plans.get(0)).getDevices(0);
