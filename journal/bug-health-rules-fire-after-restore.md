@@ -12,6 +12,6 @@ Nor is one that must join again called unreachable for the quiet of the pause: i
 
 **Cost.** During a pause `health` stays as it was; `compare` and the cells' alarms show what is wrong. A device that died meanwhile shows so only once it has been sought after `resume`.
 
-**Not covered.** An older backup has no health to give: see `older-backup-lacks-health`.
+An older backup has no health to give, and has [a fix of its own](bug-older-backup-lacks-health.md).
 
 **Tests.** `RestoredDevicesTest`.

@@ -13,9 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.mending.BackupReader;
 import org.rouse.coordinator.mending.BackupWriter;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.BackupPiece;
 import org.rouse.record.FaultLine.Target;
@@ -70,19 +70,68 @@ class RestoredDevicesTest {
         assertThat(shop.tuples("b1/notes")).containsExactly("(\"dose\")");
     }
 
-    @Test
-    @KnownBug(name = "older-backup-lacks-health", failsWith = "what the rule on a failed fan put")
-    void norAfterABackupThatHasNoHealth() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norAfterABackupThatHasNoHealth(boolean isBackedUpAgain) {
         shop.apply(shop.edited("bag b1/purges\n", ON_HEALTH));
-        byte[] backup = withoutHealth(shop.backUp());
-        shop.loseCoordinators(Action.WIPE);
-        shop.restore(backup);
+        restoreWithoutHealth(shop.backUp());
+        assertThat(shop.tuples("b1/health")).isEmpty();
+        if (isBackedUpAgain) {
+            byte[] again = shop.backUp();
+            shop.restore(again);
+            shop.loseCoordinators(Action.WIPE);
+            shop.restore(again);
+        }
 
         shop.resume();
 
         assertThat(shop.tuples("b2/notes"))
                 .as("what the rule on a failed fan put")
                 .isEmpty();
+        assertThat(shop.tuples("b1/notes")).containsExactly("(\"dose\")");
+        assertThat(shop.tuples("b1/health")).hasSize(4).allMatch(tuple -> tuple.contains("ok"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void afterSuchABackupAFailedDeviceFiresItsRuleOnce(boolean failedBeforeIt) {
+        shop.apply(shop.edited("bag b1/purges\n", ON_HEALTH));
+        shop.campus.fault(Target.DEVICE, "b1/fan", Action.KILL, true);
+        shop.pass(failedBeforeIt ? 90 : 0);
+        assertThat(shop.tuples("b2/notes")).hasSize(failedBeforeIt ? 1 : 0);
+        restoreWithoutHealth(shop.backUp());
+
+        shop.resume();
+
+        assertThat(shop.tuples("b2/notes")).containsExactly("(\"standby\")");
+    }
+
+    @Test
+    void aRuleOnTheHealthOfAWholeBuildingWaitsForItsLastDevice() {
+        shop.apply(shop.edited("bag b1/purges\n", """
+                bag b1/purges
+                rule all-well
+                when
+                  none b1/health (_, != "ok")
+                do
+                  put b2/notes ("all well")
+                end
+                """));
+        shop.campus.fault(Target.DEVICE, "b1/lamp", Action.KILL, true);
+        shop.pass(90);
+        restoreWithoutHealth(shop.backUp());
+
+        shop.resume();
+        assertThat(shop.tuples("b2/notes")).hasSize(1);
+
+        shop.campus.fault(Target.DEVICE, "b1/lamp", Action.KILL, false);
+        shop.pass(60);
+        assertThat(shop.tuples("b2/notes")).hasSize(2);
+    }
+
+    private void restoreWithoutHealth(byte[] backup) {
+        shop.loseCoordinators(Action.WIPE);
+        shop.restore(withoutHealth(backup));
     }
 
     private static byte[] withoutHealth(byte[] backup) {
@@ -94,8 +143,7 @@ class RestoredDevicesTest {
                 writer.add(piece.getPage());
             }
             Backup.Builder rest = piece.getRest().toBuilder();
-            rest.getBuildingsBuilderList()
-                    .forEach(image -> image.getOversightBuilder().clearHealth());
+            rest.getBuildingsBuilderList().forEach(image -> image.clearOversight());
             writer.finish(rest.build());
         }
         return file.toByteArray();

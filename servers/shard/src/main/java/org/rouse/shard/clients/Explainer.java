@@ -30,6 +30,7 @@ import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.Settled;
 import org.rouse.shard.state.Notes;
+import org.rouse.shard.state.Unjudged;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.IndexedBag;
 
@@ -125,6 +126,10 @@ public final class Explainer {
                 .filter(bag -> rule.when().stream().anyMatch(line -> bag.equals(line.bag())))
                 .forEach(bag ->
                         explanation.addFacts("It stands still until its building has a whole copy of " + bag + "."));
+        if (rule.when().stream().anyMatch(line -> Unjudged.clouds(tenure.state(), line))) {
+            explanation.addFacts(
+                    "It reads the health of a device that has yet to be judged since a restore, and waits for that if it could matter.");
+        }
         if (tenure.quarantine().holds(Culprit.rule(rule.name(), id))) {
             explanation.addFacts(
                     "It has met an internal error, and is set aside until that alarm is acknowledged or its text is changed.");
@@ -203,6 +208,7 @@ public final class Explainer {
         if (name == null || bag == null) {
             return name == null ? item : item.setVerdict("elsewhere");
         }
+        bag = Unjudged.leftOut(name, bag);
         for (Iterator<Entry> entries = bag.entries().iterator();
                 entries.hasNext() && item.getTuplesCount() < TUPLES_SHOWN; ) {
             item.addTuples(entries.next().tuple().toString());

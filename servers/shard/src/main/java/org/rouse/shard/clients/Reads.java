@@ -19,6 +19,7 @@ import org.rouse.shard.inspect.HoldRows;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.RaisedAlarms;
+import org.rouse.shard.state.Unjudged;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Tuple;
@@ -52,12 +53,15 @@ public final class Reads {
                     reply);
             return;
         }
+        IndexedBag shown = Unjudged.leftOut(name, bag);
         Iterator<Entry> found = read.getPatternCount() == 0
-                ? bag.entries().iterator()
-                : tenure.state().shelves().find(name, Protos.pattern(read.getPatternList()));
+                ? shown.entries().iterator()
+                : Names.isHealth(name)
+                        ? shown.find(Protos.pattern(read.getPatternList()))
+                        : tenure.state().shelves().find(name, Protos.pattern(read.getPatternList()));
         int limit = read.getLimit() <= 0 ? DEFAULT_LIMIT : Math.min(read.getLimit(), HIGHEST_LIMIT);
         Parcel contents = new Parcel(READ_MIB, mostBytes);
-        contents.add(name, bag, found, limit);
+        contents.add(name, shown, found, limit);
         contents.contents.getBagsBuilder(0).addAllHolds(HoldRows.of(tenure, name));
         answer(contents.reply("lower the limit or narrow the pattern"), reply);
     }
@@ -87,7 +91,7 @@ public final class Reads {
                         .flatMap(rule -> rule.lines().stream())
                         .anyMatch(line -> plan.health().equals(line.bag()))) {
             IndexedBag bag = requireNonNull(tenure.state().shelves().bag(plan.health()));
-            contents.add(plan.health(), bag);
+            contents.add(plan.health(), Unjudged.leftOut(plan.health(), bag));
         }
         IndexedBag alarms = new IndexedBag();
         for (Alarm alarm : tenure.state().alarms().all()) {

@@ -30,7 +30,9 @@ import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Disabled;
+import org.rouse.shard.proto.Mark;
 import org.rouse.shard.state.Shelves;
+import org.rouse.shard.state.Unjudged;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Value;
@@ -75,6 +77,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     private final Hindsight hindsight;
     private @Nullable PausedMatch paused;
     private final List<String> bags;
+    private final List<Line> onHealth;
     private final Spender spender;
 
     /** The bags that it takes from and that firings have put into since it last committed, with their cascades. */
@@ -100,6 +103,9 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
                 .distinct()
                 .toList();
         hindsight = new Hindsight(tenure, firings.failures, id, rule, watched);
+        onHealth = rule.when().stream()
+                .filter(line -> line instanceof Line.Seek seek && Names.isHealth(seek.bag()))
+                .toList();
         taken = bagsOf(rule, Line.Verb.GET);
         wantedEmpty = bagsOf(rule, Line.Verb.NONE);
         noteGone(tenure.state().takenAbroad().by(rule.name()));
@@ -135,6 +141,9 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
             return;
         }
         gone.removeIf(take -> !isShown(take));
+        if (awaitsHealth()) {
+            return;
+        }
         if (tenure.isPaused()) {
             paused = paused != null
                     ? paused
@@ -146,6 +155,23 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         follow();
         hindsight.conclude();
         clockTurned = false;
+    }
+
+    /** Where a restore has left a device's health unknown, the lack of its tuple neither begins a match nor ends one that has fired. */
+    private boolean awaitsHealth() {
+        List<Line> clouded = onHealth.isEmpty()
+                ? onHealth
+                : onHealth.stream()
+                        .filter(line -> Unjudged.clouds(tenure.state(), line))
+                        .toList();
+        if (clouded.isEmpty()) {
+            return false;
+        }
+        if (match(gone) != null) {
+            return clouded.stream().anyMatch(line -> line.is(Line.Verb.NONE));
+        }
+        Mark mark = tenure.state().mark(id);
+        return mark != null && mark.getFired() && !clouded.stream().allMatch(line -> line.is(Line.Verb.NONE));
     }
 
     final void retire(String why) {

@@ -91,6 +91,7 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply) {
                 .addFacts(Fact.newBuilder()
                         .setMending(Mending.newBuilder()
                                 .setOrder(logged)
+                                .setNotesUnjudged(order.hasLoad() && clusterVersion >= 3)
                                 .setLogTerm(logTerm)
                                 .setSteadyUs(steadyUs)))
                 .addFacts(Fact.newBuilder().setActed(action(building, wallUs)))

@@ -34,7 +34,9 @@ final class BuildingImages {
                     .setBy(order.getBy());
         }
         state.alarms.writeTo(oversight);
-        state.shelves.entries(state.plan.health()).forEach(entry -> oversight.addHealth(Protos.data(entry)));
+        state.shelves.entries(state.plan.health()).stream()
+                .filter(entry -> !Unjudged.isOne(entry))
+                .forEach(entry -> oversight.addHealth(Protos.data(entry)));
         oversight.setHighestIncarnation(UnitCounters.highest(state).getIncarnation());
         return oversight.build();
     }

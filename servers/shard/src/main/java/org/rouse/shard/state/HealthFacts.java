@@ -92,6 +92,8 @@ public final class HealthFacts {
         known.knowsShown = true;
         if (old != null) {
             state.shelves.remove(state.plan.health(), old.id());
+        } else {
+            Unjudged.forget(state, Condition.equalTo(Value.of(device)));
         }
     }
 

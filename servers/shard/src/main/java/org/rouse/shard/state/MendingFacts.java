@@ -50,6 +50,9 @@ final class MendingFacts {
                     .map(Holding::getOp)
                     .forEach(held::add));
             load(state, mending.getOrder().getLoad(), mending.getSteadyUs());
+            if (mending.getNotesUnjudged()) {
+                Unjudged.noteAll(state);
+            }
             epoch = epoch.withPagesLoaded(0).withLoadOwed(false);
             if (state.factVersion >= 3) {
                 epoch = epoch.withDroppedHolds(
