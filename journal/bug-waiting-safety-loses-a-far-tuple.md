@@ -1,11 +1,16 @@
-# A waiting safety transaction can lose a tuple in another building (open)
+# A waiting safety transaction could lose a tuple in another building
 
 **Found by.** A tester of the fix for `safety-loses-its-head-start`. The bug is older than that fix.
 
 **How it showed.** A `safety` request and three `comfort` ones waited for one permit in another building. A `comfort` one took it in 4 of 10 trials, and in 4 of 10 before that fix.
 
-**Cause.** A transaction that waits holds nothing, and the tuple's shard does not know of it. Its home looks again every 50 ms, so whoever looks first wins. A rival whose home has the bag is woken by the tuple itself.
+**Cause.** A transaction that waits holds nothing, and the tuple's shard did not know of it. Its home looks again every 50 ms, so whoever looked first won. A rival whose home has the bag is woken by the tuple itself.
 
-**Tried.** Nothing, for lack of time. The tuple's shard would have to remember who waits, and keep a new tuple for the best ranked until it has looked.
+**Fix.** The tuple's shard remembers the lines that a `safety` transaction could not meet (`AwaitedTuples`). Before a transaction of lower priority takes a tuple from that bag, those lines are tried again.
+If they would use the same tuple, the taker waits. Trying the lines, and not only the pattern, keeps a waiter whose `if` fails from slowing a busy counter. Nothing is logged, and no message changed.
 
-**Test.** `AwaitedTupleTest.andARequestWhoseTupleComesInAnotherBuilding` is expected to fail.
+**Cost.** A rival waits for two looks if the `safety` transaction is stuck on something else, and for 500 ms if that has ended unheard.
+
+**Limits.** Nothing is kept for a waiter whose search tries over 200 tuples, nor by a new leader until the waiter's next look. A home that is over about 150 ms away by round trip may come too late.
+
+**Test.** `AwaitedTupleTest.andARequestWhoseTupleComesInAnotherBuilding`, at round trips up to 100 ms. The three after it bound the cost.

@@ -7,7 +7,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Urgency;
 
@@ -32,14 +31,62 @@ class AwaitedTupleTest {
         assertThat(campus.outcomes("r")).contains(COMMITTED);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "put a/fan (\"v\", 1); get b/store (1)",
+                "rd a/tokens (\"t\"); get b/store (?n); if ?n < 2; put b/fan (\"v\", ?n)",
+                "rd a/tokens (\"t\"); rd b/store (1); put a/fan (\"v\", 1)",
+                "rd a/tokens (\"t\"); get b/store (1); put b/store (2)"
+            })
+    void andARequestWhoseTupleComesInAnotherBuilding(String lines) {
+        for (long oneWayUs : List.of(300, 10_000, 50_000)) {
+            TestCampus campus = new TestCampus();
+            campus.betweenShardsUs = oneWayUs;
+            campus.submit("urgent", lines, Urgency.SAFETY);
+            offerToRivals(campus, "get b/store (1)", "b/store");
+
+            assertThat(keysCommitted(campus))
+                    .as("those that commit, with %d us between the shards", oneWayUs)
+                    .contains("urgent");
+        }
+    }
+
     @Test
-    @KnownBug(name = "waiting-safety-loses-a-far-tuple", failsWith = "those that commit")
-    void andARequestWhoseTupleComesInAnotherBuilding() {
+    void aTupleThatItCannotUseIsNotKeptForIt() {
+        TestCampus campus = new TestCampus();
+        campus.submit("urgent", "put a/fan (\"v\", 1); get b/store (?n); if ?n > 1", Urgency.SAFETY);
+
+        assertThat(msUntilARivalHasThePermit(campus)).isLessThan(10);
+    }
+
+    @Test
+    void oneThatIsStuckOnSomethingElseKeepsItForTwoLooks() {
+        TestCampus campus = new TestCampus();
+        campus.submit("urgent", "rd a/tokens (\"t\"); get b/store (?n); get a/store (?n)", Urgency.SAFETY);
+
+        assertThat(msUntilARivalHasThePermit(campus)).isBetween(50L, 120L);
+    }
+
+    @Test
+    void oneWhoseHomeHasGoneKeepsItForHalfASecond() {
         TestCampus campus = new TestCampus();
         campus.submit("urgent", "put a/fan (\"v\", 1); get b/store (1)", Urgency.SAFETY);
-        offerToRivals(campus, "get b/store (1)", "b/store");
+        campus.pass(100);
+        campus.cutOff.add("a");
 
-        assertThat(keysCommitted(campus)).as("those that commit").contains("urgent");
+        assertThat(msUntilARivalHasThePermit(campus)).isBetween(500L, 620L);
+    }
+
+    private static long msUntilARivalHasThePermit(TestCampus campus) {
+        campus.submit("rival", "get b/store (1)", Urgency.COMFORT);
+        campus.pass(330);
+        campus.submit("permit", "put b/store (1)", Urgency.NORMAL);
+        long ms = 0;
+        for (; ms < 2_000 && !keysCommitted(campus).contains("rival"); ms++) {
+            campus.pass(1);
+        }
+        return ms;
     }
 
     private static void offerToRivals(TestCampus campus, String lines, String bag) {

@@ -37,6 +37,7 @@ final class Binder {
     private final Backlogs backlogs;
     private final Promises promises;
     private final Searches searches;
+    private final AwaitedTuples awaited;
     private final OwedRoom owedRoom;
     private final PassedTuples passedTuples;
     private final Troubles troubles;
@@ -56,9 +57,11 @@ final class Binder {
             Backlogs backlogs,
             Promises promises,
             Searches searches,
+            AwaitedTuples awaited,
             Troubles troubles) {
         this.troubles = troubles;
         this.searches = searches;
+        this.awaited = awaited;
         this.tenure = tenure;
         this.claims = claims;
         this.reach = reach;
@@ -80,6 +83,7 @@ final class Binder {
         }
         Matcher.Result result = ((Searches.Searched) finding).result();
         if (result instanceof Matcher.Unmet unmet) {
+            awaited.unmet(branch);
             return new Stopped(paced(branch, unmet(branch, unmet.line())));
         }
         if (result instanceof Matcher.Fault fault) {
@@ -89,6 +93,12 @@ final class Binder {
         if (solution.effects().stream().mapToLong(Binder::chars).sum() > Limits.TUPLE_CHARS) {
             String detail = "its tuples have more than " + Limits.TUPLE_CHARS + " characters; split the transaction";
             return new Stopped(nok(branch, bagNear(branch, branch.unbound.size() - 1), detail));
+        }
+        awaited.met(branch);
+        String kept = awaited.firstBagKeptFrom(branch, solution.effects());
+        if (kept != null) {
+            return new Stopped(branch.stop(
+                    Progress.Status.UNREADY, Reason.DEADLINE, kept, "a safety transaction waits for the same tuple"));
         }
         Progress stop = objection(branch, needed(solution.effects()));
         return stop != null

@@ -53,6 +53,7 @@ public final class Participant {
     private final Reach reach;
     private final Promises promises;
     private final Searches searches;
+    private final AwaitedTuples awaited;
     private final Admission admission;
     private final Canvasser canvasser;
     private final WideRounds wideRounds;
@@ -72,6 +73,7 @@ public final class Participant {
         reach = new Reach(tenure, cells, orders);
         Backlogs backlogs = new Backlogs(tenure);
         searches = new Searches(tenure, claims);
+        awaited = new AwaitedTuples(tenure, claims);
         wideRounds = new WideRounds(tenure, cells);
         troubles = new Troubles(tenure, cells);
         ChainLimits chains = new ChainLimits();
@@ -79,7 +81,7 @@ public final class Participant {
                 tenure,
                 claims,
                 chains,
-                new Binder(tenure, claims, reach, backlogs, promises, searches, troubles),
+                new Binder(tenure, claims, reach, backlogs, promises, searches, awaited, troubles),
                 this::pursueGoal,
                 this::stop);
         SharedVotes sharing = new SharedVotes(tenure, claims, orders);
@@ -241,6 +243,7 @@ public final class Participant {
     public void ended(TxnId txn, boolean triesAgain) {
         promises.ended(txn, triesAgain);
         searches.forget(txn);
+        awaited.forget(txn);
     }
 
     public boolean hasForeignBranches() {
@@ -260,6 +263,7 @@ public final class Participant {
             if (branch != null && named) {
                 endings.commit(branch);
             }
+            awaited.forget(conclusion.getTxn());
             reportSettled(conclusion.getTxn());
         } else if (branch != null && (named || (conclusion.getToken() == 0 && branch.round == conclusion.getRound()))) {
             endings.abort(branch);
@@ -269,6 +273,7 @@ public final class Participant {
     public void tick() {
         sweeps.tick();
         searches.tick();
+        awaited.tick();
         List.copyOf(branches.values()).forEach(this::checkGoal);
         devices.tick();
     }

@@ -17,7 +17,6 @@ import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.tuples.IndexedBag;
-import org.rouse.tuples.Value;
 
 /**
  * Searches the bags for a branch, and keeps long searches from taking the leader's time away from everybody else.
@@ -56,8 +55,6 @@ final class Searches {
 
     record PutOff(String bag, String why) implements Finding {}
 
-    private record Question(List<Line> lines, Map<String, Value> given, int skip, long siteVersion) {}
-
     /** A transaction whose search is known to be long. */
     private static final class Seeker {
         final Question question;
@@ -82,11 +79,7 @@ final class Searches {
     }
 
     Finding solve(Branch branch) {
-        Question question = new Question(
-                branch.unbound,
-                Bindings.read(branch.request.getBindingsList()),
-                branch.request.getSkip(),
-                tenure.plan().source().getVersion());
+        Question question = Question.of(branch, tenure);
         Seeker seeker = seekers.isEmpty() ? null : seekers.get(branch.txn);
         if (seeker == null || !seeker.question.equals(question)) {
             Rationed bags = new Rationed(claims.seenBy(branch), tenure.indexer(), SHORT_TUPLES);
@@ -165,7 +158,7 @@ final class Searches {
     }
 
     private Finding search(Question question, Rationed bags) {
-        Matcher.Result result = Matcher.solve(question.lines, question.given, bags, question.skip);
+        Matcher.Result result = question.solve(bags);
         return bags.unindexed == null
                 ? new Searched(result)
                 : new PutOff(bags.unindexed, "the bag is being indexed for this pattern");
@@ -173,13 +166,13 @@ final class Searches {
 
     /** The only tuples that could change what the search found, or null if anything could. */
     private @Nullable List<Effect.Put> newsFor(Branch branch, Seeker seeker) {
-        List<Line> seeks = seeker.question.lines.stream()
+        List<Line> seeks = seeker.question.lines().stream()
                 .filter(Line.Seek.class::isInstance)
                 .toList();
         IndexedBag bag = tenure.state().shelves().bag(seeker.bag);
         if (bag == null
                 || seeks.size() > 1
-                || seeker.question.skip > 0
+                || seeker.question.skip() > 0
                 || !((Line.Seek) seeks.get(0)).verb().binds()
                 || !tenure.plan().stores().contains(seeker.bag)
                 || branch.claims.containsKey(seeker.bag)
@@ -202,7 +195,8 @@ final class Searches {
                 .map(Effect.Put::entry)
                 .filter(entry -> pattern.fits(entry.tuple()))
                 .iterator();
-        return !news.isEmpty() && !(Matcher.solve(question.lines, question.given, onlyNews) instanceof Matcher.Unmet);
+        return !news.isEmpty()
+                && !(Matcher.solve(question.lines(), question.given(), onlyNews) instanceof Matcher.Unmet);
     }
 
     /** One whose tuple has come goes to the head of the line. */

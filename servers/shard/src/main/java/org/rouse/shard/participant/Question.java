@@ -1,0 +1,24 @@
+package org.rouse.shard.participant;
+
+import java.util.List;
+import java.util.Map;
+import org.rouse.rules.Line;
+import org.rouse.rules.matching.Bags;
+import org.rouse.rules.matching.Matcher;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.tuples.Value;
+
+/** What a branch's request asks of the bags. It stays the same from one look to the next. */
+record Question(List<Line> lines, Map<String, Value> given, int skip, long siteVersion) {
+    static Question of(Branch branch, Tenure tenure) {
+        return new Question(
+                branch.unbound,
+                Bindings.read(branch.request.getBindingsList()),
+                branch.request.getSkip(),
+                tenure.plan().source().getVersion());
+    }
+
+    Matcher.Result solve(Bags bags) {
+        return Matcher.solve(lines, given, bags, skip);
+    }
+}
