@@ -13,4 +13,4 @@ any device is woken. It also looks 10 ms ahead of others that the same news has 
 
 **Cost.** One more round without radio, which is a trip to each other building that it names. A stuck transaction no longer pushes anybody aside.
 
-**Test.** Four in `WaitingTest`, from `aSafetyRequestGoesAheadOfOrdinaryWorkOnceItsTupleHasCome` on. Each permit is taken within 1.5 s, [but for one](bug-safety-permit-taken-late.md).
+**Test.** Four in `WaitingTest`, from `aSafetyRequestGoesAheadOfOrdinaryWorkOnceItsTupleHasCome` on. Each permit is taken within 1.5 s, since [a fix in the gateway](bug-safety-permit-taken-late.md).

@@ -2,9 +2,14 @@ package org.rouse.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.gateway.TestCell.SECOND;
+import static org.rouse.gateway.TestCell.op;
 
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.rouse.gateway.ToyShard.Transaction;
+import org.rouse.messages.proto.Urgency;
+import org.rouse.messages.proto.Verb;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Link;
 import org.rouse.wire.HardwareId;
@@ -57,6 +62,20 @@ class BusyChannelTest {
         cell.clock.advance(8 * SECOND);
 
         assertThat(command.committed).as("it has voted").isTrue();
+    }
+
+    @Test
+    void aSafetyVoteIsPressedForUntilItsDeviceIsReportedSilent() {
+        fillTheChannel();
+        for (int value = 1; value <= 8; value++) {
+            cell.unheard.add(LAMP);
+            Transaction command = cell.shard.begin(Map.of("a" + BUSY, List.of(op(Verb.PUT, value))), Urgency.SAFETY);
+            cell.clock.advance(13 * SECOND / 10);
+            cell.unheard.clear();
+            cell.clock.advance(SECOND / 4);
+            assertThat(command.committed).as("command %d has its vote", value).isTrue();
+            cell.clock.advance(5 * SECOND);
+        }
     }
 
     private void fillTheChannel() {

@@ -452,7 +452,13 @@ final class Asking {
         return peer.silence().tries() >= DOUBTFUL_TRIES
                 && (contact.channel.losesToCollisions()
                         || (!goesOnTrying(nowUs)
+                                && !owesSafetyVote()
                                 && nowUs - Math.max(askedUs, peer.silence().nextTryUs()) < LONGEST_YIELD_US));
+    }
+
+    /** Until it is reported silent, its transaction holds everything else and waits for it alone. */
+    private boolean owesSafetyVote() {
+        return rank == Rank.SAFETY && wantsVote() && !peer.silence().isSilent();
     }
 
     /** The device may have missed every copy of its commit. A crowd's polls would shut everyone else out. */

@@ -15,7 +15,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.DeviceLine;
 import org.rouse.rules.Priority;
 
@@ -62,7 +61,6 @@ class WaitingTest {
     }
 
     @Test
-    @KnownBug(name = "safety-permit-taken-late", failsWith = "this element did not:\n  3000L")
     void andOneWhoseBagHasChangedManyTimesWithoutBringingItsTuple() {
         for (long atMs = 1_000; atMs < 62_000; atMs += 50) {
             stage.request(atMs, "other" + atMs, Priority.NORMAL, "put a/permits (2)");
