@@ -128,6 +128,20 @@ class MissedTest {
         assertThat(reasons(campus)).containsExactly(MISSED);
     }
 
+    @Test
+    void aNewRulesMatchIsNoOlderThanTheRule() {
+        TestCampus campus = new TestCampus();
+        campus.gateway("a").send("a/co2", sample(1, 11, 99_000));
+        campus.pass(100);
+        campus.install(SMOKE.replace("when", "when for 30s"));
+        campus.pass(2_000);
+        campus.gateway("a").send("a/co2", sample(2, 0, 0));
+        campus.pass(100);
+
+        assertThat(reasons(campus)).isEmpty();
+        assertThat(campus.alarms("a")).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"when", "at most every 1s; when"})
     void eachEventThatArrivesTooLateIsMissedAndTheNextIsServed(String when) {

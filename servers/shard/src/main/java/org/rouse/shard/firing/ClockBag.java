@@ -120,8 +120,7 @@ public final class ClockBag {
                 ticked.addTuples(Protos.data(new Entry(tenure.uniqueId(), tuple)));
             }
         }
-        firings.clockTurnsAsOf(happenedUs);
-        tenure.log().record(Fact.newBuilder().setTicked(ticked));
+        tenure.log().recordAsOf(happenedUs, Fact.newBuilder().setTicked(ticked));
         tenure.agenda().matchNow();
     }
 

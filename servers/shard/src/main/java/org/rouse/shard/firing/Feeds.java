@@ -274,7 +274,8 @@ public final class Feeds {
             }
             change.clearTakenSteadyUs().clearSiteVersion();
         }
-        tenure.log().record(Fact.newBuilder().setFollowed(feed));
+        long takenUs = firings.takenAbroadUs != null ? firings.takenAbroadUs : tenure.steadyUs();
+        tenure.log().recordAsOf(takenUs, Fact.newBuilder().setFollowed(feed));
         tenure.agenda().matchNow();
         firings.takenAbroadUs = null;
         tenure.wakeups().signal(feed.getBuilding());

@@ -57,7 +57,8 @@ public final class Firings {
 
     private final Set<SetOff> untold = new LinkedHashSet<>();
     private final Set<RuleHours> schedules = new LinkedHashSet<>();
-    private long clockTurnedUs;
+    /** The rules of the first plan were there before this leader, or are as old as the devices. */
+    private boolean hasFollowedAPlan;
     /** While the rules follow another building's sample: when that was taken, on this shard's steady clock. */
     @Nullable
     Long takenAbroadUs;
@@ -105,6 +106,12 @@ public final class Firings {
         tenure.plan().rules().keySet().stream()
                 .filter(id -> !rules.containsKey(id))
                 .forEach(this::forgetTimer);
+        hasFollowedAPlan = !tenure.plan().devices().isEmpty() || !triggers.isEmpty();
+    }
+
+    /** No match of a rule that is being set up now began before this. */
+    long installedUs() {
+        return hasFollowedAPlan ? tenure.steadyUs() : Long.MIN_VALUE;
     }
 
     /** The names of the rules that are in quarantine. */
@@ -153,6 +160,7 @@ public final class Firings {
     public void bagChanged(String bag) {
         for (Trigger trigger : watching.getOrDefault(bag, List.of())) {
             trigger.changed = bag;
+            trigger.changedUs = tenure.log().asOfUs();
             trigger.changes++;
             trigger.clockTurned |= bag.equals(Names.CLOCK);
             review(trigger);
@@ -258,24 +266,10 @@ public final class Firings {
         return schedules;
     }
 
-    /** The clock is about to show the minute that began at this time of the steady clock. */
-    void clockTurnsAsOf(long steadyUs) {
-        clockTurnedUs = steadyUs;
-    }
-
     boolean owesDailyFiringSince(long steadyUs) {
         return watching.getOrDefault(Names.CLOCK, List.of()).stream()
                 .anyMatch(trigger ->
                         trigger.owed != null && trigger.owed.sinceUs() >= steadyUs && trigger.schedule.isDaily());
-    }
-
-    /** When the latest change of a bag really happened, on the steady clock. Samples and minutes can reach the log late. */
-    long happenedUs(String bag) {
-        if (bag.equals(Names.CLOCK)) {
-            return clockTurnedUs;
-        }
-        Notes.Change change = tenure.state().notes().lastChange(bag);
-        return change != null ? change.steadyUs() : tenure.steadyUs();
     }
 
     void review(Trigger trigger) {

@@ -40,6 +40,10 @@ final class Hindsight {
     private final FailureLog failures;
     private final long id;
     private final Rule rule;
+    private final long installedUs;
+    /** False for a rule on events, whose lines are followed only to time its {@code when for}. */
+    private final boolean judgesOverlaps;
+
     private final List<LinePast> lines = new ArrayList<>(0);
     /** A time within each match that is on record although the shard's bags never showed it. */
     private final NavigableSet<Long> recordedUs = new TreeSet<>();
@@ -56,20 +60,22 @@ final class Hindsight {
 
     private Loop.@Nullable Timer settling;
 
-    Hindsight(Tenure tenure, FailureLog failures, long id, Rule rule, List<String> watched) {
+    Hindsight(Tenure tenure, FailureLog failures, long id, Rule rule, List<String> watched, long installedUs) {
         this.tenure = tenure;
         this.failures = failures;
         this.id = id;
         this.rule = rule;
+        this.installedUs = installedUs;
         List<Line.Seek> seeks = rule.when().stream()
                 .filter(Line.Seek.class::isInstance)
                 .map(Line.Seek.class::cast)
                 .toList();
-        if (watched.size() > 1
+        judgesOverlaps = watched.size() > 1
                 && watched.stream()
                         .anyMatch(bag -> tenure.plan().devices().containsKey(bag)
                                 || tenure.plan().imports(bag))
-                && seeks.stream().noneMatch(this::asksForAnEvent)) {
+                && seeks.stream().noneMatch(this::asksForAnEvent);
+        if (judgesOverlaps || (watched.size() > 1 && dwellUs() > 0)) {
             RulePast past = tenure.state().pasts().of(id);
             for (Line.Seek line : seeks) {
                 int index = lines.size();
@@ -81,19 +87,19 @@ final class Hindsight {
             }
             recordedUs.addAll(past.getRecordedSteadyUsList());
             metSinceTurn = turn;
-            isInherited = turn > 0;
+            isInherited = judgesOverlaps && turn > 0;
             isMet = meets(lines.stream().map(LinePast::last).toList());
         }
     }
 
     /** Before the trigger follows a change. */
-    void observe(@Nullable Long takenAbroadUs) {
+    void observe(@Nullable Long takenAbroadUs, String changedBag, @Nullable Long changedUs) {
         turn++;
         boolean changed = false;
         for (LinePast line : lines) {
-            if (line.follow(turn, takenAbroadUs)) {
+            if (line.follow(turn, takenAbroadUs, line.line.bag().equals(changedBag) ? changedUs : null)) {
                 changed = true;
-                late = isLate(line) ? line : late;
+                late = judgesOverlaps && isLate(line) ? line : late;
             }
         }
         if (changed) {
@@ -128,6 +134,32 @@ final class Hindsight {
             }
         }
         return true;
+    }
+
+    /**
+     * Whether all lines held together for the rule's time between these two, in a match that is not on record yet. If so, it is taken to be
+     * from now on.
+     */
+    boolean bearsOut(long beganUs, long endUs) {
+        if (lines.isEmpty() || beganUs < knownSinceUs()) {
+            return true;
+        }
+        NavigableSet<Long> times = times().subSet(beganUs, true, endUs, true);
+        times.add(beganUs);
+        times.add(endUs);
+        Long sinceUs = null;
+        for (long atUs : times) {
+            List<Step> steps = at(atUs, null, null);
+            if (atUs < endUs && (steps == null || meets(steps))) {
+                sinceUs = sinceUs != null ? sinceUs : atUs;
+            } else if (sinceUs != null && atUs - sinceUs >= dwellUs() && isUnrecorded(sinceUs, atUs)) {
+                noteRecorded(atUs - 1);
+                return true;
+            } else {
+                sinceUs = null;
+            }
+        }
+        return false;
     }
 
     /** After the trigger has followed the change. */
@@ -202,8 +234,11 @@ final class Hindsight {
     }
 
     private boolean counts(long beganUs, long endUs) {
-        return endUs - beganUs >= Math.max(dwellUs(), BLUR_US)
-                && recordedUs.subSet(beganUs, endUs).isEmpty();
+        return endUs >= Math.max(beganUs, installedUs) + Math.max(dwellUs(), BLUR_US) && isUnrecorded(beganUs, endUs);
+    }
+
+    private boolean isUnrecorded(long beganUs, long endUs) {
+        return recordedUs.subSet(beganUs, endUs).isEmpty();
     }
 
     /** What another device showed that long ago may be forgotten, as it is after an outage of the whole shard. */

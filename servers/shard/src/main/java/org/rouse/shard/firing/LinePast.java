@@ -109,8 +109,13 @@ final class LinePast {
         return news.build();
     }
 
-    /** Whether it has a new step. {@code takenAbroadUs} is the time of another building's sample that has just come. */
-    boolean follow(long turn, @Nullable Long takenAbroadUs) {
+    /**
+     * Whether it has a new step.
+     *
+     * @param takenAbroadUs the time of another building's sample that has just come
+     * @param changedUs the time of its own bag's change, if that is given
+     */
+    boolean follow(long turn, @Nullable Long takenAbroadUs, @Nullable Long changedUs) {
         Notes.Change change = tenure.state().notes().lastChange(line.bag());
         boolean isSample = change != null && change.txn() == null && !change.equals(lastChange);
         long atUs = change != null && isSample ? change.steadyUs() : tenure.steadyUs();
@@ -120,6 +125,7 @@ final class LinePast {
             isDated = takenAbroadUs != null;
             atUs = takenAbroadUs != null ? takenAbroadUs : atUs;
         }
+        atUs = changedUs != null ? changedUs : atUs;
         lastChange = change;
         List<Entry> tuples = fitting();
         Step last = last();

@@ -125,7 +125,7 @@ final class MatchTrigger extends Trigger {
         if (!isStillDue) {
             cancel("one of its devices has not been observing, so its time begins again");
         }
-        mark(matching(fromUs).setBeganSteadyUs(fromUs));
+        mark(begun(matching(fromUs), fromUs));
         if (!isStillDue) {
             sinceWallUs = null;
             lapse();
@@ -147,6 +147,11 @@ final class MatchTrigger extends Trigger {
         cancel(MATCH_ENDED);
         if (mark != null && !mark.getFired() && lastedItsTime(mark)) {
             owe(List.of());
+        } else if (mark != null && mark.getCrossedOutage() && owed == null && rule.priority() == Priority.SAFETY) {
+            firings.failures.alarm(
+                    "missed",
+                    rule,
+                    "this safety rule may have missed a match: its timer was running when all coordinators went down");
         }
         lapse();
         served = false;
@@ -159,15 +164,18 @@ final class MatchTrigger extends Trigger {
 
     /** Samples that were held up can show that a match lasted long enough, although the shard saw it only briefly. */
     private boolean lastedItsTime(Mark mark) {
+        if (mark.getCrossedOutage()) {
+            return tenure.wallUs(happenedUs()) - mark.getBeganWallUs() >= dwellUs();
+        }
         long beganUs = mark.getBeganSteadyUs() != 0 ? mark.getBeganSteadyUs() : mark.getSinceSteadyUs();
-        return dwellUs() > 0 && firings.happenedUs(changed) - beganUs >= dwellUs();
+        return dwellUs() > 0 && happenedUs() - beganUs >= dwellUs() && hindsight.bearsOut(beganUs, happenedUs());
     }
 
     /** Waits out {@code when for} and {@code at most every} first. */
     private void fireWhenDue(@Nullable Mark mark, long sinceUs, TupleData signature, @Nullable Long restingUs) {
         Mark.Builder matching = matching(sinceUs);
         if (mark != null ? mark.getFired() : dwellUs() > 0) {
-            mark(mark != null ? matching : matching.setBeganSteadyUs(beganUs()));
+            mark(mark != null ? matching : begun(matching, Math.max(happenedUs(), installedUs)));
         }
         long leftUs = sinceUs + dwellUs() - tenure.steadyUs();
         if (isUndated(restingUs)) {
@@ -239,8 +247,14 @@ final class MatchTrigger extends Trigger {
                         Objects.equals(values.get(variable), pinned.get(variable)) || underWay.outlasts(variable));
     }
 
-    private long beganUs() {
-        return watched.stream().mapToLong(firings::happenedUs).max().orElse(tenure.steadyUs());
+    /** The time, in the room, of the change that is being followed. */
+    private long happenedUs() {
+        return changedUs != null ? changedUs : tenure.steadyUs();
+    }
+
+    private Mark.Builder begun(Mark.Builder mark, long beganUs) {
+        mark.setBeganSteadyUs(beganUs);
+        return tenure.clusterVersion() >= 3 ? mark.setBeganWallUs(tenure.wallUs(beganUs)) : mark;
     }
 
     private long dwellUs() {

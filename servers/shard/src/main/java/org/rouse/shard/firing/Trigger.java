@@ -68,13 +68,18 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     String changed;
 
     int changes;
+    /** When the change that has yet to be followed really happened, if the news of it came late. */
+    @Nullable
+    Long changedUs;
+
+    final long installedUs;
     /** Whether the clock has turned since the last review. */
     boolean clockTurned;
 
     @Nullable
     OwedFiring owed;
 
-    private final Hindsight hindsight;
+    final Hindsight hindsight;
     private @Nullable PausedMatch paused;
     private final List<String> bags;
     private final List<Line> onHealth;
@@ -102,7 +107,8 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
                 .filter(Objects::nonNull)
                 .distinct()
                 .toList();
-        hindsight = new Hindsight(tenure, firings.failures, id, rule, watched);
+        installedUs = firings.installedUs();
+        hindsight = new Hindsight(tenure, firings.failures, id, rule, watched, installedUs);
         onHealth = rule.when().stream()
                 .filter(line -> line instanceof Line.Seek seek && Names.isHealth(seek.bag()))
                 .toList();
@@ -137,6 +143,11 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
 
     /** Brings the match up to date with the bags, and starts or cancels firings to suit. A part of a bag proves nothing, so the rule then stands still. */
     final void review() {
+        reviewIfPossible();
+        changedUs = null;
+    }
+
+    private void reviewIfPossible() {
         if (retired || tenure.state().copies().anyUnfinished(watched)) {
             return;
         }
@@ -151,7 +162,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
             paused.follow();
             return;
         }
-        hindsight.observe(firings.takenAbroadUs);
+        hindsight.observe(firings.takenAbroadUs, changed, rule.dwell().isZero() ? null : changedUs);
         follow();
         hindsight.conclude();
         clockTurned = false;

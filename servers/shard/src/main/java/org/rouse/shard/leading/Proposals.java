@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 import org.rouse.platform.Loop;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
@@ -41,6 +42,8 @@ public final class Proposals {
         Loop.Timer timer = () -> {};
     }
 
+    private @Nullable Long asOfUs;
+
     Proposals(Tenure tenure, Consumer<LogEntry> proposer, IntSupplier clusterVersion, ShardState.Listener listener) {
         this.tenure = tenure;
         this.proposer = proposer;
@@ -63,6 +66,21 @@ public final class Proposals {
     public void record(Fact.Builder fact) {
         proposeWithin(BEAT_US);
         add(fact.build());
+    }
+
+    /** For news of something that happened at this earlier time of the steady clock. */
+    public void recordAsOf(long steadyUs, Fact.Builder fact) {
+        asOfUs = Math.min(steadyUs, tenure.steadyUs());
+        try {
+            record(fact);
+        } finally {
+            asOfUs = null;
+        }
+    }
+
+    /** While a fact is being applied: when it really happened, or null if it is happening now. */
+    public @Nullable Long asOfUs() {
+        return asOfUs;
     }
 
     /** For a fact that nobody is waiting for: it shares an entry with the next that somebody is. */

@@ -330,11 +330,13 @@ public final class Devices implements Cells.Listener {
         backlogs.logged(name, takenUs);
         boolean lostCount = state.hasLostCount(sample);
         tenure.log()
-                .record(Fact.newBuilder()
-                        .setSampled(Sampled.newBuilder()
-                                .setDevice(name)
-                                .setSample(sample)
-                                .setTakenSteadyUs(takenUs)));
+                .recordAsOf(
+                        takenUs,
+                        Fact.newBuilder()
+                                .setSampled(Sampled.newBuilder()
+                                        .setDevice(name)
+                                        .setSample(sample)
+                                        .setTakenSteadyUs(takenUs)));
         if (DeviceState.tellsOfDroppedEvents(sample, tenure.clusterVersion())) {
             raise("overflow", name, "it joined again, and lost events that it had not been able to report");
         } else if (DeviceState.tellsOfSkippedReadings(device, sample, tenure.clusterVersion())) {
@@ -395,11 +397,14 @@ public final class Devices implements Cells.Listener {
 
     /** One at a time, so that each is its rule's match in turn. */
     private void removeEvent(String name, long id) {
+        long dueUs = tenure.state().device(name).expiries().getOrDefault(id, tenure.steadyUs());
         ballots.expired(name, id);
         tenure.trace().expired(name);
         tenure.log()
-                .record(Fact.newBuilder()
-                        .setExpired(Expired.newBuilder().setDevice(name).setId(id)));
+                .recordAsOf(
+                        dueUs,
+                        Fact.newBuilder()
+                                .setExpired(Expired.newBuilder().setDevice(name).setId(id)));
         tenure.agenda().matchNow();
     }
 

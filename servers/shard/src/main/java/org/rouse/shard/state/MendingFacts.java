@@ -116,6 +116,8 @@ final class MendingFacts {
                 : mark.toBuilder()
                         .setSinceSteadyUs(steadyUs)
                         .setBeganSteadyUs(steadyUs)
+                        .clearBeganWallUs()
+                        .clearCrossedOutage()
                         .build());
     }
 

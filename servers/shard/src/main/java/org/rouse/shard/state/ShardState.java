@@ -94,6 +94,9 @@ public final class ShardState {
                 DeviceFacts.noteOutage(this, fact.getTookOver());
                 if (fact.getTookOver().getAfterOutage()) {
                     pasts.forgetAll();
+                    marks.replaceAll((rule, mark) -> mark.getBeganWallUs() == 0
+                            ? mark
+                            : mark.toBuilder().setCrossedOutage(true).build());
                 }
             }
             case INSTALLED -> Installation.install(this, new Plan(fact.getInstalled(), plan.rules()));

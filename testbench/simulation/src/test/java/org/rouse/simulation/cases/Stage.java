@@ -35,7 +35,7 @@ final class Stage {
 
     private final Path folder;
     private final StringBuilder devices = new StringBuilder("device,gateway,wake_period_s,on_demand,allowance_ua\n");
-    private final StringBuilder points = new StringBuilder("device,point,role,type,min,max,initial\n");
+    private final StringBuilder points = new StringBuilder("device,point,role,type,min,max,initial,expires_s\n");
     private final StringBuilder links = new StringBuilder("device,hops,loss\n");
     private final StringBuilder rules = new StringBuilder();
     private final List<Row> stimuli = new ArrayList<>();
@@ -99,7 +99,7 @@ final class Stage {
     /** {@code initial} may be empty. */
     Stage device(String name, String role, String initial) {
         devices.append(name + "," + CELL + "," + periodS + "," + onDemand + "," + allowanceUa + "\n");
-        points.append(name + ",v," + role + ",number,,," + initial + "\n");
+        points.append(name + ",v," + role + ",number,,," + initial + ",\n");
         links.append(name + "," + link + "\n");
         return this;
     }
@@ -107,13 +107,20 @@ final class Stage {
     /** A sensor whose readings go from 0 to this. */
     Stage probe(String name, long max, long initial) {
         device(name, "sensor", String.valueOf(initial));
-        points.replace(points.lastIndexOf(",,,"), points.length(), ",0," + max + "," + initial + "\n");
+        points.replace(points.lastIndexOf(",,,"), points.length(), ",0," + max + "," + initial + ",\n");
+        return this;
+    }
+
+    /** A device whose events expire. */
+    Stage eventLasting(String name, int expiresS) {
+        device(name, "event", "");
+        points.insert(points.length() - 1, expiresS);
         return this;
     }
 
     /** Gives the device one more point. */
     Stage withSensor(String device, String point) {
-        points.append(device + "," + point + ",sensor,number,,,0\n");
+        points.append(device + "," + point + ",sensor,number,,,0,\n");
         return this;
     }
 
