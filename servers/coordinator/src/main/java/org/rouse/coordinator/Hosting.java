@@ -81,6 +81,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     private final long startedUs;
     private final Group.Node shared;
     private final GatewayDesk desk;
+    private final WatchedDisk disk;
     private final DirectoryFile file;
     private final DiskMark mark;
     private final SplittableRandom random;
@@ -103,6 +104,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         heap = Heap.of(resources.heapBytes());
         loop = resources.loops().get(0);
         startedUs = loop.nowUs();
+        disk = new WatchedDisk(resources.disk(), loop::nowUs);
         loadByLoop = new long[resources.loops().size()];
         random = new SplittableRandom(resources.random().nextLong());
         transport = new GuardedTransport(resources.transport(), this::isCoordinator);
@@ -111,7 +113,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
                 transport,
                 new ReplicaNode(
                         transport,
-                        resources.disk(),
+                        disk,
                         new Aides(resources.standIn(), resources.background(), peers::isReluctant),
                         random.split(),
                         listener::fatal,
@@ -121,8 +123,8 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
                 settings.listsTheFirst());
         onDisk = new HashSet<>(shared.replicas().groupsOnDisk());
         desk = new GatewayDesk(loop, transport);
-        file = new DirectoryFile(resources.disk(), loop, this::adopt, listener::fatal);
-        mark = new DiskMark(resources.disk(), loop, listener::fatal);
+        file = new DirectoryFile(disk, loop, this::adopt, listener::fatal);
+        mark = new DiskMark(disk, loop, listener::fatal);
     }
 
     /** Blocks while it reads the disk. */
@@ -306,7 +308,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
                                 new DecisionHistory(
                                         name,
                                         own,
-                                        resources.disk(),
+                                        disk,
                                         resources.background(),
                                         HISTORY_FILES,
                                         error -> contained(name, error)),
@@ -369,6 +371,11 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     @Override
     public List<String> hung() {
         return groups.stream().filter(Group::isHung).map(Group::name).toList();
+    }
+
+    @Override
+    public boolean diskHangs() {
+        return disk.hangs();
     }
 
     @Override

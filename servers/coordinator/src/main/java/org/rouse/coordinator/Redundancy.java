@@ -52,7 +52,7 @@ public final class Redundancy {
                 beat.getLeadsList()
                         .forEach(lead -> leads.merge(
                                 lead.getGroup(), lead, BinaryOperator.maxBy(Comparator.comparingLong(Lead::getTerm))));
-                if (!beat.getStopping()) {
+                if (!beat.getStopping() && !beat.getDiskHangs()) {
                     staying.put(seat.getNode(), beat);
                 }
             }

@@ -46,7 +46,7 @@ final class ShardService implements ReplicatedService {
     @Override
     public void answer(Question question, Consumer<Result> result) {
         if (question.hasInstall()) {
-            install(question.getInstall(), result);
+            install(question.getInstall(), question.getInANewEpoch(), result);
             return;
         }
         if (question.hasRunningPlan()) {
@@ -113,7 +113,7 @@ final class ShardService implements ReplicatedService {
                 .build();
     }
 
-    private void install(StoredPlan stored, Consumer<Result> result) {
+    private void install(StoredPlan stored, boolean inANewEpoch, Consumer<Result> result) {
         String error = shard.installError(stored.getVersion());
         if (error != null && shard.installedVersion() < stored.getVersion()) {
             result.accept(Result.newBuilder()
@@ -128,7 +128,9 @@ final class ShardService implements ReplicatedService {
         background.execute(() -> {
             BuildingPlan plan = Packing.plan(stored);
             loop.execute(() -> {
-                if (shard.isLeading()) {
+                if (shard.isLeading() && inANewEpoch) {
+                    shard.installInANewEpoch(plan);
+                } else if (shard.isLeading()) {
                     shard.install(plan);
                 }
                 awaitVersion(plan.getVersion(), MOST_POLLS, result);

@@ -95,7 +95,7 @@ final class StatusSurvey {
             Heartbeat beat = hosting.heartbeat(node);
             nodes.add(new ClusterStatus.Node(
                     node,
-                    beat != null,
+                    beat != null && !beat.getDiskHangs(),
                     seat.getLeaving(),
                     (int) replicas,
                     (int) leads,

@@ -26,6 +26,7 @@ import org.rouse.shard.mending.Overhaul;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.state.Capture;
 import org.rouse.shard.state.Epoch;
+import org.rouse.shard.state.ShardState;
 
 /**
  * One replica of a building's shard: its {@link Ledger} always, and a {@link ShardLeader} in its {@link LeaderRunner} while it
@@ -90,6 +91,23 @@ public final class Shard implements Replica.Machine {
     /** Does nothing unless this replica leads and the plan is newer than its own. */
     public void install(BuildingPlan plan) {
         runner.tell(leader -> leader.install(plan));
+    }
+
+    /** As {@link #install}, but a shard that has had no site first moves past any id that a lost shard of its name gave out. */
+    public void installInANewEpoch(BuildingPlan plan) {
+        runner.tell(leader -> {
+            ShardState state = leader.tenure().state();
+            if (state.plan().source().getVersion() > 0 || state.epoch().number() > 0) {
+                leader.install(plan);
+                return;
+            }
+            Overhaul order = Overhaul.firstEpoch(answer -> {
+                if (answer.hasMended()) {
+                    install(plan);
+                }
+            });
+            overhaul(leader, ShardRequest.getDefaultInstance(), order);
+        });
     }
 
     /** The version of the site that is committed here. */

@@ -356,12 +356,13 @@ final class CatalogLeader {
     }
 
     boolean isUp(String node) {
-        return host.heartbeat(node) != null;
+        Heartbeat beat = host.heartbeat(node);
+        return beat != null && !beat.getDiskHangs();
     }
 
     private boolean isInformed(String node, long version) {
         Heartbeat beat = host.heartbeat(node);
-        return beat == null || beat.getDirectoryVersion() >= version;
+        return beat == null || beat.getDiskHangs() || beat.getDirectoryVersion() >= version;
     }
 
     private void await(BooleanSupplier condition, Runnable task) {

@@ -72,7 +72,10 @@ final class Installer {
         LongConsumer note = installed.asking(plan.getBuilding());
         host.call(
                 plan.getBuilding(),
-                Question.newBuilder().setInstall(sent).build(),
+                Question.newBuilder()
+                        .setInstall(sent)
+                        .setInANewEpoch(state.directory().getReplacesALostCluster() && plan.getVersion() > 1)
+                        .build(),
                 result -> answered(sent, plan, note, result));
     }
 

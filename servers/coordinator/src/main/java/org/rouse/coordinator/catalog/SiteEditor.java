@@ -29,6 +29,7 @@ import org.rouse.coordinator.proto.SiteChange;
 import org.rouse.coordinator.proto.SiteSummary;
 import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.coordinator.proto.StoredSite;
+import org.rouse.messages.ActionLog;
 import org.rouse.messages.proto.RenameNotice;
 import org.rouse.platform.Loop;
 import org.rouse.site.Mistake;
@@ -288,9 +289,16 @@ final class SiteEditor {
                                 : cell)
                         .toList())
                 .build();
+        boolean replaces =
+                !beforeVersion3 && version == 1 && change.getSite().getWhy().equals(ActionLog.AFTER_A_LOST_CLUSTER);
         leader.change(
                 edit.request,
-                d -> Directories.withSite(d, version, draft.buildings, compiled, leader::isUp),
+                d -> Directories.withSite(
+                        replaces ? d.toBuilder().setReplacesALostCluster(true).build() : d,
+                        version,
+                        draft.buildings,
+                        compiled,
+                        leader::isUp),
                 change,
                 result -> {
                     if (CatalogLeader.isSuccess(result)) {

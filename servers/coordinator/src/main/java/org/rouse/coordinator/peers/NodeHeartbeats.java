@@ -44,6 +44,7 @@ public final class NodeHeartbeats {
     private final LeadingFitness fitness;
     private long mayFetchUs = Long.MIN_VALUE;
     private boolean beatQueued;
+    private boolean diskHung;
     private String fetchingFrom = "";
     private long complainAtUs = Long.MIN_VALUE;
     private volatile long listenedUs = Long.MAX_VALUE;
@@ -65,6 +66,8 @@ public final class NodeHeartbeats {
         List<Lead> leads();
 
         List<String> hung();
+
+        boolean diskHangs();
 
         List<Leaderless> leaderless();
 
@@ -188,6 +191,7 @@ public final class NodeHeartbeats {
         judgeLineage(census);
         Heartbeat.Builder own = Heartbeat.newBuilder();
         fitness.describe(own, others, loop.nowUs());
+        describeDisk(own);
         transport.setAllStarved(fitness.areAllStarved(loop.nowUs()));
         Gossip beat = Gossip.newBuilder()
                 .setHeartbeat(own.setDirectoryVersion(directory.getVersion())
@@ -213,6 +217,17 @@ public final class NodeHeartbeats {
                 post.send(peer, beat);
             }
         });
+    }
+
+    private void describeDisk(Heartbeat.Builder own) {
+        boolean hangs = node.diskHangs();
+        if (hangs && !diskHung) {
+            LOG.error("{}'s disk has finished no write for seconds. This node counts as down until it does.", self);
+        } else if (diskHung && !hangs) {
+            LOG.info("{}'s disk is writing again.", self);
+        }
+        diskHung = hangs;
+        own.setDiskHangs(hangs).setSlow(own.getSlow() || hangs);
     }
 
     private void judgeLineage(PeerSurvey census) {

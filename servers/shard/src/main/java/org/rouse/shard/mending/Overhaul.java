@@ -22,7 +22,11 @@ import org.rouse.shard.state.ShardState;
  * An order that changes the ground under a leader: a pause, a load or a resume. The leader stops, this is logged after all
  * that it proposed, and a new leader starts on the same member. To everyone else that is a failover.
  */
-public record Overhaul(Mend order, Consumer<ShardReply> reply) {
+public record Overhaul(Mend order, Consumer<ShardReply> reply, boolean resumesAtOnce) {
+    public Overhaul(Mend order, Consumer<ShardReply> reply) {
+        this(order, reply, false);
+    }
+
     public static boolean isOne(Mend order) {
         return order.hasPause() || order.hasLoad() || order.hasResume();
     }
@@ -33,9 +37,15 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply) {
         return new Overhaul(Mend.newBuilder().setPause(pause).build(), unheard -> {});
     }
 
+    /** For a shard that has had no site, and so has no device to compare. */
+    public static Overhaul firstEpoch(Consumer<ShardReply> reply) {
+        return new Overhaul(
+                Mend.newBuilder().setPause(Pause.getDefaultInstance()).build(), reply, true);
+    }
+
     /** The answer, if there is nothing to log. */
     public @Nullable ShardReply refusal(String building, ShardState state, long wallUs) {
-        return refusal(order, building, state, wallUs);
+        return resumesAtOnce ? null : refusal(order, building, state, wallUs);
     }
 
     static @Nullable ShardReply refusal(Mend order, String building, ShardState state, long wallUs) {
@@ -84,17 +94,18 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply) {
                     .setEpoch(Math.max(order.getPause().getEpoch(), Epoch.at(wallUs)))
                     .setSinceWallUs(wallUs);
         }
+        Mending.Builder mending = Mending.newBuilder().setLogTerm(logTerm).setSteadyUs(steadyUs);
+        Fact.Builder next = resumesAtOnce
+                ? Fact.newBuilder()
+                        .setMending(mending.clone().setOrder(Mend.newBuilder().setResume(true)))
+                : Fact.newBuilder().setActed(action(building, wallUs));
         return LogEntry.newBuilder()
                 .setFormat(clusterVersion)
                 .setSteadyUs(steadyUs)
                 .setWallUs(wallUs)
                 .addFacts(Fact.newBuilder()
-                        .setMending(Mending.newBuilder()
-                                .setOrder(logged)
-                                .setNotesUnjudged(order.hasLoad() && clusterVersion >= 3)
-                                .setLogTerm(logTerm)
-                                .setSteadyUs(steadyUs)))
-                .addFacts(Fact.newBuilder().setActed(action(building, wallUs)))
+                        .setMending(mending.setOrder(logged).setNotesUnjudged(order.hasLoad() && clusterVersion >= 3)))
+                .addFacts(next)
                 .build();
     }
 

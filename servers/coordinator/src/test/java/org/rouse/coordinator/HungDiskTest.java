@@ -1,0 +1,53 @@
+package org.rouse.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A coordinator whose syncs do not return still answers, but can store nothing. */
+class HungDiskTest {
+    private static final long AN_HOUR_US = 3_600_000_000L;
+
+    private final TestOperator site = new TestOperator(3, 3, 1);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void itCountsAsDownSoNoOtherIsSafeToRestart(int hung) {
+        int via = hung % 3 + 1;
+        site.cluster.disk(hung).setSyncUs(AN_HOUR_US);
+        site.waitS(10);
+
+        ClusterStatus status = site.cluster.status(via);
+        assertThat(status.margin().failuresToSpare()).isZero();
+        assertThat(status.margin().safeToRestart()).containsExactly(TestCluster.name(hung));
+        assertThat(status.coordinators())
+                .filteredOn(node -> !node.up())
+                .extracting(ClusterStatus.Node::name)
+                .containsExactly(TestCluster.name(hung));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void anApplyDoesNotWaitForIt(int hung) {
+        int via = hung % 3 + 1;
+        site.cluster.disk(hung).setSyncUs(AN_HOUR_US);
+        site.waitS(10);
+
+        site.apply(via, Sites.of(2, ""));
+
+        site.commit(via, "b2", "first");
+    }
+
+    @Test
+    void itCountsAgainOnceItsDiskWrites() {
+        site.cluster.disk(3).setSyncUs(20_000_000);
+        site.waitS(10);
+        assertThat(site.cluster.status(1).margin().failuresToSpare()).isZero();
+
+        site.cluster.disk(3).setSyncUs(1_000);
+
+        site.cluster.runUntil(() -> site.cluster.status(1).margin().failuresToSpare() == 1, 60);
+    }
+}
