@@ -26,6 +26,9 @@ final class Ration {
     /** So much may be wasted at once, and as much again in each hour. */
     private static final double WASTE = 0.1;
 
+    /** What hasty rounds may use of that. The rest is for failures that no care prevents, and only those are paced. */
+    private static final double WASTE_ON_HASTE = WASTE / 2;
+
     private static final double US_TO_DRAIN_A_DAY = DAY_US / 24 / WASTE;
 
     /** The pause after a firing doubles with each such rise of the level, which so settles wherever parts cost more. */
@@ -281,7 +284,7 @@ final class Ration {
     Rations.Ruling rule(Spender spender, @Nullable TxnId txn) {
         Cause cause = causes.get(spender.cause());
         boolean goesOn = cause != null && txn != null && cause.underWay.containsKey(txn);
-        if (goesOn || (spender.urgent() && (cause == null || settledUs - cause.wantedUs >= QUIET_US))) {
+        if (goesOn || goesAtOnce(spender, cause)) {
             return Rations.Ruling.GO;
         }
         boolean owed = cause != null && cause.owed;
@@ -302,12 +305,21 @@ final class Ration {
         return new Rations.Ruling(waitUs, spentUs > 0 && !spender.onReadings());
     }
 
+    boolean affordsHaste(Spender spender) {
+        Cause cause = causes.get(spender.cause());
+        return waste <= WASTE_ON_HASTE || cause == null || cause.wasteAt(settledUs) == 0 || goesAtOnce(spender, cause);
+    }
+
     boolean isWastedOn() {
         return waste > WASTE;
     }
 
     boolean isIdle() {
         return level == 0 && waste == 0 && commands == 0;
+    }
+
+    private boolean goesAtOnce(Spender spender, @Nullable Cause cause) {
+        return spender.urgent() && (cause == null || settledUs - cause.wantedUs >= QUIET_US);
     }
 
     private double levelForReadings() {

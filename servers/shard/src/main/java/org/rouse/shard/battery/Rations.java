@@ -141,6 +141,12 @@ public final class Rations {
         return ration == null ? 0 : ration.inheritedWaste(spender, leastFailures);
     }
 
+    /** Whether it may be woken for a round that its home has not done all it can to keep from failing. */
+    public boolean affordsHaste(DeviceSpec device, Spender spender) {
+        Ration ration = find(device);
+        return ration == null || ration.affordsHaste(spender);
+    }
+
     /** Whether all causes together have wasted as much on it as may be wasted at once. */
     public boolean isWastedOn(DeviceSpec device) {
         Ration ration = find(device);

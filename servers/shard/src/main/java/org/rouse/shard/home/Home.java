@@ -25,6 +25,7 @@ public final class Home {
     final Deliveries deliveries;
     final ChannelTurns turns;
     final Meetings meetings = new Meetings();
+    final LateFailures lateFailures;
     private final Map<TxnId, HomeTransaction> undecided = new LinkedHashMap<>();
     private long counter;
 
@@ -33,6 +34,7 @@ public final class Home {
         this.tenure = tenure;
         this.peers = peers;
         this.participant = participant;
+        lateFailures = new LateFailures(tenure::steadyUs);
         meanings = new NameResolver(tenure, peers);
         deliveries = new Deliveries(tenure, peers);
     }

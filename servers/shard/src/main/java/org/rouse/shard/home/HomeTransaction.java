@@ -40,6 +40,7 @@ public final class HomeTransaction {
 
     final TxnId id;
     final Work work;
+    final Caution caution;
     private final Home home;
     private final Tenure tenure;
     private final AttemptFacts facts;
@@ -61,14 +62,6 @@ public final class HomeTransaction {
     private List<String> sent = List.of();
     private @Nullable Round round;
     private int rounds;
-    private boolean rehearsesAll;
-
-    /**
-     * A late line has failed that cannot be rehearsed, or whose tuple went to a transaction that came after its rehearsal.
-     * Left late, it would have each try wake the devices in vain.
-     */
-    private boolean bindsAllEarly;
-
     private boolean reachedDevices;
     private boolean wasMeeting;
     private boolean met;
@@ -93,6 +86,7 @@ public final class HomeTransaction {
         this.id = id;
         this.work = work;
         course = work.program();
+        caution = new Caution(home.lateFailures, work);
         this.previous = previous;
         facts = new AttemptFacts(tenure, id, work);
         standing = new Standing(work.sinceWallUs(), work.urgency(), id);
@@ -190,11 +184,6 @@ public final class HomeTransaction {
         return backtracking.skip(step);
     }
 
-    /** After a late line has failed once, no device is woken again until all of them look likely to pass. */
-    boolean rehearsesAll() {
-        return rehearsesAll;
-    }
-
     boolean isFirstInLine() {
         return previous == null;
     }
@@ -243,12 +232,16 @@ public final class HomeTransaction {
 
     /** The round cannot go on. {@code choices} are the steps before the one at fault whose other solutions might help. */
     void stopped(Script script, Progress why, int step, List<Integer> choices) {
+        if (why.getAsksForCare()) {
+            caution.beWary();
+            nextCourse = course;
+            endRound();
+            start();
+            return;
+        }
         boolean inWhen = step >= 0 && script.steps().get(step).when();
         worthRecording |= !inWhen || why.getStatus() == Progress.Status.UNREADY;
-        boolean rehearsedInVain = rehearsesAll && step >= script.early() && takes() != null;
-        bindsAllEarly |=
-                why.getStatus() == Progress.Status.UNMET && (rehearsedInVain || step >= script.firstToRevisitABag());
-        rehearsesAll |= step >= script.early();
+        caution.stopped(script, why, step, takes() != null);
         obstacle = course.trial && !inWhen && why.getStatus() == Progress.Status.UNMET ? obstacle : why;
         if (why.getStatus() == Progress.Status.FAILED) {
             abort(why);
@@ -380,7 +373,7 @@ public final class HomeTransaction {
             if (script.bagsOutOfOrder().stream().anyMatch(home.participant::isCrossed)) {
                 script = script.inOrderOfNames();
             }
-            Round started = new Round(home, this, bindsAllEarly || course.trial ? script.allEarly() : script, ++rounds);
+            Round started = new Round(home, this, caution.bindsAllEarly() || course.trial ? script.allEarly() : script, ++rounds);
             round = started;
             started.proceed();
         }

@@ -18,20 +18,16 @@ final class Meetings {
         if (unused.size() == MOST_RULES) {
             unused.clear();
         }
-        unused.add(cause(work));
+        unused.add(work.causeOfAllCourses());
     }
 
     void used(Work work) {
         if (!unused.isEmpty()) {
-            unused.remove(cause(work));
+            unused.remove(work.causeOfAllCourses());
         }
     }
 
     boolean wasInVain(Work work) {
-        return !unused.isEmpty() && unused.contains(cause(work));
-    }
-
-    private static int cause(Work work) {
-        return work.causeOn(work.program().actions);
+        return !unused.isEmpty() && unused.contains(work.causeOfAllCourses());
     }
 }

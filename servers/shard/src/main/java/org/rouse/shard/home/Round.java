@@ -69,7 +69,7 @@ final class Round {
         requests = new RoundRequests(transaction, script, number, values, this::asksLast, this::oldestVoteUs);
         scoutedEnd = home.meetings.wasInVain(transaction.work) ? script.scoutable() : 0;
         int steps = script.steps().size();
-        if (transaction.rehearsesAll()) {
+        if (transaction.caution.rehearsesAll()) {
             nextRehearsal = script.early();
             rehearsalsEnd = script.firstToRevisitABag();
         } else {
@@ -176,6 +176,9 @@ final class Round {
     }
 
     void release() {
+        if (nextStep > script.early() && script.width() > 0) {
+            home.lateFailures.add(transaction.work);
+        }
         end();
         shares.abort();
     }

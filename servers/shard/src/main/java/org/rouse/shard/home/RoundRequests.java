@@ -83,6 +83,8 @@ final class RoundRequests {
                 .setToken(share.token())
                 .setCause(transaction.work.causeOn(script.lines()))
                 .setOnReadings(transaction.work.owner().isOnReadings())
+                .setHasty(transaction.caution.isHasty(script))
+                .setWary(transaction.caution.isWary())
                 .setLast(asksLast.getAsBoolean())
                 .setForClient(!transaction.work.isRule())
                 .setLeftUs(transaction.leftUs())

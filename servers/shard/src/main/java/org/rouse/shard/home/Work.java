@@ -75,6 +75,10 @@ public record Work(
         return 31 * lines.stream().map(Line::bag).distinct().toList().hashCode() + urgency.getNumber();
     }
 
+    int causeOfAllCourses() {
+        return causeOn(program.actions);
+    }
+
     @Nullable
     Culprit culprit() {
         return isRule() ? owner.culprit() : new Culprit.Client(cause);

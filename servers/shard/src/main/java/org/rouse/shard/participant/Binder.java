@@ -218,7 +218,7 @@ final class Binder {
             return branch.stop(
                     Progress.Status.UNREADY, Reason.DEADLINE, behind, "the device is still reporting older readings");
         }
-        Progress trouble = devices.isEmpty() ? null : troubles.objection(branch);
+        Progress trouble = troubles.objection(branch, devices.values());
         if (trouble != null) {
             return trouble;
         }

@@ -1,6 +1,7 @@
 package org.rouse.shard.participant;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -24,6 +25,9 @@ import org.rouse.tuples.Tuple;
  * What each rule's rounds last failed of, where this shard can see when that ends: a rival, a restless reading, or a device that
  * did not vote. A rule that has wasted enough on one of them waits for its end with no device woken, and is tried as soon as it
  * has ended. Its failures so far are then not held against it. Clients that name the same bags count as one rule.
+ *
+ * <p>The trouble may be at a late step, or in one shard while another's devices pay. Rounds that run that risk are hasty, and are not
+ * held against their rule either. Once a device has had enough of them, its shard asks the home for wary ones.
  */
 final class Troubles {
     /** In days of a device's allowance. So much may be wasted at once on tries that are likely to fail, and in each hour. */
@@ -95,6 +99,14 @@ final class Troubles {
         /** Whether others too have wasted much on its devices. */
         boolean amongOthers;
 
+        /** Whether its latest round was wary. */
+        boolean wary;
+
+        /** The devices that its last failed round woke here, and how many it had in all. */
+        List<String> woken = List.of();
+
+        int width;
+
         @Nullable
         Tuple reading;
 
@@ -116,12 +128,17 @@ final class Troubles {
             }
         }
 
+        /** A commit by {@code else} does not show that the rule's other devices would no longer be woken in vain. */
+        boolean isEndedBy(Branch commit) {
+            return commit.request.getWidth() >= width && commit.claims.keySet().containsAll(woken);
+        }
+
         double wasteAt(long nowUs) {
             return Math.max(0, waste - (nowUs - failedUs) / US_TO_DRAIN_A_DAY);
         }
 
         boolean isDear(long nowUs) {
-            return failures >= KEEPS_FAILING && wasteAt(nowUs) > (amongOthers ? 0 : WASTE);
+            return failures >= KEEPS_FAILING && (wary || wasteAt(nowUs) > (amongOthers ? 0 : WASTE));
         }
     }
 
@@ -130,9 +147,22 @@ final class Troubles {
         this.cells = cells;
     }
 
-    /** Why a branch that is about to bind devices must wait, or null. */
+    /** Why a branch that is about to bind lines, with these devices among them, must wait or begin again; or null. */
     @Nullable
-    Progress objection(Branch branch) {
+    Progress objection(Branch branch, Collection<DeviceSpec> devices) {
+        for (DeviceSpec device : branch.request.getHasty() ? devices : List.<DeviceSpec>of()) {
+            if (!tenure.rations().affordsHaste(device, branch.spender())) {
+                return branch
+                        .stop(Progress.Status.UNREADY, Reason.BUDGET, device.getName(), "it has been woken in vain")
+                        .toBuilder()
+                        .setAsksForCare(true)
+                        .build();
+            }
+        }
+        return devices.isEmpty() && !branch.request.getWary() ? null : lasting(branch);
+    }
+
+    private @Nullable Progress lasting(Branch branch) {
         Trouble trouble = byCause.get(branch.request.getCause());
         if (trouble == null || branch.request.getFollowUp()) {
             return null;
@@ -144,6 +174,7 @@ final class Troubles {
             return null;
         }
         trouble.wantedUs = nowUs;
+        trouble.wary = branch.request.getWary();
         if (!trouble.isDear(nowUs)) {
             return null;
         }
@@ -168,17 +199,20 @@ final class Troubles {
             branch.claims.keySet().forEach(bag -> rivalled(bag, branch));
         }
         int cause = branch.request.getCause();
-        if (commit) {
+        Trouble before = commit && !byCause.isEmpty() ? byCause.get(cause) : null;
+        if (before != null && before.isEndedBy(branch)) {
             forget(cause);
         }
         Blame blame = commit ? null : blame(branch);
+        boolean counts = !branch.request.getHasty();
         if (blame == null) {
-            charge.book(true);
+            charge.book(counts);
             return;
         }
         long nowUs = tenure.steadyUs();
         Trouble known = forget(cause);
         Trouble trouble = known != null ? known : begin(branch, blame);
+        trouble.wary = branch.request.getWary();
         boolean wasDear = trouble.isDear(nowUs);
         boolean isNewKind = trouble.kinds.add(blame.kind);
         trouble.easing.failed();
@@ -188,8 +222,13 @@ final class Troubles {
         trouble.calmUs = wasDear ? Math.min(2 * trouble.calmUs, LONGEST_CALM_US) : trouble.calmUs;
         trouble.blame = blame;
         trouble.urgency = branch.urgency;
+        trouble.woken = branch.claims.values().stream()
+                .filter(BagClaim::wasAsked)
+                .map(claim -> claim.bag)
+                .toList();
+        trouble.width = branch.request.getWidth();
         trouble.failures++;
-        trouble.waste = trouble.wasteAt(nowUs) + charge.book(wasDear && !isNewKind);
+        trouble.waste = trouble.wasteAt(nowUs) + charge.book(counts && wasDear && !isNewKind);
         trouble.failedUs = nowUs;
         trouble.wantedUs = nowUs;
         trouble.seenUs = nowUs;
@@ -258,9 +297,10 @@ final class Troubles {
         }
     }
 
-    /** Null if it woke nobody, or failed of something that this shard cannot watch. */
+    /** Null if its round woke nobody, or failed of something that this shard cannot watch. */
     private static @Nullable Blame blame(Branch branch) {
-        if (branch.claims.values().stream().noneMatch(BagClaim::wasAsked)) {
+        boolean wokeOthers = branch.gaveWayIn != null && branch.request.getWidth() > 0 && branch.wantsVotes();
+        if (!wokeOthers && branch.claims.values().stream().noneMatch(BagClaim::wasAsked)) {
             return null;
         }
         if (branch.gaveWayIn != null) {

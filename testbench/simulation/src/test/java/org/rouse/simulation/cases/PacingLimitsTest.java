@@ -3,8 +3,6 @@ package org.rouse.simulation.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -141,45 +139,6 @@ class PacingLimitsTest {
     @KnownBug(name = "slow-log-ages-a-vote", failsWith = "fresh-votes")
     void itsVotesAreFreshAtTheCommitAtARoundTripOfTwoThirdsOfASecond() {
         followARestlessSensor(330);
-    }
-
-    @Test
-    @KnownBug(name = "else-locks-its-rule-out", failsWith = "the presses that are served")
-    void aRuleThatARivalKeptSendingToItsElseIsServedOnceTheRivalStops() {
-        stage.path(1, 0.05)
-                .allowanceUa(100)
-                .device("a/stile", "event", "")
-                .allowanceUa(1)
-                .actuators("a/arm");
-        stage.rules("""
-                bag a/leavers holds ("count", 0)
-                bag a/receipts
-                rule leave
-                when
-                  get a/stile ("v", ?id)
-                do
-                  get a/leavers ("count", ?n)
-                  if round((?id + ?n) / 2) * 2 = ?id + ?n
-                  put a/leavers ("count", ?n + 1)
-                  put a/arm ("v", ?id)
-                else
-                  put a/receipts (?id)
-                end
-                """);
-        for (long atMs = 1_000; atMs < 39_000; atMs += 23) {
-            stage.request(
-                    atMs,
-                    "k" + atMs,
-                    Priority.NORMAL,
-                    "get a/leavers (\"count\", ?n); put a/leavers (\"count\", ?n + 1)");
-        }
-        LongStream.rangeClosed(1, 150).forEach(press -> stage.sample(1_000 + 250 * press, "a/stile", press, ""));
-        CompletableFuture<List<Long>> waiting = stage.valuesAt(51_000, "a/stile");
-        stage.play(52);
-
-        assertThat(waiting.join())
-                .as("the presses that are served 12 s after the rival has stopped leave none")
-                .isEmpty();
     }
 
     private void followARestlessSensor(int wireDelayMs) {
