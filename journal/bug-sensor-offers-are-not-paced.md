@@ -18,8 +18,9 @@ through that wait, and it spends 0.28. The first version also trusted its blind 
 **A second cause.** Once merged with other fixes, the test at 700 ms spent 144,229 µC of 129,600. A reader whose pinned reading has changed moves to a new part within its round, and a round that failed was booked for its
 last part alone. Three of the parts that it had left cost 5,600 to 9,200 µC each. A claim now carries the cost of the parts that it has left, and a failed round books that too. The test spends 121,874 µC.
 
-**What is left.** At a round trip of 900 ms the sensor still spends 180,119 µC of 129,600 (275,210 before the second fix), and at 800 ms 192,248 of 188,784. `Listening.PINNED` expects a second of listening, but where the
-log is slow the sensor listens for nearly all of its lock: one of 2.3 s cost 13,500 µC and was booked at 6,900. With two seconds there, 900 ms passed and 800 ms did not change. That was not kept, because the
-run at 700 ms then met a commit on a reading more than 2 s stale, as runs at 660 and 800 ms do without either change.
+**A third cause.** At a round trip of 900 ms the sensor still spent 180,119 µC of 129,600 in five minutes. A pinned sensor that holds readings back listens for nearly all of its lock: one of 2.3 s cost 13,500 µC and was booked at 6,900.
+It is now booked so, with the time for which its release waits for the log. And a round whose reader had moved to a new part was not seen to have failed of a restless reading, so it was not held back early. It now is. That run spends 71,018 µC.
 
-**Tests.** Those in `PacingLimitsTest` with a restless sensor. The one at 900 ms is expected to fail.
+**What is left.** At 720 ms the sensor spends 141,604 µC in half an hour. With no round at all it is charged about 12,000 µC in each ten minutes, in which it has about 250 wake calls.
+
+**Tests.** Those in `PacingLimitsTest` with a restless sensor. The one of a whole hour is expected to fail.

@@ -1,12 +1,18 @@
-# A slow log ages a vote past two seconds (open)
+# A slow log aged a vote past two seconds
 
 **Found by.** The authors of the fixes for [sensor-offers-are-not-paced](bug-sensor-offers-are-not-paced.md), in simulation.
 
-**Showed.** With 330 ms each way between coordinators, a commit moved two valves on a reading that had been contradicted for 2,405 ms. At 350 ms it was 2,105 ms, and at 400 ms 2,019 ms. `fresh-votes` allows 2,000.
+**Showed.** With 330 ms each way between coordinators, a commit moved two valves on a reading that had been contradicted for 2,405 ms. At 340 ms it was 2,054 ms. `fresh-votes` allows 2,000.
 
-**Cause, by reading.** The leader judges a vote's age when it proposes the commit, and allows for the log by the age of its oldest open entry. That is anything from zero to a round trip, while the commit will take a whole one.
-The manual's wording, 2 s when the commit is proposed, seems to hold.
+**Cause.** The leader judges a vote's age when it proposes the commit. It allowed for the log by the age of its oldest open entry, which is zero whenever the log is idle, however slow that is. It also never allowed more than a second.
 
-**Not tried,** for lack of time: allowing for how long the latest entries took. Fewer rules across buildings would then commit at such distances.
+**Fix.** `CommitTimes` keeps how long this leader's entries took, from when each was due to be proposed, so distance, disks and a busy leader all count. The allowance is the slowest of the last 2 to 4 s,
+up to a second, and never less than the latest or than the oldest open entry. Behind an open entry it is up to two trips. A new leader decides nothing on a sensor's vote until it has timed an entry.
+If under 0.3 s would be left for the vote, the round wakes nobody, waits, and at its deadline says that the log is too slow.
 
-**Test.** `PacingLimitsTest.itsVotesAreFreshAtTheCommitAtARoundTripOfTwoThirdsOfASecond` is the expected failure.
+**What no fix can reach.** A log that stalls after the commit has entered it. The entry may be on other disks already, so the leader cannot take it back, and a second entry to confirm it could stall likewise.
+
+**Cost.** A rule that copies a reading to another building, where it changes every second, committed 54 times in five minutes at a round trip of 500 ms and now does 40 times. At 560 and 600 ms it committed 55 and 45 times, and now does once.
+Up to 400 ms it does as well as before. A reading that lasts is still followed. No rule on a sensor commits while a log takes over 1.6 s.
+
+**Tests.** `SlowCommitTest`, and `PacingLimitsTest.itsVotesAreFreshAtTheCommitWhateverTheRoundTrip`.

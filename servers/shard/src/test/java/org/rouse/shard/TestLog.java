@@ -19,6 +19,9 @@ final class TestLog {
     /** While set, nothing commits. */
     boolean stalled;
 
+    /** How long each entry takes. */
+    long commitUs = 1_000;
+
     private final ArrayDeque<byte[]> proposed = new ArrayDeque<>();
 
     TestLog(TestCampus campus, String building) {
@@ -44,7 +47,7 @@ final class TestLog {
             @Override
             public void propose(long inTerm, byte[] entry) {
                 proposed.add(entry);
-                campus.clock.after(1_000, () -> commitOne(inTerm));
+                campus.clock.after(commitUs, () -> commitOne(inTerm));
             }
 
             @Override

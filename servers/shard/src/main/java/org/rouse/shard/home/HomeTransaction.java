@@ -373,7 +373,8 @@ public final class HomeTransaction {
             if (script.bagsOutOfOrder().stream().anyMatch(home.participant::isCrossed)) {
                 script = script.inOrderOfNames();
             }
-            Round started = new Round(home, this, caution.bindsAllEarly() || course.trial ? script.allEarly() : script, ++rounds);
+            Round started = new Round(
+                    home, this, caution.bindsAllEarly() || course.trial ? script.allEarly() : script, ++rounds);
             round = started;
             started.proceed();
         }

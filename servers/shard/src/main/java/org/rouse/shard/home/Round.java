@@ -35,7 +35,6 @@ import org.rouse.shard.state.SpreadCommits;
  */
 final class Round {
     private static final long FOR_LATE_STEPS_US = 200_000;
-    private static final long MOST_FOR_A_SLOW_LOG_US = 1_000_000;
 
     final int number;
     private final Home home;
@@ -102,7 +101,16 @@ final class Round {
             return;
         }
         int steps = script.steps().size();
-        if (nextScouted < scoutedEnd) {
+        if (isTheLogTooSlow()) {
+            stop(
+                    Progress.newBuilder()
+                            .setStatus(Progress.Status.UNREADY)
+                            .setReason(Reason.UNREACHABLE)
+                            .setDetail("the log of " + tenure.building() + " is too slow to commit while a sensor's"
+                                    + " vote is fresh; check the coordinators' disks, links and load")
+                            .build(),
+                    -1);
+        } else if (nextScouted < scoutedEnd) {
             requests.scout(shares.open(script.steps().get(nextScouted).building()), nextScouted++);
         } else if (sensesFirst()) {
             return;
@@ -340,9 +348,18 @@ final class Round {
     private long oldestVoteUs() {
         boolean beforeLateSteps =
                 nextStep == script.early() && nextStep < script.steps().size();
+        return Math.max(RoundRequests.LEAST_VOTE_AGE_US, leftByTheLogUs() - (beforeLateSteps ? FOR_LATE_STEPS_US : 0));
+    }
+
+    private long leftByTheLogUs() {
         return VotingTime.OLDEST_VOTE_US
-                - (beforeLateSteps ? FOR_LATE_STEPS_US : 0)
-                - Math.min(tenure.log().lagUs(), MOST_FOR_A_SLOW_LOG_US);
+                - tenure.log().commitUs().orElse(takes == null ? 0 : VotingTime.OLDEST_VOTE_US);
+    }
+
+    /** No sensor could vouch for the room at the time of the commit, so none is woken or kept locked for it. */
+    private boolean isTheLogTooSlow() {
+        return leftByTheLogUs() < RoundRequests.LEAST_VOTE_AGE_US
+                && shares.all().stream().anyMatch(share -> share.progress.getSenses());
     }
 
     private void decide() {

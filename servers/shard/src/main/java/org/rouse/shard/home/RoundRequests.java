@@ -9,7 +9,7 @@ import org.rouse.shard.proto.Advance;
 
 /** Writes a round's requests to its branches, and sends each as soon as it may leave. A step of -1 binds no lines. */
 final class RoundRequests {
-    private static final long LEAST_VOTE_AGE_US = 300_000;
+    static final long LEAST_VOTE_AGE_US = 300_000;
 
     private final HomeTransaction transaction;
     private final Script script;

@@ -3,6 +3,7 @@ package org.rouse.shard.leading;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ public final class Proposals {
     private final IntSupplier clusterVersion;
     private final ShardState.Listener listener;
     private final ArrayDeque<Batch> proposed = new ArrayDeque<>();
+    private final CommitTimes times = new CommitTimes();
     private Batch open = new Batch();
     private int version;
     private int uncommittedFacts;
@@ -39,6 +41,9 @@ public final class Proposals {
         final LogEntry.Builder entry = LogEntry.newBuilder();
         final List<Runnable> waiting = new ArrayList<>();
         long periodUs = NEVER;
+        /** A busy leader proposes it later than this. */
+        long dueUs = NEVER;
+
         Loop.Timer timer = () -> {};
     }
 
@@ -113,10 +118,17 @@ public final class Proposals {
     }
 
     /** How long the oldest entry that is not committed has been in the log. */
-    public long lagUs() {
+    private long lagUs() {
         return proposed.isEmpty()
                 ? 0
                 : tenure.steadyUs() - proposed.getFirst().entry.getSteadyUs();
+    }
+
+    /** How long a fact that is recorded now is likely to take to commit. Empty until this leader has committed an entry. */
+    public OptionalLong commitUs() {
+        return times.areKnown()
+                ? OptionalLong.of(proposed.isEmpty() ? times.aloneUs() : times.behindUs(lagUs()))
+                : OptionalLong.empty();
     }
 
     /** Runs the task, in the order given, once every fact recorded so far is committed. */
@@ -143,6 +155,7 @@ public final class Proposals {
     public void committed() {
         tenure.lateness().note(lagUs());
         Batch batch = proposed.getFirst();
+        times.note(tenure.steadyUs(), tenure.steadyUs() - Math.min(batch.dueUs, batch.entry.getSteadyUs()));
         for (int index = 0; index < batch.waiting.size(); index++) {
             batch.waiting.get(index).run();
         }
@@ -171,6 +184,7 @@ public final class Proposals {
         Batch batch = open;
         if (periodUs < batch.periodUs) {
             batch.periodUs = periodUs;
+            batch.dueUs = Math.min(batch.dueUs, tenure.steadyUs() + periodUs);
             batch.timer.cancel();
             if (periodUs == 0) {
                 tenure.loop().execute(() -> tenure.agenda().run(() -> propose(batch)));

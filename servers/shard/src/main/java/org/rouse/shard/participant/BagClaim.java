@@ -48,6 +48,8 @@ final class BagClaim {
     /** What the parts that it has paid for, and has moved on from, have cost the device. That is waste too, if the round fails. */
     double earlierPartsUc;
 
+    boolean movedOnANewReading;
+
     long boundWallUs;
     long madeRoomUs = Long.MIN_VALUE;
 
@@ -126,6 +128,11 @@ final class BagClaim {
 
     boolean wasAsked() {
         return part != null && part.wasAsked();
+    }
+
+    /** Whether a reading that it pinned has changed during its round. */
+    boolean wasOutrun() {
+        return movedOnANewReading || (part != null && (part.laterSample > 0 || part.drifted));
     }
 
     boolean hasVoted() {

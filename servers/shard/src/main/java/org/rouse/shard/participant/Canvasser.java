@@ -110,6 +110,7 @@ final class Canvasser {
             if (reader.paid && left.hasAnswered() && left.served.size() == 1) {
                 reader.earlierPartsUc += Rations.partUc(tenure.steadyUs() - left.firstAskedUs, left.listening(branch));
             }
+            reader.movedOnANewReading = reader.wasOutrun();
             sharing.leave(reader, false);
         }
         branch.promised = false;

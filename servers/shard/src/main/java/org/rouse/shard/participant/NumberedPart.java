@@ -136,7 +136,10 @@ final class NumberedPart {
         if (branch.claims.size() >= WideRounds.FEWEST_DEVICES) {
             return Listening.IN_A_CROWD;
         }
-        return pins ? Listening.PINNED : Listening.USUAL;
+        if (pins) {
+            return drifted || laterSample > 0 ? Listening.RESTLESS : Listening.PINNED;
+        }
+        return Listening.USUAL;
     }
 
     long vouchedUs() {

@@ -65,7 +65,10 @@ final class PartEndings {
         if (commit) {
             tenure.rations().committed(part.device, spender, claim.branch.txn, claim.paid);
         } else if (claim.paid && (part.hasAnswered() || tenure.steadyUs() - part.firstAskedUs < UNANSWERED_US)) {
-            long tookUs = tenure.steadyUs() - part.firstAskedUs;
+            // The release leaves only once the log has caught up.
+            long tookUs = tenure.steadyUs()
+                    - part.firstAskedUs
+                    + tenure.log().commitUs().orElse(0);
             return tenure.rations()
                     .failed(
                             part.device,

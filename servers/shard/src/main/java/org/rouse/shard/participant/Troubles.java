@@ -313,7 +313,7 @@ final class Troubles {
             if (withdrew && claim.part != null && claim.part.foundNoFit && wantsNoEvent(claim)) {
                 return new Blame(Kind.LEFTOVERS, claim.bag);
             }
-            if (claim.senses && (withdrew || (claim.part != null && claim.part.laterSample > 0))) {
+            if (claim.senses && (withdrew || claim.wasOutrun())) {
                 return new Blame(Kind.READING, claim.bag, List.copyOf(claim.effects), claim.pins());
             }
         }

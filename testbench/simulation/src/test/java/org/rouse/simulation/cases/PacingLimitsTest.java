@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.Energy;
 import org.rouse.rules.Priority;
@@ -130,24 +132,45 @@ class PacingLimitsTest {
     }
 
     @Test
-    @KnownBug(name = "sensor-offers-are-not-paced", failsWith = "battery-bound")
     void soDoesOneAtARoundTripOfNineTenthsOfASecond() {
         followARestlessSensor(450);
     }
 
     @Test
-    @KnownBug(name = "slow-log-ages-a-vote", failsWith = "fresh-votes")
-    void itsVotesAreFreshAtTheCommitAtARoundTripOfTwoThirdsOfASecond() {
-        followARestlessSensor(330);
+    @KnownBug(name = "sensor-offers-are-not-paced", failsWith = "battery-bound")
+    void soDoesOneForAWholeHour() {
+        followARestlessSensor(360, 3_600);
     }
 
-    private void followARestlessSensor(int wireDelayMs) {
+    @ParameterizedTest
+    @ValueSource(ints = {250, 300, 330, 340, 400})
+    void itsVotesAreFreshAtTheCommitWhateverTheRoundTrip(int wireDelayMs) {
+        followARestlessSensor(wireDelayMs);
+    }
+
+    @Test
+    void aReadingThatLastsIsStillFollowedAtARoundTripOfTwoThirdsOfASecond() {
+        follow(330);
+        Played played = stage.sample(5_000, "a/temp", 7, "").play(30);
+
+        assertThat(played.moves("b/valve")).containsExactly(7L);
+    }
+
+    private void follow(int wireDelayMs) {
         stage.wireDelayMs(wireDelayMs).device("a/temp", "sensor", "0").actuators("a/valve", "b/valve");
         stage.rules(
                 "rule follow\nwhen\n rd a/temp (\"v\", ?x > 0)\ndo\n put a/valve (\"v\", ?x)\n put b/valve (\"v\", ?x)\nend");
-        LongStream.rangeClosed(1, 300).forEach(step -> stage.sample(step * 1_000, "a/temp", step, ""));
+    }
 
-        assertThat(stage.play(300).attempts("follow")).isNotEmpty();
+    private void followARestlessSensor(int wireDelayMs) {
+        followARestlessSensor(wireDelayMs, 300);
+    }
+
+    private void followARestlessSensor(int wireDelayMs, int forS) {
+        follow(wireDelayMs);
+        LongStream.rangeClosed(1, forS).forEach(step -> stage.sample(step * 1_000, "a/temp", step, ""));
+
+        assertThat(stage.play(forS).attempts("follow")).isNotEmpty();
     }
 
     @Test

@@ -26,6 +26,7 @@ class WastedVotesTest {
               if round((?id + ?n) / 2) * 2 = ?id + ?n
               put COUNTER ("count", ?n + 1)
               put ARM ("v", ?id)
+              MORE
             else
               put a/receipts (?id)
             end
@@ -50,7 +51,7 @@ class WastedVotesTest {
     })
     void aRuleThatARivalKeptSendingToItsElseIsServedOnceTheRivalStops(
             String counter, String arm, Priority rival, int everyMs) {
-        turnstile(counter, arm);
+        turnstile(counter, arm, "");
         for (long atMs = 1_000; atMs < 39_000; atMs += everyMs) {
             String lines = "get COUNTER (\"count\", ?n); put COUNTER (\"count\", ?n + 1)";
             stage.request(atMs, "k" + atMs, rival, lines.replace("COUNTER", counter));
@@ -66,7 +67,9 @@ class WastedVotesTest {
 
     @Test
     void anIfOnAnotherBuildingsCounterThatIsAlwaysFalseNeitherDrainsTheArmNorHoldsUpTheElse() {
-        turnstile("b/leavers", "a/arm");
+        // A counter of its own keeps the rule's home in a.
+        turnstile("b/leavers", "a/arm", "get a/tally (?t)\nput a/tally (?t + 1)");
+        stage.rules("bag a/tally holds (0)");
         LongStream.rangeClosed(1, 150).forEach(press -> stage.sample(1_000 * press, "a/stile", 2 * press + 1, ""));
         Played played = stage.play(155);
 
@@ -125,13 +128,13 @@ class WastedVotesTest {
         assertThat(daysSpent(played, "a/damper")).isLessThan(0.1);
     }
 
-    private void turnstile(String counter, String arm) {
+    private void turnstile(String counter, String arm, String moreLines) {
         stage.allowanceUa(100)
                 .device("a/stile", "event", "")
                 .actuators("b/spare")
                 .allowanceUa(1)
                 .actuators(arm)
-                .rules(LEAVE.replace("COUNTER", counter).replace("ARM", arm));
+                .rules(LEAVE.replace("COUNTER", counter).replace("ARM", arm).replace("MORE", moreLines));
     }
 
     private static double daysSpent(Played played, String device) {

@@ -1,0 +1,79 @@
+package org.rouse.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.messages.proto.Outcome.COMMITTED;
+import static org.rouse.shard.TestCampus.decision;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.proto.ShardReply;
+
+/** A sensor's vote goes on aging while its commit is in the log. */
+class SlowCommitTest {
+    private static final String AIRING = "rd a/co2 (\"v\", > 10); put a/fan (\"v\", 1)";
+
+    private final TestCampus campus = new TestCampus();
+    private final TestGateway gateway = campus.gateway("a");
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVoteThatWouldBeTooOldOnceASlowDiskHasItsCommitIsNotUsed(boolean newLeader) {
+        gateway.sample("a/co2", 11);
+        campus.pass(100);
+        campus.log("a").commitUs = 700_000;
+        if (newLeader) {
+            campus.log("a").electAnother();
+        }
+        campus.pass(3_000);
+
+        // The age of a first vote also has the 700 ms for which its prepare waited for the log.
+        for (int fanVotesMs = 620; fanVotesMs < 1_200; fanVotesMs += 20) {
+            gateway.told.clear();
+            gateway.mute.add("a/fan");
+            List<ShardReply> reply = campus.submit(AIRING);
+            while (!gateway.told.contains("prepare a/co2") && reply.isEmpty()) {
+                campus.pass(1);
+            }
+            campus.pass(20);
+            gateway.mute.add("a/co2");
+            campus.pass(fanVotesMs);
+            gateway.mute.remove("a/fan");
+            campus.pass(900);
+            assertThat(reply).as("an answer on the sensor's first vote").isEmpty();
+
+            gateway.mute.clear();
+            campus.pass(3_000);
+            assertThat(decision(reply).getOutcome()).isEqualTo(COMMITTED);
+        }
+    }
+
+    @Test
+    void whileNoVoteCouldLastThroughTheLogNoSensorIsWokenAndTheClientIsToldWhy() {
+        gateway.sample("a/co2", 11);
+        campus.pass(100);
+        campus.log("a").commitUs = 1_700_000;
+        campus.pass(4_000);
+        List<ShardReply> reading = campus.submit(AIRING);
+        List<ShardReply> command = campus.submit("put a/lamp (\"v\", 1)");
+        campus.pass(8_000);
+
+        assertThat(decision(reading).getDetail()).contains("the log of a is too slow");
+        assertThat(gateway.told).doesNotContain("prepare a/co2");
+        assertThat(decision(command).getOutcome()).isEqualTo(COMMITTED);
+    }
+
+    @Test
+    void aStallThatHasEndedHoldsNothingUp() {
+        gateway.sample("a/co2", 11);
+        campus.log("a").stalled = true;
+        campus.pass(2_500);
+        campus.log("a").stalled = false;
+        campus.pass(100);
+        List<ShardReply> reply = campus.submit(AIRING);
+        campus.pass(200);
+
+        assertThat(decision(reply).getOutcome()).isEqualTo(COMMITTED);
+    }
+}
