@@ -18,4 +18,4 @@ would have every rule hold its hot counter across the radio after a fault of the
 
 **Cost.** While a rule is wary each of its firings is bound twice, and its counter is held while its devices vote. Two requests between shards and one answer have a new field. A leader of 0.2.0 ignores them, and behaves as before.
 
-**Test.** `WastedVotesTest`. Without the fix, both of its tests of trouble in another building fail, and five of the eight of an `else`.
+**Test.** `WastedVotesTest`. Without the fix, all fail but three of the eight cases of a rival.

@@ -11,5 +11,7 @@ It cannot do so at once, since in a loop of two rules each loses its match at ev
 
 **Test.** `LoopFailoverTest.aFinishedCascadeIsNotCountedWithTheNextLeadersFirst`.
 
-**Cost.** One more fact for each rule of a cascade that ends. Two cascades of several rules are still counted as one if the leader changes between them and they are within about 3 s of that change.
-The same holds for one rule while its shard owes a later stage.
+**Cost.** One more fact for each rule of a cascade that ends.
+
+**A second fix.** Two cascades of several rules were still counted as one if both came within about 3 s of a change of leader. An idle rule now takes up its old count only if the firing that sets it off brings as long a one,
+or is another shard's. [Some cases are left](bug-failover-joins-two-cascades.md).

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 
 class LoopFailoverTest {
     private static final String ALONE = "rule r; when; get a/store (?n); do; put a/store (?n + 1); end";
@@ -57,7 +58,7 @@ class LoopFailoverTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, 200", "false, 20000", "true, 20000"})
+    @CsvSource({"false, 200", "false, 20000", "true, 200", "true, 20000"})
     void aFinishedCascadeIsNotCountedWithTheNextLeadersFirst(boolean twoRules, int beforeTheChangeMs) {
         TestCampus campus = twoRules
                 ? new TestCampus(
@@ -73,6 +74,23 @@ class LoopFailoverTest {
 
         assertThat(turns(campus)).isEqualTo(twoRules ? 24 : 50);
         assertThat(campus.alarms("a")).isEmpty();
+    }
+
+    @Test
+    @KnownBug(name = "failover-joins-two-cascades", failsWith = "the turns of both")
+    void norIsOneBetweenTwoBuildingsThatEndedJustBeforeTheChange() {
+        TestCampus campus = new TestCampus(
+                "rule r; when; get a/store (?n < 12); do; put b/store (?n, 0); end",
+                "rule s; when; get b/store (?n, 0); do; put a/store (?n + 1); end");
+        campus.submit("put a/store (0)");
+        campus.pass(900);
+        campus.log("a").electAnother();
+        campus.log("b").electAnother();
+        campus.pass(500);
+        campus.submit("put a/store (0)");
+        campus.pass(900);
+
+        assertThat(turns(campus)).as("the turns of both").isEqualTo(24);
     }
 
     private static long turns(TestCampus campus) {

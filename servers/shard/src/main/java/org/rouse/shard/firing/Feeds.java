@@ -194,10 +194,9 @@ public final class Feeds {
             }
             for (Feed.Builder fact : facts.values()) {
                 for (SetOff setOff : setOffs) {
-                    if (fact.getChangesList().stream()
-                            .anyMatch(change -> change.getBag().equals(setOff.getBag()))) {
-                        firings.setOff(setOff.getBag(), setOff.getPut(), setOff.getCascade());
-                    }
+                    fact.getChangesList().stream()
+                            .filter(change -> change.getBag().equals(setOff.getBag()))
+                            .forEach(change -> firings.setOffByFeed(change, setOff));
                 }
                 record(fact, feed.getSentSteadyUs());
             }

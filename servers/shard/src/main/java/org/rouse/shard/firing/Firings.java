@@ -7,11 +7,13 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Disable;
@@ -28,6 +30,7 @@ import org.rouse.rules.matching.Alternatives;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.BagChange;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Fact;
@@ -36,6 +39,9 @@ import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.SetOff;
 import org.rouse.shard.state.BagMap;
 import org.rouse.shard.state.Notes;
+import org.rouse.tuples.Entry;
+import org.rouse.tuples.IndexedBag;
+import org.rouse.tuples.Tuple;
 
 /** The shard's rules, indexed by the bags that they watch, so that a change wakes only the rules that depend on it. */
 public final class Firings {
@@ -293,7 +299,7 @@ public final class Firings {
     public void concluding(Conclusion conclusion) {
         Prepared branch = conclusion.hasCascade() ? tenure.state().prepared(conclusion.getTxn()) : null;
         if (branch != null) {
-            setOff(branch.getOpsList(), conclusion.getCascade());
+            setOff(branch.getOpsList(), conclusion.getCascade(), true);
         }
     }
 
@@ -302,14 +308,20 @@ public final class Firings {
             stagedCascades.keySet().retainAll(tenure.state().staged().transactions());
             stagedCascades.put(decision.getTxn(), cascade);
         }
-        setOff(decision.getOpsList(), cascade);
+        setOff(decision.getOpsList(), cascade, false);
     }
 
-    private void setOff(List<Op> ops, int cascade) {
+    private void setOff(List<Op> ops, int cascade, boolean fromAbroad) {
+        Map<String, LoopSense.Change> changes = new LinkedHashMap<>(0);
         for (Op op : ops) {
             if (op.getVerb() == Verb.PUT || op.getVerb() == Verb.GET) {
                 boolean put = op.getVerb() == Verb.PUT;
-                setOff(op.getBag(), put, cascade);
+                if (!watching.getOrDefault(op.getBag(), List.of()).isEmpty()) {
+                    LoopSense.Change change = changes.computeIfAbsent(
+                            op.getBag(), bag -> new LoopSense.Change(bag, new ArrayList<>(), new ArrayList<>()));
+                    (put ? change.put() : change.taken())
+                            .add(Protos.tuple(op.getEntry().getTuple()));
+                }
                 if (tenure.plan().exported().contains(op.getBag())) {
                     untold.add(SetOff.newBuilder()
                             .setBag(op.getBag())
@@ -319,14 +331,26 @@ public final class Firings {
                 }
             }
         }
+        changes.values().forEach(change -> setOff(change, cascade, fromAbroad));
     }
 
-    /** Tells the rules that a firing may have set off, with a tuple that it put or one that it took out of the way of a {@code none}. */
-    void setOff(String bag, boolean put, int cascade) {
-        for (Trigger trigger : watching.getOrDefault(bag, List.of())) {
-            if (put || trigger.wantedEmpty.contains(bag)) {
-                trigger.setOff(bag, put, cascade);
-            }
+    /** A firing in another building has made this change to a bag, whose copy has yet to show it. */
+    void setOffByFeed(BagChange fed, SetOff by) {
+        IndexedBag copy = tenure.state().shelves().bag(fed.getBag());
+        List<Tuple> put = fed.getAddedList().stream()
+                .map(entry -> Protos.tuple(entry.getTuple()))
+                .toList();
+        List<Tuple> taken = fed.getRemovedList().stream()
+                .map(id -> copy == null ? null : copy.get(id))
+                .filter(Objects::nonNull)
+                .map(Entry::tuple)
+                .toList();
+        setOff(new LoopSense.Change(fed.getBag(), by.getPut() ? put : List.of(), taken), by.getCascade(), true);
+    }
+
+    private void setOff(LoopSense.Change change, int cascade, boolean fromAbroad) {
+        for (Trigger trigger : watching.getOrDefault(change.bag(), List.of())) {
+            trigger.setOff(change, cascade, fromAbroad);
         }
     }
 

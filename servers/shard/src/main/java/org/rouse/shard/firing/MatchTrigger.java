@@ -99,6 +99,7 @@ final class MatchTrigger extends Trigger {
         boolean hasFired =
                 mark != null && mark.getFired() && mark.getSignature().equals(signature);
         if (hasFired) {
+            pace.cameToRest();
             return;
         }
         if (begins && clockTurned && repeats.goesOnAsFired(solution, !used.isEmpty())) {

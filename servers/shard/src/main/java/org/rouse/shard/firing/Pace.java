@@ -59,6 +59,9 @@ final class Pace {
 
     private long inheritsUntilUs;
     private boolean wasIdle;
+    /** Another shard has set it off, and a change of leader may have cost that shard the count. */
+    private boolean countMayBeLost;
+
     private Loop.@Nullable Timer strikingOff;
 
     Pace(Tenure tenure, long rule, RandomGenerator random, Priority priority, Runnable onResume) {
@@ -101,15 +104,15 @@ final class Pace {
 
     /**
      * The first firing under a new leader is taken for the next turn of a loop that was running under the last, if its match was
-     * there already or a firing has set it off.
+     * there already or that loop may have set it off.
      */
     private void inherit() {
         Cascade last = tenure.steadyUs() < inheritsUntilUs ? tenure.state().lastCascade(rule) : null;
         inheritsUntilUs = Long.MIN_VALUE;
-        if (last == null || !isLive(last) || (wasIdle && cascade == 0)) {
+        if (last == null || !isLive(last) || (wasIdle && !goesOnFrom(last))) {
             return;
         }
-        setOffAfter(Math.max(cascade - 1, last.getLength()));
+        setOffAfter(Math.max(cascade - 1, last.getLength()), false);
         // It may be a new match after all, which a safety rule must not sit on.
         throttledEveryUs = priority == Priority.SAFETY ? THROTTLED_EVERY_US : last.getEveryUs();
         startedUs = Math.min(last.getSteadyUs(), tenure.steadyUs());
@@ -117,6 +120,11 @@ final class Pace {
             throttledSinceUs = last.getThrottledSinceUs();
             throttledLastUs = tenure.steadyUs();
         }
+    }
+
+    /** A rule of this shard that had the loop's match at the change of leader has inherited its count, and hands that on. */
+    private boolean goesOnFrom(Cascade last) {
+        return cascade > 0 && (countMayBeLost || cascade >= last.getLength());
     }
 
     private void bequeath() {
@@ -186,8 +194,13 @@ final class Pace {
 
     /** The next match starts with a clean slate. */
     void matchEnded() {
-        cascade = 0;
         forgetFailures();
+        cameToRest();
+    }
+
+    /** No firing is due, so whatever firings have changed so far has not set it off. */
+    void cameToRest() {
+        cascade = 0;
         // A stage that the last leader left may carry a loop on, and does not bring its length.
         wasIdle = tenure.state().staged().transactions().isEmpty();
         Cascade last = strikingOff == null ? tenure.state().lastCascade(rule) : null;
@@ -203,7 +216,8 @@ final class Pace {
     }
 
     /** A firing that had so many before it has put what this rule watches. */
-    void setOffAfter(int length) {
+    void setOffAfter(int length, boolean fromAbroad) {
+        countMayBeLost = fromAbroad;
         cascade = Math.min(length + 1, LONGEST_CASCADE);
     }
 

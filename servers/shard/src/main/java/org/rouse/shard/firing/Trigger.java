@@ -1,7 +1,6 @@
 package org.rouse.shard.firing;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,8 +53,6 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     final List<String> watched;
 
     final List<String> taken;
-    /** Those in which it needs a tuple to be absent. */
-    final List<String> wantedEmpty;
 
     final Observation observation;
     final Choice choice;
@@ -85,8 +82,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     private final List<Line> onHealth;
     private final Spender spender;
 
-    /** The bags that it takes from and that firings have put into since it last committed, with their cascades. */
-    private final Map<String, Integer> fedAfter = new HashMap<>(0);
+    private final LoopSense loopSense;
 
     private Loop.@Nullable Timer enabling;
     private long faultLoggedUs = Long.MIN_VALUE / 2;
@@ -113,7 +109,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
                 .filter(line -> line instanceof Line.Seek seek && Names.isHealth(seek.bag()))
                 .toList();
         taken = bagsOf(rule, Line.Verb.GET);
-        wantedEmpty = bagsOf(rule, Line.Verb.NONE);
+        loopSense = new LoopSense(rule);
         noteGone(tenure.state().takenAbroad().by(rule.name()));
         bags = rule.lines().stream()
                 .map(Line::bag)
@@ -243,17 +239,9 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         return OptionalInt.of(pace.cascade());
     }
 
-    /**
-     * A firing with so many before it has changed the bag. That counts only if firings have filled every bag that this rule takes from.
-     * One that also needs a tuple from elsewhere is working through a queue, not looping.
-     */
-    final void setOff(String bag, boolean put, int cascade) {
-        if (put && taken.contains(bag)) {
-            fedAfter.put(bag, cascade);
-        }
-        if (fedAfter.size() == taken.size()) {
-            pace.setOffAfter(fedAfter.values().stream().reduce(cascade, Math::min));
-        }
+    /** A firing with so many before it has made this change. */
+    final void setOff(LoopSense.Change change, int cascade, boolean fromAbroad) {
+        loopSense.setOffAfter(change, cascade).ifPresent(length -> pace.setOffAfter(length, fromAbroad));
     }
 
     abstract void follow();
@@ -367,7 +355,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     public void ended(HomeTransaction transaction, @Nullable Decision decision) {
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
             noteGone(decision.getOpsList());
-            fedAfter.clear();
+            loopSense.committed();
             firings.committed(decision, pace.committed(transaction.reachedDevices()));
         } else if (decision != null) {
             choice.aborted(decision);

@@ -67,9 +67,8 @@ class WastedVotesTest {
 
     @Test
     void anIfOnAnotherBuildingsCounterThatIsAlwaysFalseNeitherDrainsTheArmNorHoldsUpTheElse() {
-        // A counter of its own keeps the rule's home in a.
-        turnstile("b/leavers", "a/arm", "get a/tally (?t)\nput a/tally (?t + 1)");
-        stage.rules("bag a/tally holds (0)");
+        // An alarm keeps the rule at home in a.
+        turnstile("b/leavers", "a/arm", "alarm \"somebody has left\"");
         LongStream.rangeClosed(1, 150).forEach(press -> stage.sample(1_000 * press, "a/stile", 2 * press + 1, ""));
         Played played = stage.play(155);
 

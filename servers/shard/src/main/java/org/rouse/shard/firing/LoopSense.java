@@ -1,0 +1,71 @@
+package org.rouse.shard.firing;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import org.rouse.rules.Line;
+import org.rouse.rules.Rule;
+import org.rouse.tuples.Pattern;
+import org.rouse.tuples.Tuple;
+
+/**
+ * Tells whether what a firing has done to a bag may have set one rule off. That takes a change that one of its lines can notice, and
+ * firings must have fed every line that takes. A rule that also needs a tuple from elsewhere is working through a queue, not looping.
+ */
+final class LoopSense {
+    /** What one commit has put into a bag, and taken from it. */
+    record Change(String bag, List<Tuple> put, List<Tuple> taken) {}
+
+    private final Rule rule;
+    private final long takingLines;
+
+    /** The lines that take, and that firings have fed since the rule last committed, with their cascades. */
+    private final Map<Integer, Integer> fedAfter = new HashMap<>(0);
+
+    LoopSense(Rule rule) {
+        this.rule = rule;
+        takingLines =
+                rule.when().stream().filter(line -> line.is(Line.Verb.GET)).count();
+    }
+
+    /** How many firings in a row have led to the rule's next, less one; or empty if this change does not set it off. */
+    OptionalInt setOffAfter(Change change, int cascade) {
+        boolean noticed = false;
+        for (int index = 0; index < rule.when().size(); index++) {
+            if (rule.when().get(index) instanceof Line.Seek seek
+                    && seek.bag().equals(change.bag)
+                    && notices(seek, change)) {
+                noticed = true;
+                if (seek.verb() == Line.Verb.GET) {
+                    fedAfter.put(index, cascade);
+                }
+            }
+        }
+        return noticed && fedAfter.size() == takingLines
+                ? OptionalInt.of(fedAfter.values().stream().reduce(cascade, Math::min))
+                : OptionalInt.empty();
+    }
+
+    void committed() {
+        fedAfter.clear();
+    }
+
+    private boolean notices(Line.Seek seek, Change change) {
+        Pattern pattern =
+                new Pattern(seek.fields().stream().map(Line.Field::condition).toList());
+        boolean gains = change.put.stream().anyMatch(pattern::fits);
+        boolean loses = change.taken.stream().anyMatch(pattern::fits);
+        return switch (seek.verb()) {
+            case GET -> gains;
+            case NONE -> loses && (!gains || !seek.variables().isEmpty());
+            default -> gains && (!loses || passesOnAValue(seek));
+        };
+    }
+
+    /** If not, one tuple that fits is as good to it as another. */
+    private boolean passesOnAValue(Line.Seek seek) {
+        return rule.lines().stream()
+                .anyMatch(other -> other != seek && other.variables().stream().anyMatch(seek.variables()::contains));
+    }
+}
