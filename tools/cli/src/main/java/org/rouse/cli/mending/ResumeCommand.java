@@ -38,7 +38,7 @@ public final class ResumeCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Maintenance maintenance = cluster.client().maintenance();
         List<Paused> paused =
-                yes ? maintenance.compare(building, false) : Comparisons.await(maintenance, building, false, output);
+                yes ? maintenance.compare(building, false) : Comparisons.await(maintenance, building, true, output);
         if (!yes && paused.stream().anyMatch(one -> !one.findings().isEmpty())) {
             output.progress(Comparisons.findings(paused).stripTrailing());
             throw Exit.failed("nothing was resumed. These devices would be set to what the store says; add --yes"
