@@ -6,8 +6,9 @@
 
 **Cause.** A replacement applies the catalog's last files. The first site after a forcing goes to every building, and those files were older than what they ran.
 
-**Fix.** `SiteEditor` refuses a replacement while any shard runs a plan that the catalog lacks, and says to apply the newest files first.
+**Fix.** A replacement is refused while any shard runs a plan that the catalog lacks, and told to apply the newest files first. The catalog now does that
+for [every use of those files](bug-forced-catalog-passes-old-files-as-in-force.md).
 
-**Cost.** That refusal. A backup in the same state is still refused if the buildings' bags are not those of the catalog's files.
+**Cost.** That refusal.
 
 **Test.** `ForcingTest.noUnitIsReplacedUntilAForcedCatalogHasTheFilesThatItsBuildingsRun`.

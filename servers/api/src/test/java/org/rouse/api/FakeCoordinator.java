@@ -81,6 +81,11 @@ final class FakeCoordinator implements Coordinator {
     }
 
     @Override
+    public CompletableFuture<Void> check(SiteFiles files, List<Unit> units) {
+        return completedFuture(null);
+    }
+
+    @Override
     public CompletableFuture<InstalledSite> apply(
             SiteFiles files, String who, String why, long base, List<Unit> units, boolean abandonsHolds) {
         if (files.files().isEmpty()) {

@@ -64,6 +64,9 @@ public interface Coordinator {
     CompletableFuture<InstalledSite> apply(
             SiteFiles files, String who, String why, long base, List<Unit> units, boolean abandonsHolds);
 
+    /** Fails as an apply of these files and units would, that abandons holds, and changes nothing. It needs cluster version 3. */
+    CompletableFuture<Void> check(SiteFiles files, List<Unit> units);
+
     /** The versions of the site that the catalog still keeps, oldest first. */
     CompletableFuture<List<SiteRevision>> versions();
 

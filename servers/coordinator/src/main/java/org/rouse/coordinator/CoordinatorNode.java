@@ -188,6 +188,13 @@ public final class CoordinatorNode implements Coordinator {
     }
 
     @Override
+    public CompletableFuture<Void> check(SiteFiles files, List<Unit> units) {
+        return CompletableFuture.supplyAsync(() -> Packing.pack(files), background)
+                .thenCompose(source -> change(CatalogRequest.newBuilder()
+                        .setCheckSite(StoredSite.newBuilder().addAllUnits(units).setSource(source))));
+    }
+
+    @Override
     public CompletableFuture<List<SiteRevision>> versions() {
         return ask(CatalogRequest.newBuilder().setVersions(true), reply -> reply.getSitesList().stream()
                 .map(site -> new SiteRevision(
@@ -396,18 +403,21 @@ public final class CoordinatorNode implements Coordinator {
             Question question = Question.newBuilder()
                     .setCatalog(request.setId(hosting.randomId()).setWarrant(warrant))
                     .build();
-            catalog.call(question, request.hasApply() ? APPLY_LIMIT_US : CATALOG_LIMIT_US, result -> {
-                if (!result.hasCatalog()) {
-                    toFail.completeExceptionally(new UnavailableException(result.getUnavailable()));
-                } else if (result.getCatalog().getRevoked()) {
-                    toFail.completeExceptionally(new RevokedException());
-                } else if (result.getCatalog().getMistakesCount() > 0) {
-                    toFail.completeExceptionally(
-                            new MistakeException(result.getCatalog().getMistakesList()));
-                } else {
-                    success.accept(result.getCatalog());
-                }
-            });
+            catalog.call(
+                    question,
+                    request.hasApply() || request.hasCheckSite() ? APPLY_LIMIT_US : CATALOG_LIMIT_US,
+                    result -> {
+                        if (!result.hasCatalog()) {
+                            toFail.completeExceptionally(new UnavailableException(result.getUnavailable()));
+                        } else if (result.getCatalog().getRevoked()) {
+                            toFail.completeExceptionally(new RevokedException());
+                        } else if (result.getCatalog().getMistakesCount() > 0) {
+                            toFail.completeExceptionally(
+                                    new MistakeException(result.getCatalog().getMistakesList()));
+                        } else {
+                            success.accept(result.getCatalog());
+                        }
+                    });
         });
     }
 

@@ -3,6 +3,7 @@ package org.rouse.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -57,12 +58,22 @@ class BrokenRestoreTest {
     }
 
     private void breakOff(Backup backup) {
-        assertThatThrownBy(() -> site.cluster.await(new Backups(site.cluster.node(1))
+        assertThatThrownBy(() -> site.cluster.await(new Backups(refusingLate(site.cluster.node(1)))
                         .restore(
                                 backup,
                                 () -> CompletableFuture.failedFuture(new UnavailableException("cut off")),
                                 "ann")))
                 .hasCauseInstanceOf(UnavailableException.class);
+    }
+
+    /** As if whatever the site is refused for had come about after it was checked. */
+    private static Coordinator refusingLate(Coordinator node) {
+        return (Coordinator) Proxy.newProxyInstance(
+                Coordinator.class.getClassLoader(),
+                new Class<?>[] {Coordinator.class},
+                (proxy, method, arguments) -> method.getName().equals("check")
+                        ? CompletableFuture.completedFuture(null)
+                        : method.invoke(node, arguments));
     }
 
     private static Backup withAMistake(Backup backup) {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.mending.Repairs;
+import org.rouse.messages.proto.BackupPiece;
 import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.Mend;
 import org.rouse.messages.proto.Recall;
@@ -185,6 +186,45 @@ class ForcingTest {
         site.apply(3, newest);
         site.cluster.await(repairs.replace(building + "/lamp", 2, "ann"));
         assertThat(site.hasBag(4, building + "/permits")).isTrue();
+    }
+
+    @Test
+    void norAreItsOlderFilesPlannedAgainstOrBackedUpAsThoseInForce() {
+        TestOperator site = new TestOperator(6, 3, 2);
+        String building = site.buildingOn(4, 5, 6);
+        SiteFiles newest = Sites.of(
+                2, "rule clear\nwhen\n get %1$s/notes (7)\ndo\n put %1$s/notes (8)\nend\n".formatted(building));
+        site.waitS(1);
+        site.kill(3);
+        site.apply(1, newest);
+        site.kill(1, 2);
+        site.start(3);
+        site.waitS(5);
+        site.force(3);
+        site.waitS(2);
+        CoordinatorNode node = site.cluster.node(3);
+        List<SiteRevision> versions = site.cluster.await(node.versions());
+
+        assertThatThrownBy(() -> site.backUp(3)).hasMessageContaining("apply the newest files first");
+        assertThatThrownBy(() -> site.cluster.await(node.source(versions.get(1).version())))
+                .hasMessageContaining(building + " runs newer files");
+        assertThat(site.cluster.await(node.source(versions.get(0).version()))).isEqualTo(Sites.of(2, ""));
+
+        site.apply(3, newest);
+        List<BackupPiece> backup = site.backUp(3);
+        assertThat(backup.get(backup.size() - 1).getRest().getFilesMap()).isEqualTo(newest.files());
+    }
+
+    @Test
+    void aForcedCatalogThatHasMissedNoEditIsBackedUp() {
+        TestOperator site = withCommitsThatTheThirdLacks("lost");
+        site.force(3);
+        site.waitS(2);
+
+        List<BackupPiece> backup = site.backUp(3);
+
+        assertThat(backup.get(backup.size() - 1).getRest().getFilesMap())
+                .isEqualTo(Sites.of(1, "").files());
     }
 
     private static SiteFiles withFans(String building, String... fans) {

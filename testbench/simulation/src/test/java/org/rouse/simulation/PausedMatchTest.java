@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.record.FaultLine.Target;
@@ -50,6 +51,70 @@ class PausedMatchTest {
 
         assertThat(shop.alarms("b1")).containsExactly("blocked");
         assertThat(shop.tuples("b1/purges")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"when,false", "when,true", "when for 3s,false"})
+    void aSecondMatchThatBeginsInThePauseFiresAfterIt(String when, boolean failsOver) throws IOException {
+        Workshop shop = firedAndPaused(when);
+        shop.sample("b1/co2", "ppm", 400);
+        shop.sample("b1/co2", "ppm", 1500);
+        if (failsOver) {
+            shop.restartLeaderOf("b1");
+        }
+        resume(shop);
+
+        assertThat(shop.tuples("b1/purges")).hasSize(2);
+        assertThat(shop.alarms("b1")).containsExactly("blocked");
+    }
+
+    @Test
+    void soDoesOneThatBeginsUnheardAsThePauseEnds() throws IOException {
+        Workshop shop = firedAndPaused("when");
+        shop.sample("b1/co2", "ppm", 400);
+        shop.campus.fault(Target.DEVICE, "b1/co2", Action.JAM, true);
+        shop.sample("b1/co2", "ppm", 1500);
+        resume(shop);
+        shop.campus.fault(Target.DEVICE, "b1/co2", Action.JAM, false);
+        shop.pass(200);
+
+        assertThat(shop.tuples("b1/purges")).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, 1600})
+    void aMatchThatOnlyEndsOrOnlyGoesOnInThePauseIsNotTriedAgain(int ppm) throws IOException {
+        Workshop shop = firedAndPaused("when");
+        shop.sample("b1/co2", "ppm", ppm);
+        resume(shop);
+
+        assertThat(shop.tuples("b1/purges")).hasSize(1);
+        assertThat(shop.alarms("b1")).isEmpty();
+    }
+
+    @Test
+    void aSecondMatchOnAnotherBuildingsBagFiresAfterThePause() throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.apply(
+                shop.edited(
+                        "rule purge\n",
+                        "rule far; when; rd b1/co2 (\"ppm\", _); rd b2/notes (1); do; put b1/fan (\"speed\", 1); put b1/notes (1); end\nrule purge\n"));
+        shop.commit("put b2/notes (1)");
+        pause(shop);
+        shop.commit("get b2/notes (1)");
+        shop.commit("put b2/notes (1)");
+        resume(shop);
+
+        assertThat(shop.tuples("b1/notes")).hasSize(2);
+    }
+
+    private Workshop firedAndPaused(String when) throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.apply(shop.edited("rule purge\nwhen", "rule purge\npriority safety\n" + when));
+        shop.sample("b1/co2", "ppm", 1500);
+        pause(shop);
+        assertThat(shop.tuples("b1/purges")).hasSize(1);
+        return shop;
     }
 
     @Test

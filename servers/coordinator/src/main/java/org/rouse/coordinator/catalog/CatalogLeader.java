@@ -125,8 +125,9 @@ final class CatalogLeader {
     private void serve(CatalogRequest request, Consumer<Result> result) {
         switch (request.getKindCase()) {
             case APPLY -> editor.apply(request.getId(), request.getApply(), result);
+            case CHECK_SITE -> editor.check(request.getCheckSite(), result);
             case VERSIONS -> result.accept(versions(request.getWithDeparted()));
-            case SOURCE -> result.accept(source(request.getSource()));
+            case SOURCE -> source(request.getSource(), result);
             case ACTIONS ->
                 result.accept(reply(CatalogReply.newBuilder().setActions(state.actions(request.getActions()))));
             case CREATE_TOKEN -> change(request, d -> Directories.withToken(d, request.getCreateToken()), result);
@@ -320,6 +321,16 @@ final class CatalogLeader {
         }
         shownSites().forEach(site -> reply.addSites(site.toBuilder().clearSource()));
         return reply(reply);
+    }
+
+    /** A plan, a backup and a replacement all take the present version's files for what the buildings run. */
+    private void source(long version, Consumer<Result> answer) {
+        Result files = source(version);
+        if (isSuccess(files) && version == state.directory().getSiteVersion() && Lineage.isUnsettled(state)) {
+            RunningPlans.whenKnown(host, state, () -> answer.accept(files), answer);
+        } else {
+            answer.accept(files);
+        }
     }
 
     private Result source(long version) {

@@ -45,8 +45,16 @@ final class DisableCarrier {
         unasked = new ArrayDeque<>(moves.buildings());
     }
 
+    /** Answers with the obstacles that there are now, and tells no shard of the change. */
+    static void check(CatalogHost host, RuleMoves moves, Consumer<Result> answer) {
+        Runnable clear = () -> answer.accept(CatalogLeader.mistakes(List.of()));
+        new DisableCarrier(host, moves, RenameNotice.getDefaultInstance(), clear, answer).next();
+    }
+
     void next() {
-        if (!unasked.isEmpty()
+        boolean onlyChecks = notice.equals(RenameNotice.getDefaultInstance());
+        if (!onlyChecks
+                && !unasked.isEmpty()
                 && !involved.contains(unasked.element())
                 && !moves.outOfReach(unasked.element()).isEmpty()) {
             giveNotice(unasked.element());
@@ -54,7 +62,7 @@ final class DisableCarrier {
             collect(unasked.remove());
         } else if (!obstacles.isEmpty()) {
             refusal.accept(CatalogLeader.mistakes(obstacles));
-        } else if (!toCarry.isEmpty()) {
+        } else if (!onlyChecks && !toCarry.isEmpty()) {
             Map.Entry<RuleMoves.Placed, DisabledRules.Order> first =
                     toCarry.entrySet().iterator().next();
             carry(first.getKey(), first.getValue());

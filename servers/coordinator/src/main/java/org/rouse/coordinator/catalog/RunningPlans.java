@@ -42,6 +42,21 @@ final class RunningPlans {
         }
     }
 
+    /** Goes on only if no shard runs a plan that the catalog lacks. */
+    static void whenKnown(CatalogHost host, CatalogState state, Runnable next, Consumer<Result> refusal) {
+        List<StoredPlan> logged = state.plans();
+        Consumer<List<StoredPlan>> compare = plans -> plans.stream()
+                .filter(plan -> !logged.contains(plan))
+                .findFirst()
+                .ifPresentOrElse(
+                        newer -> refusal.accept(
+                                CatalogLeader.mistakes(List.of("the catalog was forced, and " + newer.getBuilding()
+                                        + " runs newer files than it has, so it cannot tell what is in force; apply the newest files first."
+                                        + " Its own last files are those of the version before the forcing"))),
+                        next);
+        ask(host, Lineage.plansOfAllShards(state), compare, refusal);
+    }
+
     private void finishIfAllAnswered() {
         if (answers.size() < known.size()) {
             return;
@@ -51,7 +66,7 @@ final class RunningPlans {
             Result answer = answers.getOrDefault(plan.getBuilding(), Result.getDefaultInstance());
             if (!answer.hasRunningPlan()) {
                 refusal.accept(LeaderCaller.unavailable("the catalog was forced, and only " + plan.getBuilding()
-                        + " can tell which devices it has; give it a leader that runs this release, and apply again"));
+                        + " can tell which devices it has; give it a leader that runs this release, and ask again"));
                 return;
             }
             newest.add(answer.getRunningPlan().getVersion() > plan.getVersion() ? answer.getRunningPlan() : plan);

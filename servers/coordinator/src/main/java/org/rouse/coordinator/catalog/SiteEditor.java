@@ -68,12 +68,21 @@ final class SiteEditor {
     }
 
     void apply(long request, StoredSite site, Consumer<Result> answer) {
+        enqueue(new Edit(request, site, false, answer, loop.wallUs(), new ArrayList<>()));
+    }
+
+    /** Answers with whatever in the files, or among the disabled rules, stands in the way of this site. */
+    void check(StoredSite site, Consumer<Result> answer) {
+        enqueue(new Edit(0, site, true, answer, loop.wallUs(), new ArrayList<>()));
+    }
+
+    private void enqueue(Edit edit) {
         if (queue.size() + installing >= MOST_OPEN) {
-            answer.accept(LeaderCaller.unavailable(
+            edit.answer.accept(LeaderCaller.unavailable(
                     "earlier sites are still being installed; see the status for a shard without a leader"));
             return;
         }
-        queue.add(new Edit(request, site, answer, loop.wallUs(), new ArrayList<>()));
+        queue.add(edit);
         if (queue.size() == 1) {
             compileNext();
         }
@@ -110,14 +119,6 @@ final class SiteEditor {
         long heapBytes = host.heapBytes();
         List<StoredPlan> logged = state.plans();
         List<CellEntry> book = state.book();
-        if (unsettled && isReplacement(edit) && !plans.equals(logged)) {
-            refuse(
-                    edit,
-                    CatalogLeader.mistakes(
-                            List.of("the catalog was forced, and some buildings run newer files than it has;"
-                                    + " apply the newest files first, and then replace the unit")));
-            return;
-        }
         background.execute(() -> {
             Runnable next = compile(
                     edit,
@@ -143,6 +144,9 @@ final class SiteEditor {
             Strandings strandings = new Strandings(plans, draft.compiled.changedPlans());
             RuleMoves moves = new RuleMoves(plans, draft.compiled.changedPlans());
             Consumer<Result> refusal = why -> refuse(edit, why);
+            if (edit.onlyChecks) {
+                return () -> DisableCarrier.check(host, moves, refusal);
+            }
             Runnable logging = () -> leader.errors.guard(
                     edit.answer, () -> log(edit, draft, strandings.needsVersion3() || moves.movesAny()));
             RenameNotice notice = RenameNotice.newBuilder()
@@ -227,11 +231,6 @@ final class SiteEditor {
 
     private static boolean hasAnotherBase(Edit edit, long version) {
         return edit.site.getBase() != 0 && edit.site.getBase() != version - 1;
-    }
-
-    /** It means to change units alone, so its files are whichever the catalog has. A restore names no base. */
-    private static boolean isReplacement(Edit edit) {
-        return edit.site.getUnitsCount() > 0 && edit.site.getBase() != 0;
     }
 
     private boolean hasFilesInForce(Edit edit) {
@@ -344,5 +343,10 @@ final class SiteEditor {
 
     /** {@code whenOver} are told whether it is installed, once it is or is sure never to be. */
     private record Edit(
-            long request, StoredSite site, Consumer<Result> answer, long id, List<Consumer<Boolean>> whenOver) {}
+            long request,
+            StoredSite site,
+            boolean onlyChecks,
+            Consumer<Result> answer,
+            long id,
+            List<Consumer<Boolean>> whenOver) {}
 }

@@ -134,6 +134,10 @@ final class BackupCheck {
                 image.getOversight().getHighestIncarnation() >= 0
                         && image.getOversight().getHighestIncarnation() < MOST_COUNT,
                 "an incarnation is out of range");
+        require(
+                image.getOversight().getRestingList().stream()
+                        .allMatch(rest -> rest.getForUs() >= 0 && rest.getForUs() < Long.MAX_VALUE / 4),
+                "the time since a firing is out of range");
         checkHealth(image);
         image.getFiredList()
                 .forEach(fired -> fired.getSignature().getFieldsList().forEach(Protos::value));

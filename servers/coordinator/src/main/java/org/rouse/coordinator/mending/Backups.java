@@ -106,7 +106,8 @@ public final class Backups {
     public CompletableFuture<Map<String, Mended>> restore(
             Backup backup, Supplier<CompletableFuture<BackupPiece>> pieces, String who, long wallUs) {
         Map<String, BuildingImage> images = new HashMap<>();
-        backup.getBuildingsList().forEach(image -> images.put(image.getBuilding(), image));
+        backup.getBuildingsList()
+                .forEach(image -> images.put(image.getBuilding(), aged(image, wallUs - backup.getTakenWallUs())));
         List<String> buildings = backup.getBuildingsList().stream()
                 .map(BuildingImage::getBuilding)
                 .toList();
@@ -121,12 +122,15 @@ public final class Backups {
                 .setWhy(why)
                 .setEpoch(RestoredEpoch.toPass(backup, wallUs) + 1)
                 .build();
-        Supplier<CompletableFuture<InstalledSite>> apply =
-                () -> coordinator.apply(SiteFiles.of(backup.getFilesMap()), who, why, 0, units, true);
+        SiteFiles files = SiteFiles.of(backup.getFilesMap());
+        Supplier<CompletableFuture<InstalledSite>> apply = () -> coordinator.apply(files, who, why, 0, units, true);
         return checkVersion(backup).thenCompose(clusterVersion -> revokeAgain(
                         backup.getRevocations(), clusterVersion, who)
                 .thenCompose(revoked -> makeShards(buildings, who))
-                .thenCompose(made -> new Repairs(coordinator).pause(buildings, pause))
+                .thenCompose(made -> made || clusterVersion < 3
+                        ? CompletableFuture.completedFuture(null)
+                        : coordinator.check(files, units))
+                .thenCompose(checked -> new Repairs(coordinator).pause(buildings, pause))
                 .thenCompose(paused -> (clusterVersion >= 3 ? applyWithLoadsOwed(apply, paused) : apply.get())
                         .thenCompose(applied -> loadPages(pieces, paused))
                         .thenCompose(loaded -> Shards.all(
@@ -137,6 +141,16 @@ public final class Backups {
                                         paused,
                                         MOST_TRIES)))
                         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(afterPausing(failure)))));
+    }
+
+    /** The time for which the backup has lain counts towards its rules' rests. */
+    private static BuildingImage aged(BuildingImage image, long lainUs) {
+        if (image.getOversight().getRestingCount() == 0 || lainUs <= 0) {
+            return image;
+        }
+        BuildingImage.Builder aged = image.toBuilder();
+        aged.getOversightBuilder().getRestingBuilderList().forEach(rest -> rest.setForUs(rest.getForUs() + lainUs));
+        return aged.build();
     }
 
     /** No building may resume with the backup's site and without its bags. If the site is refused, each is left as it was found. */
@@ -245,8 +259,8 @@ public final class Backups {
                         : CompletableFuture.failedFuture(failure));
     }
 
-    /** A cluster that has never had a site gets one with the buildings and nothing in them. */
-    private CompletableFuture<Void> makeShards(List<String> buildings, String who) {
+    /** A cluster that has never had a site gets one with the buildings and nothing in them. Tells whether it was such a one. */
+    private CompletableFuture<Boolean> makeShards(List<String> buildings, String who) {
         return version().thenCompose(version -> {
             if (version == 0) {
                 SiteFiles empty = SiteFiles.of(Map.of(
@@ -262,10 +276,11 @@ public final class Backups {
                                 .collect(joining())));
                 return coordinator
                         .apply(empty, who, ActionLog.AFTER_A_LOST_CLUSTER)
-                        .thenAccept(applied -> {
+                        .thenApply(applied -> {
                             if (!coordinator.buildings().containsAll(buildings)) {
                                 throw new UnavailableException("this node has yet to hear of the shards; ask again");
                             }
+                            return true;
                         });
             }
             List<String> missing = buildings.stream()
@@ -275,7 +290,7 @@ public final class Backups {
                 throw new MistakeException("the site in force lacks the buildings " + missing
                         + "; declare a bag in each and apply that, or restore into a cluster that has no site");
             }
-            return CompletableFuture.completedFuture(null);
+            return CompletableFuture.completedFuture(false);
         });
     }
 

@@ -66,7 +66,7 @@ public final class ClockBag {
         ZoneId zone = ZoneId.of(name.isEmpty() ? "UTC" : name);
         LocalDateTime time = LocalDateTime.ofInstant(Instant.ofEpochSecond(now * 60), zone);
         LocalDateTime shown = ClockFace.read(tuples(tenure.state()));
-        if (tenure.isPaused() && shown != null) {
+        if (tenure.isPaused() && (shown != null || tenure.state().epoch().isHalfRestored())) {
             // No rule is matched now, so the minutes are left for the resumption to go through.
             return;
         }

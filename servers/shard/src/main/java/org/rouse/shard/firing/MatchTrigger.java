@@ -69,6 +69,9 @@ final class MatchTrigger extends Trigger {
         if (isUndated(restingUs)) {
             dateRest();
         }
+        if (showsOnlyAnEndedMatch()) {
+            return;
+        }
         forgetUnobservedTime();
         Matcher.Solution solution = match(gone);
         Mark mark = tenure.state().mark(id);
@@ -138,6 +141,22 @@ final class MatchTrigger extends Trigger {
                                 + " does not go on observing");
             }
         }
+    }
+
+    /**
+     * The logged readings are from before a pause until their devices have joined again. So after a match has ended in one, they show
+     * a new match only if what was last heard does too. That one begins now.
+     */
+    private boolean showsOnlyAnEndedMatch() {
+        Mark mark = tenure.state().mark(id);
+        if (mark == null || !mark.getEndedInPause() || match(gone) == null) {
+            return false;
+        }
+        if (!(Matcher.solve(rule.when(), Map.of(), UnloggedBags.asLastHeard(tenure)) instanceof Matcher.Solution)) {
+            return true;
+        }
+        mark(matching(tenure.steadyUs()).setBeganSteadyUs(tenure.steadyUs()));
+        return false;
     }
 
     private void endMatch(@Nullable Mark mark) {

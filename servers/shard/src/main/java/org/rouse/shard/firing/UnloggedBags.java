@@ -64,6 +64,11 @@ final class UnloggedBags implements Bags {
         this.onChange = onChange;
     }
 
+    /** After a pause, the bags with what it heard of the devices that have yet to join again. Good until the next fact. */
+    static Bags asLastHeard(Tenure tenure) {
+        return new UnloggedBags(tenure, bag -> {});
+    }
+
     /** Gives the number up to which it has had all the device's samples. */
     long heard(DeviceSpec device, int incarnation, Sample sample) {
         Said said = said(device.getName());
@@ -121,7 +126,8 @@ final class UnloggedBags implements Bags {
 
     private @Nullable Said said(String name) {
         if (!devices.containsKey(name) && tenure.plan().devices().containsKey(name)) {
-            HeardInPause noted = tenure.state().device(name).heardInPause();
+            DeviceState device = tenure.state().device(name);
+            HeardInPause noted = tenure.isPaused() ? device.heardInPause() : device.beforeResume();
             if (noted != null) {
                 devices.put(name, recalled(noted));
             }

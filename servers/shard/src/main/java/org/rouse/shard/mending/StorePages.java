@@ -158,6 +158,8 @@ public final class StorePages {
             tenure.log()
                     .record(Fact.newBuilder()
                             .setMending(Mending.newBuilder()
+                                    .setEmptiesClock(order.getOweLoad()
+                                            && tenure.plan().rules().isEmpty())
                                     .setOrder(order.hasLoadPage() ? withPendingSettled(order) : order)));
         }
         return refusal;

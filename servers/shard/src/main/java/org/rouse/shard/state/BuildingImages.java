@@ -38,6 +38,9 @@ final class BuildingImages {
                 .filter(entry -> !Unjudged.isOne(entry))
                 .forEach(entry -> oversight.addHealth(Protos.data(entry)));
         oversight.setHighestIncarnation(UnitCounters.highest(state).getIncarnation());
+        oversight.setShownMinute((int) ClockFacts.shownMinute(state));
+        state.rests.forEach((rule, sinceUs) ->
+                oversight.addRestingBuilder().setRule(rule).setForUs(steadyUs - Math.min(sinceUs, steadyUs)));
         return oversight.build();
     }
 

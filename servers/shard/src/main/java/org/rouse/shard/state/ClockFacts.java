@@ -14,6 +14,7 @@ import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.Moment;
 import org.rouse.shard.proto.Ticked;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.Tuple;
 
 /** Applies the facts about the clock, and about the moments of the day that have had their firings. */
 public final class ClockFacts {
@@ -47,6 +48,16 @@ public final class ClockFacts {
         });
         if (state.moments.values().stream().anyMatch(moment -> moment.getMinute() - now >= LONGEST_REPEAT_MINUTES)) {
             state.moments.clear();
+        }
+    }
+
+    /** A shard that has no clock takes the backup's, so that it goes through the minutes since then as after any outage. */
+    static void restore(ShardState state, int minute) {
+        if (minute > 0 && state.shelves.entries(Names.CLOCK).isEmpty()) {
+            long id = 0;
+            for (Tuple tuple : ClockFace.at(LocalDateTime.ofEpochSecond(minute * 60L, 0, ZoneOffset.UTC))) {
+                state.shelves.add(Names.CLOCK, new Entry(--id, tuple));
+            }
         }
     }
 

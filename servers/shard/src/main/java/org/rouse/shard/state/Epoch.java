@@ -60,6 +60,13 @@ public record Epoch(int number, long termOffset, @Nullable Pause pause) {
                 requireNonNull(pause).toBuilder().setLoadOwed(owed).build());
     }
 
+    Epoch loadedAt(long steadyUs) {
+        return new Epoch(
+                number,
+                termOffset,
+                requireNonNull(pause).toBuilder().setLoadedSteadyUs(steadyUs).build());
+    }
+
     /** The holds that a restore in this pause has taken from the shard. Their devices keep them until it resumes. */
     public List<Op> droppedHolds() {
         return pause == null ? List.of() : pause.getDroppedHoldsList();

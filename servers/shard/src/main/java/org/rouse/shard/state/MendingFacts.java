@@ -10,6 +10,7 @@ import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.StorePage;
+import org.rouse.rules.Names;
 import org.rouse.shard.proto.Fitted;
 import org.rouse.shard.proto.HeardInPause;
 import org.rouse.shard.proto.Holding;
@@ -27,6 +28,9 @@ final class MendingFacts {
         }
         if (mending.getOrder().hasOweLoad()) {
             state.epoch = state.epoch.withLoadOwed(mending.getOrder().getOweLoad());
+            if (mending.getEmptiesClock()) {
+                state.shelves.reset(Names.CLOCK);
+            }
             return;
         }
         Epoch epoch = state.epoch;
@@ -52,6 +56,7 @@ final class MendingFacts {
             load(state, mending.getOrder().getLoad(), mending.getSteadyUs());
             if (mending.getNotesUnjudged()) {
                 Unjudged.noteAll(state);
+                epoch = epoch.loadedAt(mending.getSteadyUs());
             }
             epoch = epoch.withPagesLoaded(0).withLoadOwed(false);
             if (state.factVersion >= 3) {
@@ -161,6 +166,11 @@ final class MendingFacts {
         }
         image.getOversight().getDisabledList().forEach(order -> state.notes.restore(order, steadyUs));
         state.alarms.restore(image.getOversight());
+        ClockFacts.restore(state, image.getOversight().getShownMinute());
+        // A rest that the shard has of its own follows a firing that the plant has seen.
+        image.getOversight().getRestingList().stream()
+                .filter(rest -> state.plan.rules().containsKey(rest.getRule()))
+                .forEach(rest -> state.rests.putIfAbsent(rest.getRule(), steadyUs - rest.getForUs()));
         if (state.factVersion >= 3) {
             state.staged.giveUpWhatWaits();
         }
