@@ -6,7 +6,7 @@
 
 **Cause.** A restore first applies an empty site, to have shards. That stayed in the list of versions.
 
-**Fix.** The catalog neither lists that site nor gives its files, once another is in force.
+**Fix.** The catalog does not give that site's files once another is in force, so a rollback to it is refused, saying why. At first it was left out of the list too, but it was applied, and 0.2.0 lists it.
 
 **Cost.** None.
 

@@ -112,8 +112,8 @@ class MendingTest {
         shop.loseCoordinators(Action.WIPE);
         shop.restore(backup);
 
-        assertThat(shop.await(shop.node().versions())).hasSize(1);
-        assertThatThrownBy(() -> shop.await(shop.node().source(1))).hasMessageContaining("does not keep a version 1");
+        assertThat(shop.await(shop.node().versions())).hasSize(2);
+        assertThatThrownBy(() -> shop.await(shop.node().source(1))).hasMessageContaining("version 1 is the empty site");
     }
 
     @Test

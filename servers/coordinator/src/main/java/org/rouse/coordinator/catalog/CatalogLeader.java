@@ -319,7 +319,7 @@ final class CatalogLeader {
         if (withDeparted) {
             reply.addAllDeparted(DepartedUnits.of(state.book()));
         }
-        shownSites().forEach(site -> reply.addSites(site.toBuilder().clearSource()));
+        state.sites().forEach(site -> reply.addSites(site.toBuilder().clearSource()));
         return reply(reply);
     }
 
@@ -334,20 +334,17 @@ final class CatalogLeader {
     }
 
     private Result source(long version) {
-        for (StoredSite site : shownSites()) {
+        for (StoredSite site : state.sites()) {
             if (site.getVersion() == version) {
-                return reply(CatalogReply.newBuilder().addSites(site));
+                return version != state.directory().getSiteVersion()
+                                && site.getWhy().equals(ActionLog.AFTER_A_LOST_CLUSTER)
+                        ? mistakes(List.of("version " + version
+                                + " is the empty site that a restore began with, and going back to it would remove every device and bag;"
+                                + " apply the files that you want instead"))
+                        : reply(CatalogReply.newBuilder().addSites(site));
             }
         }
         return mistakes(List.of("the catalog does not keep a version " + version + "; list the versions that it has"));
-    }
-
-    /** The empty site that a restore begins with is none to roll back to. */
-    private List<StoredSite> shownSites() {
-        return state.sites().stream()
-                .filter(site -> site.getVersion() == state.directory().getSiteVersion()
-                        || !site.getWhy().equals(ActionLog.AFTER_A_LOST_CLUSTER))
-                .toList();
     }
 
     private void whenSpread(Runnable task) {
