@@ -155,7 +155,8 @@ final class MatchTrigger extends Trigger {
         if (!(Matcher.solve(rule.when(), Map.of(), UnloggedBags.asLastHeard(tenure)) instanceof Matcher.Solution)) {
             return true;
         }
-        mark(matching(tenure.steadyUs()).setBeganSteadyUs(tenure.steadyUs()));
+        Mark.Builder next = matching(tenure.steadyUs());
+        mark(dwellUs() > 0 ? begun(next, tenure.steadyUs()) : next);
         return false;
     }
 
