@@ -94,6 +94,20 @@ class LineageTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {2, 4})
+    void buildingsThatAreAddedWhileTheIdleCoordinatorsAreDeadBeginOnTheLiving(int buildings) {
+        TestOperator site = new TestOperator(5, 3, 1);
+        site.kill(4, 5);
+        site.waitS(10);
+
+        site.apply(1, Sites.of(buildings, ""));
+
+        for (int building = 1; building <= buildings; building++) {
+            site.commit(1, "b" + building, "first");
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {0, 100, 200, 300})
     void threeEmptyFoundersDoNotFoundAgainAClusterThatHasGrownToFive(int lateMs) {
         TestOperator site = grownToFive();

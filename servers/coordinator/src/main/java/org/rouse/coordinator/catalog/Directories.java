@@ -76,6 +76,13 @@ public final class Directories {
             }
         }
         Directory.Builder balanced = Balancer.balance(next.build()).toBuilder();
+        // A node that is down is mostly back soon, so it keeps its share unless a new shard could not begin.
+        if (balanced.getShardsList().stream()
+                .skip(directory.getShardsCount())
+                .anyMatch(shard ->
+                        shard.getFoundersList().stream().filter(isUp).count() <= shard.getFoundersCount() / 2)) {
+            balanced = Balancer.balance(next.build(), directory.getCatalog().getWantedCount(), isUp).toBuilder();
+        }
         for (int i = directory.getShardsCount(); i < balanced.getShardsCount(); i++) {
             balanced.setShards(i, foundedByTheLiving(balanced.getShards(i), isUp));
         }

@@ -22,6 +22,7 @@ import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.home.Program;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.state.HealthFacts;
+import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Value;
 
 /**
@@ -38,6 +39,8 @@ final class Choice {
     private final Set<String> failed = new HashSet<>();
     private List<Line> when;
     private Program program;
+    /** The alternatives of silent devices that alone keep up a match that has fired, if that is how it stands. */
+    private @Nullable List<Line.Seek> lastWords;
 
     Choice(Tenure tenure, Rule rule, Supplier<Bags> bags, Predicate<String> isTooYoung) {
         this.bags = bags;
@@ -93,6 +96,38 @@ final class Choice {
         return !optional.isEmpty()
                 && (!(Matcher.solve(when, pinned, bags.get()) instanceof Matcher.Solution)
                         || (when.stream().anyMatch(line -> isShunned(line.bag())) && preferred(pinned) != null));
+    }
+
+    /**
+     * Whether only the last readings of silent devices have kept up a match that has fired, and now another device fits. Call it at each
+     * review.
+     */
+    boolean mayHideANewMatch(boolean hasFired) {
+        List<Line.Seek> before = lastWords;
+        if (hasFired && hasAlternatives() && solve(Map.of(), this::isUnheard).isEmpty()) {
+            lastWords = before != null ? before : unheardThatFit();
+            return false;
+        }
+        lastWords = null;
+        return hasFired && before != null && before.stream().allMatch(line -> isUnheard(line.bag()) || !fits(line));
+    }
+
+    private List<Line.Seek> unheardThatFit() {
+        return rule.when().stream()
+                .filter(line -> line instanceof Line.Seek seek && isUnheard(seek.bag()) && fits(seek))
+                .map(Line.Seek.class::cast)
+                .toList();
+    }
+
+    private boolean fits(Line.Seek line) {
+        Pattern pattern =
+                new Pattern(line.fields().stream().map(Line.Field::condition).toList());
+        return bags.get().find(line.bag(), pattern).hasNext();
+    }
+
+    private boolean isUnheard(String bag) {
+        Fitness fitness = optional.contains(bag) ? HealthFacts.shown(tenure.state(), bag) : null;
+        return fitness == Fitness.SILENT || fitness == Fitness.UNREACHABLE || fitness == Fitness.OUT_OF_SERVICE;
     }
 
     void aborted(Decision decision) {

@@ -41,8 +41,10 @@ final class Hindsight {
     private final long id;
     private final Rule rule;
     private final long installedUs;
-    /** False for a rule on events, whose lines are followed only to time its {@code when for}. */
+    /** False for a rule on no device, whose lines are followed only to time its {@code when for}. */
     private final boolean judgesOverlaps;
+    /** An event that the shard has shown beside the other lines was a match, whenever it came. */
+    private final boolean isOnEvents;
 
     private final List<LinePast> lines = new ArrayList<>(0);
     /** A time within each match that is on record although the shard's bags never showed it. */
@@ -73,8 +75,8 @@ final class Hindsight {
         judgesOverlaps = watched.size() > 1
                 && watched.stream()
                         .anyMatch(bag -> tenure.plan().devices().containsKey(bag)
-                                || tenure.plan().imports(bag))
-                && seeks.stream().noneMatch(this::asksForAnEvent);
+                                || tenure.plan().imports(bag));
+        isOnEvents = seeks.stream().anyMatch(this::asksForAnEvent);
         if (judgesOverlaps || (watched.size() > 1 && dwellUs() > 0)) {
             RulePast past = tenure.state().pasts().of(id);
             for (Line.Seek line : seeks) {
@@ -115,7 +117,7 @@ final class Hindsight {
     /** Whether the match that the bags have just stopped showing was made of readings that never stood together. */
     boolean neverWas() {
         LinePast ender = late;
-        if (ender == null || isMet || !lines.stream().allMatch(line -> line.last().isDated)) {
+        if (ender == null || isMet || isOnEvents || !lines.stream().allMatch(line -> line.last().isDated)) {
             return false;
         }
         Step ended = ender.lastButOne();
@@ -330,7 +332,7 @@ final class Hindsight {
         return rule.dwell().toNanos() / 1000;
     }
 
-    /** An event stays until it is taken or expires, so it is as good when it arrives. A tuple taken abroad may be one. */
+    /** A tuple that is taken abroad may be one. */
     private boolean asksForAnEvent(Line.Seek line) {
         DeviceSpec device = tenure.plan().devices().get(line.bag());
         if (line.is(Line.Verb.GET) && tenure.plan().imports(line.bag())) {

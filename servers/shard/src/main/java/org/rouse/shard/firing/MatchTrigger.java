@@ -76,6 +76,14 @@ final class MatchTrigger extends Trigger {
         Matcher.Solution solution = match(gone);
         Mark mark = tenure.state().mark(id);
         served |= mark != null && mark.getFired();
+        boolean isHidden = choice.mayHideANewMatch(solution != null && mark != null && mark.getFired());
+        if (isHidden && rule.priority() == Priority.SAFETY) {
+            firings.failures.alarm(
+                    "missed",
+                    rule,
+                    "this safety rule may have missed a match: another device fits now, but a silent one's last"
+                            + " reading has kept up the match that it fired for");
+        }
         if (solution == null) {
             endMatch(mark);
             if (!clockTurned) {

@@ -158,7 +158,9 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
             paused.follow();
             return;
         }
-        hindsight.observe(firings.takenAbroadUs, changed, rule.dwell().isZero() ? null : changedUs);
+        // Only a timer needs to know when a minute that is shown late began.
+        boolean isDated = !changed.equals(Names.CLOCK) || !rule.dwell().isZero();
+        hindsight.observe(firings.takenAbroadUs, changed, isDated ? changedUs : null);
         follow();
         hindsight.conclude();
         clockTurned = false;

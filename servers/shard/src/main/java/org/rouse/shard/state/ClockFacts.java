@@ -38,9 +38,12 @@ public final class ClockFacts {
             return;
         }
         long now = shownMinute(state);
+        // A step forward shows only the minutes at which a rule turns, so a match that stands has lasted through the
+        // rest.
+        long passed = Math.max(before, now - 1);
         state.moments.replaceAll((rule, moment) -> {
             Mark mark = state.mark(rule);
-            long minute = mark != null && mark.getFired() ? Math.max(before, moment.getMinute()) : moment.getMinute();
+            long minute = mark != null && mark.getFired() ? Math.max(passed, moment.getMinute()) : moment.getMinute();
             return moment.toBuilder()
                     .setMinute(minute)
                     .setHeldBack(moment.getHeldBack() && now <= minute)

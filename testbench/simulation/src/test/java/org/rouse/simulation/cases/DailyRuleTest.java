@@ -59,6 +59,19 @@ class DailyRuleTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"60, 90", "60, 600", "150, 90"})
+    void aClockThatRanFastAndIsPutRightDoesNotBringTheHourAgain(long fastMinutes, long forS) {
+        Stage stage = new Stage(folder)
+                .startingAt("2027-01-15T12:40:00Z", "UTC")
+                .actuators("a/plant")
+                .rules("rule noon; when; rd clock (\"hour\", 12); do; put a/plant (\"v\", 21); end");
+        stepClocks(stage, 40_000, fastMinutes * 60_000_000);
+        stepClocks(stage, 40_000 + forS * 1000, -fastMinutes * 60_000_000);
+
+        assertThat(stage.play(forS + 200).commits("noon")).hasSize(1);
+    }
+
+    @ParameterizedTest
     @CsvSource({"true, true", "true, false", "false, true", "false, false"})
     void aRuleThatTakesATokenOrReadsItsTimeFiresOnceWhenSummerTimeBeginsOrEnds(boolean spring, boolean token) {
         Played played = new Stage(folder)

@@ -42,6 +42,37 @@ class LateReadingsTest {
         assertOutcome(stage, List.of(), List.of());
     }
 
+    @ParameterizedTest
+    @CsvSource({"get, 10", "rd, 10", "get, 600"})
+    void anEventThatCameWhileTheOtherLineHeldIsMissedThoughThatHasEnded(String verb, int expiresS) {
+        Stage stage = call(verb, expiresS).request(28_000, "disarm", 5_000, "get a/mode (\"armed\")");
+
+        assertOutcome(stage, List.of("missed"), List.of("missed purge"));
+    }
+
+    @Test
+    void oneThatCameAfterThatIsNot() {
+        Stage stage = call("get", 10).request(15_000, "disarm", 5_000, "get a/mode (\"armed\")");
+
+        assertOutcome(stage, List.of(), List.of());
+    }
+
+    @Test
+    void oneThatExpiredWhileTheOtherLineWentOnIsMissedOnce() {
+        assertOutcome(call("get", 10), List.of("missed"), List.of("missed purge"));
+    }
+
+    private Stage call(String verb, int expiresS) {
+        return new Stage(folder)
+                .eventLasting("a/button", expiresS)
+                .actuators("a/fan")
+                .rules("bag a/mode holds (\"armed\")")
+                .rules("rule purge; priority safety; when; " + verb
+                        + " a/button (\"v\", _); rd a/mode (\"armed\"); do; put a/fan (\"v\", 1); end")
+                .fault("at: 10s, do: kill, target: gateway a/gw, for: 75s")
+                .sample(20_000, "a/button", 1, "");
+    }
+
     @Test
     void eachTimeThatTheyStoodTogetherIsAMatch() {
         Stage stage = smokeAnd("a/hood", "when")

@@ -192,6 +192,15 @@ final class Stage {
                         .toList());
     }
 
+    /** How many holds a read of this device of the building a lists. */
+    CompletableFuture<Integer> holdsAt(long atMs, String device) {
+        return ask(
+                        atMs,
+                        "a",
+                        ShardRequest.newBuilder().setRead(ReadBag.newBuilder().setBag(device)))
+                .thenApply(reply -> reply.getContents().getBags(0).getHoldsCount());
+    }
+
     /** What a client that asks by key is shown, each part as "device STATE". */
     CompletableFuture<List<String>> partsAt(long atMs, String key) {
         return ask(atMs, "a", ShardRequest.newBuilder().setLookUp(key))

@@ -1,0 +1,14 @@
+# A detector that died showing smoke hides the next fire (open)
+
+**Found by.** A tester of the core, on real processes.
+
+**Showed.** One detector of an `rd any` saw smoke, the rule fired, and the detector died. Later another saw smoke. Nothing moved, and nothing said so.
+
+**Cause.** The dead one's last reading keeps the match up, and a match fires once.
+
+**Tried, and undone.** A new match began when only silent devices had kept the old one up and another came to fit. That mended the example. But a detector that had been jammed, and still saw the same fire,
+was silent too, and the rule then committed twice for one match (`once-a-match`). The shard hears the same in both cases, so no rule can be right in both. A doubled commit is the worse fault.
+
+**What was kept.** A `safety` rule raises `missed`, with "may have missed a match", at that moment. A rule whose `do` uses a variable of the line fires again for a new value, as before.
+
+**Test.** `DeadDetectorTest.aLiveDetectorBeginsANewOne` is the expected failure. The others there guard the alarm.
