@@ -49,7 +49,7 @@ class ListeningTest {
 
     @Test
     void aDeviceAsksInSeveralCopiesOnlyWhileItsLockNearsItsBound() {
-        Brief far = new Brief(3, true, false, false, 3, 1, 3, 0, 0, 3, 26, 14, 4, 60, 100, 100, 10, 1_500);
+        Brief far = new Brief(3, true, false, false, 3, 1, 3, 0, 0, 3, 26, 14, 4, 60, 100, 100, 10, 1_500, false);
         rig.tell(new Downlink.Briefing(ME, OfferClock.at(0), far), prepare(1, 1, put(DAMPER, 100)));
         rig.board.runMs(14_000);
         rig.forgetHistory();

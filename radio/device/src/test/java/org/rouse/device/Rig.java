@@ -114,7 +114,7 @@ final class Rig {
         return new Downlink.Briefing(
                 ME,
                 OfferClock.at(0),
-                new Brief(1, offers, answersCalls, false, 1, 1, 3, 0, 0, 3, 26, 14, 4, 60, 100, 100, 10, 1_500));
+                new Brief(1, offers, answersCalls, false, 1, 1, 3, 0, 0, 3, 26, 14, 4, 60, 100, 100, 10, 1_500, false));
     }
 
     static Downlink release(long number) {

@@ -42,7 +42,9 @@ class SamplesTest {
     @Test
     void aFarSensorSleepsUntilAnAnswerCanComeButNotAfterARepeat() {
         rig.tell(new Downlink.Briefing(
-                ME, 0, new Brief(3, false, false, false, 1, 1, 3, 0, 5, 10, 30, 14, 4, 60, 200, 200, 10, 1_500)));
+                ME,
+                0,
+                new Brief(3, false, false, false, 1, 1, 3, 0, 5, 10, 30, 14, 4, 60, 200, 200, 10, 1_500, false)));
         rig.board.sample(PPM, Value.of(600));
         rig.board.runMs(8);
         assertThat(rig.frames).isOne();

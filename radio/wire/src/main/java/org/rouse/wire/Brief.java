@@ -22,6 +22,7 @@ package org.rouse.wire;
  * @param calledMs how long to listen after a wake call, if it holds a lock
  * @param spacingMs the least time between two reports of new samples
  * @param ackMs the longest that a lazy acknowledgement waits for a frame to ride on
+ * @param urgent a {@code safety} rule reads it, so it reports promptly whatever that costs. Version 2 cannot be told so.
  */
 public record Brief(
         int hops,
@@ -41,7 +42,8 @@ public record Brief(
         int listenMs,
         int calledMs,
         int spacingMs,
-        int ackMs) {
+        int ackMs,
+        boolean urgent) {
     public static final int MOST_COPIES = 4;
 
     /** How long a device listens after a wake call that draws no vote, unless what it was woken for comes sooner. */
@@ -49,11 +51,12 @@ public record Brief(
 
     /** What a device goes by until it is told otherwise. It says so in each frame. */
     public static final Brief NONE =
-            new Brief(2, false, false, false, 1, 1, 3, 0, 0, 0, 45, 15, 0, 0, 150, 150, 10, 1_500);
+            new Brief(2, false, false, false, 1, 1, 3, 0, 0, 0, 45, 15, 0, 0, 150, 150, 10, 1_500, false);
 
     private static final int SHORT_TIMES = 7;
     private static final int MOST_HOPS = 16;
     private static final int MOST_ASKS = 7;
+    private static final int URGENT = 0x40;
     private static final int MOST_SHORT_MS = 255;
     private static final int MOST_LONG_MS = 4_000;
 
@@ -77,7 +80,11 @@ public record Brief(
 
     void write(ByteWriter out) {
         out.u8((hops - 1) << 4 | (reportCopies - 1) << 2 | (voteCopies - 1));
-        out.u8(asks << 3 | (repeatsAtCalls ? 4 : 0) | (answersCalls ? 2 : 0) | (offers ? 1 : 0));
+        out.u8((urgent ? URGENT : 0)
+                | asks << 3
+                | (repeatsAtCalls ? 4 : 0)
+                | (answersCalls ? 2 : 0)
+                | (offers ? 1 : 0));
         out.u8(turnMs).u8(gapMs).u8(napMs).u8(receiptMs).u8(callMs).u8(guardMs).u8(meetMs);
         out.varint(listenMs)
                 .varint(calledMs == listenMs ? 0 : calledMs)
@@ -98,7 +105,7 @@ public record Brief(
                 (flags & 4) != 0,
                 (counts >> 2 & 3) + 1,
                 (counts & 3) + 1,
-                flags >> 3,
+                flags >> 3 & MOST_ASKS,
                 times.u8(),
                 times.u8(),
                 times.u8(),
@@ -109,7 +116,8 @@ public record Brief(
                 listenMs,
                 calledMs == 0 ? listenMs : calledMs,
                 in.natural(),
-                in.natural());
+                in.natural(),
+                (flags & URGENT) != 0);
     }
 
     private static int within(int value, int least, int most) {

@@ -123,7 +123,8 @@ final class Items {
                 natural(),
                 natural(),
                 natural(),
-                natural());
+                natural(),
+                random.nextBoolean());
     }
 
     private Cover cover() {

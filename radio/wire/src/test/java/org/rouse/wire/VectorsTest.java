@@ -68,7 +68,9 @@ class VectorsTest {
                 new Downlink.Attend(9, 5000, 200, 15, false),
                 new Downlink.Ping(9),
                 new Downlink.Briefing(
-                        9, 1000, new Brief(3, true, true, false, 2, 1, 3, 0, 5, 12, 11, 14, 4, 66, 300, 300, 10, 3600)),
+                        9,
+                        1000,
+                        new Brief(3, true, true, false, 2, 1, 3, 0, 5, 12, 11, 14, 4, 66, 300, 300, 10, 3600, false)),
                 new Downlink.Groups(9, List.of(4, 5)),
                 new Downlink.Rejoin(9, 1));
         down("D5", new Downlink.Challenge(3, NONCE, 0x0a0b0c0d));

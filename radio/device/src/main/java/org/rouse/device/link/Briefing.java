@@ -12,6 +12,7 @@ final class Briefing {
     private final Board board;
     private Brief brief = Brief.NONE;
     private boolean briefed;
+    private boolean urgent;
     private boolean gatewayIsCurrent;
     private int clock;
     private long heardUs;
@@ -28,9 +29,15 @@ final class Briefing {
         return briefed;
     }
 
+    /** As the last brief said, since another gateway does not change the rules. */
+    boolean isUrgent() {
+        return urgent;
+    }
+
     void set(Downlink.Briefing briefing) {
         brief = briefing.brief();
         briefed = true;
+        urgent = brief.urgent();
         clock = briefing.clock();
         heardUs = board.uptimeUs();
     }

@@ -473,10 +473,11 @@ final class Patience {
                         sample.ms());
     }
 
-    /** Rare reports may leave a restless point behind, but neither another point nor a vote may queue behind that. */
+    /** Rare reports may leave a restless point behind, but no other point, vote or {@code safety} rule may queue behind that. */
     private boolean savesOnReports() {
         Backlog backlog = memory.backlog();
         return account.samplesCostTooMuch()
+                && !briefing.isUrgent()
                 && (backlog.newest() - backlog.logged() <= QUIET_SAMPLES || (backlog.isOfOnePoint() && !hasLocks()));
     }
 

@@ -156,6 +156,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
                     address -> new Peer(member.getSpec(), new PathEstimate(usualPath, air.timing())));
             byHardwareId.put(peer.hardwareId(), peer);
             peer.session = session;
+            peer.ofSafetyRule = roster.getUrgentList().contains(peer.address());
             Overheard last = overheard.get(peer.hardwareId());
             if (last != null) {
                 peer.path().overheard(last.hops());

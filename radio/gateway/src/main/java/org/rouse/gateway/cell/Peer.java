@@ -12,6 +12,7 @@ import org.rouse.messages.proto.GatewayItem;
 import org.rouse.wire.Cover;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Fragments;
+import org.rouse.wire.GatewayLink;
 import org.rouse.wire.OfferClock;
 import org.rouse.wire.ShortNumbers;
 import org.rouse.wire.ShortUplink;
@@ -75,6 +76,7 @@ public final class Peer {
     boolean knowsGroups;
     boolean loggedNews;
     boolean onAir;
+    boolean ofSafetyRule;
 
     /** What its shard was last told of its path and of its protocol's version. */
     int toldHops;
@@ -115,6 +117,11 @@ public final class Peer {
 
     public boolean hearsCalls() {
         return spec.getOnDemand();
+    }
+
+    /** Whether a {@code safety} rule names it, and its firmware can be told so. */
+    public boolean isUrgent() {
+        return ofSafetyRule && spoken.heard == GatewayLink.VERSION;
     }
 
     public long floor() {

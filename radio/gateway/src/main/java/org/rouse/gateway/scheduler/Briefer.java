@@ -93,6 +93,11 @@ final class Briefer {
         missed = peer.offerWaste().isTooMuch(nowUs) ? 1 : missed;
     }
 
+    /** It is quiet, and far ahead of its allowance. If it was told to report promptly all the same, it may have missed that. */
+    void seemsToSave() {
+        missed = inForce().urgent() ? 1 : missed;
+    }
+
     /** A wanted vote has come. One that keeps waiting to be asked has most likely missed its invitation. */
     void voted(boolean unasked) {
         askedInARow = unasked || !inForce().answersCalls() ? 0 : askedInARow + 1;
@@ -206,7 +211,8 @@ final class Briefer {
                 chatty ? (int) (Heat.BETWEEN_TURNS_US / 2_000) * (hops + 1) : SPACING_MS,
                 inCrowd
                         ? LAZY_ACK_MS
-                        : Math.min(latestAckMs(), channel.load() > LAZY_ABOVE_LOAD ? LAZY_ACK_MS : QUIET_ACK_MS));
+                        : Math.min(latestAckMs(), channel.load() > LAZY_ABOVE_LOAD ? LAZY_ACK_MS : QUIET_ACK_MS),
+                peer.isUrgent() && (has(PointSpec.Role.SENSOR) || has(PointSpec.Role.EVENT)));
     }
 
     /** The poorer the path, the more polls must fit between a lost acknowledgement and the time by which its part is to show applied. */
@@ -238,6 +244,7 @@ final class Briefer {
                 || one.offers() != other.offers()
                 || one.answersCalls() != other.answersCalls()
                 || one.asks() != other.asks()
+                || one.urgent() != other.urgent()
                 || one.spacingMs() != other.spacingMs();
     }
 

@@ -156,6 +156,8 @@ final class Contact {
                 waitsUs = Math.max(waitsUs, repeats ? stillUs : asking.listensAfterUs(vote));
             } else if (item instanceof Uplink.Vote vote && vote.answer() == Uplink.Answer.RETRY) {
                 waitsUs = Math.max(waitsUs, Brief.AFTER_CALL_MS * 1_000L);
+            } else if (item instanceof Uplink.Spending && manner.asleep()) {
+                briefer.seemsToSave();
             } else if (item instanceof Uplink.Join) {
                 waitsUs = Brief.AFTER_CALL_MS * 1_000L;
             }

@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 
 class RestlessPointTest {
     private static final long WARM_UP_MS = 400_000;
@@ -18,7 +16,20 @@ class RestlessPointTest {
     @ParameterizedTest
     @ValueSource(ints = {500, 200, 125, 100})
     void aDetectorThatIsFarAheadOfItsAllowanceStillReportsSmokeInTime(int everyMs, @TempDir Path folder) {
-        Stage stage = detector(folder);
+        assertThat(lateMsBesideARestlessPoint(detector(folder, "safety"), everyMs))
+                .hasSize(FIRES)
+                .allMatch(ms -> ms < 7_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 125})
+    void oneThatSavesOnItsReportsHoldsUpNoOtherPoint(int everyMs, @TempDir Path folder) {
+        assertThat(lateMsBesideARestlessPoint(detector(folder, "normal"), everyMs))
+                .hasSize(FIRES)
+                .allMatch(ms -> ms < 10_000);
+    }
+
+    private static List<Long> lateMsBesideARestlessPoint(Stage stage, int everyMs) {
         long endMs = WARM_UP_MS + FIRES * APART_MS;
         for (long atMs = 1_000; atMs < endMs; atMs += everyMs) {
             stage.sample(atMs, "a/detector", "flow", 300 + atMs / everyMs % 600);
@@ -28,29 +39,28 @@ class RestlessPointTest {
         }
         Played played = stage.play(endMs / 1_000 + 1);
 
-        List<Long> lateMs = played.commits("smoke").stream()
+        return played.commits("smoke").stream()
                 .map(commit -> (commit.decidedUs() / 1_000 - WARM_UP_MS) % APART_MS)
                 .toList();
-        assertThat(lateMs).hasSize(FIRES).allMatch(ms -> ms < 7_000);
     }
 
-    @Test
-    @KnownBug(name = "restless-sensor-delays-safety", failsWith = "when its rule commits")
-    void soDoesOneWhoseSmokeReadingIsItselfRestless(@TempDir Path folder) {
-        Stage stage = detector(folder);
-        for (long atMs = 1_000; atMs < WARM_UP_MS + 10_000; atMs += 100) {
-            stage.sample(atMs, "a/detector", (atMs < WARM_UP_MS ? 300 : 900) + atMs / 100 % 50, "");
+    @ParameterizedTest
+    @ValueSource(ints = {250, 100, 20})
+    void soDoesOneWhoseSmokeReadingIsItselfRestless(int everyMs, @TempDir Path folder) {
+        Stage stage = detector(folder, "safety");
+        for (long atMs = 1_000; atMs < WARM_UP_MS + 10_000; atMs += everyMs) {
+            stage.sample(atMs, "a/detector", (atMs < WARM_UP_MS ? 300 : 900) + atMs / everyMs % 50, "");
         }
         assertThat(stage.play(WARM_UP_MS / 1_000 + 10).commits("smoke"))
                 .as("when its rule commits")
                 .anyMatch(commit -> commit.decidedUs() < (WARM_UP_MS + 7_000) * 1_000);
     }
 
-    private static Stage detector(Path folder) {
+    private static Stage detector(Path folder, String priority) {
         Stage stage = new Stage(folder).path(2, 0.1).actuators("a/damper");
         stage.allowanceUa(1).device("a/detector", "sensor", "0").withSensor("a/detector", "flow");
-        stage.rules(
-                "rule smoke\npriority safety\nwhen\n rd a/detector (\"v\", > 500)\ndo\n put a/damper (\"v\", 100)\nend");
+        stage.rules("rule smoke\npriority " + priority
+                + "\nwhen\n rd a/detector (\"v\", > 500)\ndo\n put a/damper (\"v\", 100)\nend");
         return stage;
     }
 }
