@@ -1,5 +1,6 @@
 package org.rouse.device.link;
 
+import org.rouse.wire.Brief;
 import static org.rouse.device.Uptime.MS;
 import static org.rouse.device.Uptime.NEVER;
 
@@ -29,6 +30,8 @@ final class Outbox {
 
     /** An acknowledgement above a gap in the numbers rides on this many frames. */
     private static final int ACK_RIDES = 4;
+
+    private static final int DEEP_HOPS = 4;
 
     private static final long ACK_SOON_US = 120 * MS;
     private static final long LONGEST_EXTRA_GAP_US = 30 * MS;
@@ -163,7 +166,7 @@ final class Outbox {
     void flush(List<Uplink.Sample> samples, Uplink.Manner manner, boolean abbreviates, LongConsumer afterwards) {
         if (acksDueUs <= board.uptimeUs()) {
             acknowledges = true;
-            copies = Math.max(copies, briefing.brief().voteCopies());
+            copies = Math.max(copies, loneAckCopies());
         }
         List<Uplink> all = gather(samples);
         if (all.isEmpty() && !acknowledges) {
@@ -196,6 +199,12 @@ final class Outbox {
             }
             afterwards.accept(queuedUs);
         });
+    }
+
+    /** Over a deep path a second copy costs far less than the polls that it saves. A crowd's would fill the channel. */
+    private int loneAckCopies() {
+        Brief brief = briefing.brief();
+        return Math.max(brief.voteCopies(), brief.hops() >= DEEP_HOPS && brief.asks() > 0 ? 2 : 1);
     }
 
     /** A copy that follows a long wait would only lengthen the queue, and the outcome may yet make it needless. */

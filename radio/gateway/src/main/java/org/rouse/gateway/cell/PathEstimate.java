@@ -88,11 +88,13 @@ public final class PathEstimate {
 
     /** From frames that were meant for another gateway. It counts only until this one hears the device itself. */
     void overheard(int newHops) {
-        hops = count < 0 ? Math.max(1, Math.min(newHops, MOST_HOPS)) : hops;
+        if (count < 0) {
+            setHops(newHops);
+        }
     }
 
     void heard(int newHops, long newCount) {
-        hops = Math.max(1, Math.min(newHops, MOST_HOPS));
+        setHops(newHops);
         usual.mostHops = Math.max(usual.mostHops, hops);
         long gap = newCount - count;
         boolean tells = count >= 0 && gap > 0 && gap <= LONGEST_GAP;
@@ -113,5 +115,11 @@ public final class PathEstimate {
             sent /= 2;
             arrived /= 2;
         }
+    }
+
+    private void setHops(int newHops) {
+        int formerHops = hops;
+        hops = Math.max(1, Math.min(newHops, MOST_HOPS));
+        timing.pathChanged(formerHops, hops);
     }
 }

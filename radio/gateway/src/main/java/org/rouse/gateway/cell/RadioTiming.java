@@ -29,6 +29,8 @@ public final class RadioTiming {
     /** A channel that hands out turns can look contended for a moment while it is full. */
     private static final double SURELY_CONTENDED = 0.75;
 
+    private static final double DEEP_HOPS = 4;
+
     private static final double WIDEST_SPREAD = 4;
     private static final double JAMMED_AT_ONE_IN = 4;
     private static final int ARRIVALS_KEPT = 32;
@@ -38,6 +40,9 @@ public final class RadioTiming {
     private int frames;
     private long emptyHopUs = 2_400;
     private double contention;
+    private boolean collides;
+    private long hopsSum;
+    private long hopsSquaredSum;
     private double framesAnArrival = 1;
     private long lateUs;
     private long callUs = USUAL_CALL_US;
@@ -92,6 +97,17 @@ public final class RadioTiming {
         return contention > SURELY_CONTENDED ? Math.max(1, Math.min(excess * excess, 2 * WIDEST_SPREAD)) : 1;
     }
 
+    /** Whether frames collide, and the channel's time goes mostly to paths of four hops or more. */
+    public boolean isFragile() {
+        return collides && hopsSum > 0 && (double) hopsSquaredSum >= DEEP_HOPS * (double) hopsSum;
+    }
+
+    /** A device's path has this many hops now. It had none before it was first heard. */
+    void pathChanged(int formerHops, int hops) {
+        hopsSum += hops - formerHops;
+        hopsSquaredSum += (long) hops * hops - (long) formerHops * formerHops;
+    }
+
     void arrivedOneIn(long frames) {
         framesAnArrival += ((double) frames - framesAnArrival) / ARRIVALS_KEPT;
     }
@@ -131,6 +147,7 @@ public final class RadioTiming {
             emptyHopUs = sorted[count / 2];
             double spread = (double) (sorted[2 * count / 5] - sorted[count / 20]) / STEADY_US - 1;
             contention += (Math.max(0, Math.min(1, spread)) - contention) / 3;
+            collides = contention > (collides ? 1 - SURELY_CONTENDED : SURELY_CONTENDED);
         }
     }
 

@@ -220,7 +220,7 @@ final class Asking {
         }
         double limit = contact.knobs().of(rides ? Knob.ASK_RIDE_IF : Knob.ASK_IF) * (rides ? 1 : haste(nowUs));
         double listens = chase.listensAt(nowUs + contact.leadUs());
-        boolean patient = (rank == Rank.SPARE || isOneOfMany()) && chase.awaitsAnswer();
+        boolean patient = (rank == Rank.SPARE || isOneOfMany() || contact.channel.isReserved()) && chase.awaitsAnswer();
         // With slow calls over a poor path it falls asleep as fast as it is woken, and is never likely to be listening.
         double mustAskIf = wokenUnasked < 1 ? MUST_ASK_IF : 0;
         return (!patient && listens > (callServes && repeats(nowUs) ? limit : Math.min(limit, mustAskIf)))
@@ -269,7 +269,7 @@ final class Asking {
         int restsAfterMs = !peer.hearsCalls() && !inCrowd ? 0 : inCrowd ? 64 : hot || part.isKept() ? 24 : 0;
         hints = new Hints(
                 part.isSafety(),
-                isOneOfMany() ? 1 : contact.briefer.copies(contact.knobs(), Knob.ASK_MISS),
+                isOneOfMany() || contact.channel.isReserved() ? 1 : contact.briefer.copies(contact.knobs(), Knob.ASK_MISS),
                 restsAfterMs);
         toldToRest = restsAfterMs > 0;
         return hints;
@@ -357,7 +357,8 @@ final class Asking {
             promptedUs = atUs;
         }
         long aloneUs = speaksUs + contact.hops() * channel.timing().hopUs(2);
-        long dueUs = Math.max(channel.clearUs(), aloneUs) + marginUs() + channel.lagUs();
+        long comesUs = channel.isReserved() ? speaksUs + copies * channel.slotUs(contact.hops(), 0) : Math.max(channel.clearUs(), aloneUs);
+        long dueUs = comesUs + marginUs() + channel.lagUs();
         double worse = peer.path().worstDelivery() / contact.delivery();
         boolean counts = fair && !channel.isCongested(atUs);
         chase.answers(comes, dueUs, counts ? comes * worse * worse * worse : 0);

@@ -1,5 +1,6 @@
 package org.rouse.gateway.scheduler;
 
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -49,15 +50,20 @@ final class Caller {
             return;
         }
         Set<Contact> wanted = new LinkedHashSet<>();
-        told.stream()
-                .filter(contact -> contact.telling.isForSafety() && contact.telling.wantsCall(nowUs))
-                .forEach(wanted::add);
-        for (Contact contact : told) {
-            if (contact.telling.wantsCall(nowUs) && contact.telling.holdsWorkUp()) {
-                wanted.add(contact);
+        boolean full = true;
+        if (channel.isReserved()) {
+            admitByReservation(asked, told, wanted, nowUs);
+        } else {
+            told.stream()
+                    .filter(contact -> contact.telling.isForSafety() && contact.telling.wantsCall(nowUs))
+                    .forEach(wanted::add);
+            for (Contact contact : told) {
+                if (contact.telling.wantsCall(nowUs) && contact.telling.holdsWorkUp()) {
+                    wanted.add(contact);
+                }
             }
+            full = admit(asked, wanted, isAnyLate(asked, told, nowUs), nowUs);
         }
-        boolean full = admit(asked, wanted, isAnyLate(asked, told, nowUs), nowUs);
         boolean goesAnyway = !wanted.isEmpty();
         for (Contact contact : told) {
             if ((goesAnyway && contact.receipt.lacking(nowUs) > contact.knobs().of(Knob.RECEIPT_IF))
@@ -71,9 +77,38 @@ final class Caller {
         }
     }
 
+    /** Adds those whose turns fall where the channel is free. A sleeper that is called for its outcome may answer too. */
+    private void admitByReservation(List<Contact> asked, Collection<Contact> told, Set<Contact> wanted, long nowUs) {
+        if (!channel.reservations.isCallsTurn()) {
+            return;
+        }
+        List<Contact> inOrder = new ArrayList<>();
+        told.stream().filter(contact -> contact.telling.wantsCall(nowUs)).forEach(inOrder::add);
+        inOrder.sort(Comparator.comparing(contact -> !contact.telling.isForSafety()));
+        asked.stream()
+                .filter(contact -> contact.asking.wantsCall(nowUs) && !contact.asking.wantsFrame(nowUs, false))
+                .forEach(inOrder::add);
+        for (Contact contact : inOrder) {
+            Brief brief = contact.brief();
+            if (wanted.size() < WakeAddress.MAX_IN_A_CALL
+                    && !wanted.contains(contact)
+                    && !contact.asking.awaitsAnswer()
+                    && channel.reservations.reserveAnswer(
+                            answersBeginUs(nowUs) + brief.turnMs() * 1_000L,
+                            // Turns are whole milliseconds.
+                            brief.voteCopies() * channel.slotUs(contact.hops(), 0) - 1_000)) {
+                wanted.add(contact);
+            }
+        }
+    }
+
+    private long answersBeginUs(long nowUs) {
+        return nowUs + channel.timing().callUs() + RadioTiming.WAKING_US + RadioTiming.WRITING_US;
+    }
+
     /** Adds those whose answers have room, oldest first. True if some had none. */
     private boolean admit(List<Contact> asked, Set<Contact> wanted, boolean anyLate, long nowUs) {
-        long answersBeginUs = nowUs + channel.timing().callUs() + RadioTiming.WAKING_US + RadioTiming.WRITING_US;
+        long answersBeginUs = answersBeginUs(nowUs);
         double aheadUs = (double) Math.max(0, channel.clearUs() - answersBeginUs);
         boolean hurried = false;
         for (Contact contact : asked) {
@@ -139,7 +174,7 @@ final class Caller {
     /** The group of this device that saves the most addresses, or else its own. Adds those whom that reaches. */
     private WakeAddress address(Contact contact, Set<Contact> wanted, Set<Contact> reached, long nowUs) {
         // A crowd's group would draw more answers than the channel has room for.
-        boolean byGroup = trustsGroups(contact) && !contact.asking.isOfCrowd();
+        boolean byGroup = trustsGroups(contact) && !contact.asking.isOfCrowd() && !channel.isReserved();
         int best = -1;
         double bestGain = 0;
         for (int group : byGroup ? contact.peer.spec().getGroupsList() : List.<Integer>of()) {

@@ -22,12 +22,17 @@ final class Channel {
     /** Spare copies yield to no more votes than this. */
     private static final double MOST_AWAITED_US = 100_000;
 
+    /** The backoffs of a whole path vary less than those of one hop. */
+    private static final double SLOW_PATHS = 1.1;
+
     final Bursts bursts = new Bursts();
+    final Reservations reservations = new Reservations();
     private final Air air;
     private final Tuning tuning;
     private double reviewedLoad;
     private boolean inBursts;
     private boolean backlogged;
+    private boolean crowdIsAsked;
     private int devicesAsked;
     private double votesAwaitedUs;
     private boolean farVotesAwaited;
@@ -42,7 +47,8 @@ final class Channel {
     }
 
     /** At the start of each plan. */
-    void review(int devicesWaiting) {
+    void review(int devicesWaiting, long nowUs) {
+        reservations.forgetPast(nowUs);
         backlogged = devicesWaiting > 2 * Contact.WIDE;
         reviewedLoad = air.use();
         inBursts = bursts.areLikely();
@@ -50,6 +56,16 @@ final class Channel {
 
     Tuning.Values knobs(int hops) {
         return isSwamped() ? tuning.swamped() : usualKnobs(hops);
+    }
+
+    /** Whether it goes by its {@link Reservations}. A crowd's votes would take too long that way. */
+    boolean isReserved() {
+        return timing().isFragile() && !crowdIsAsked;
+    }
+
+    /** How long to reserve for a frame over such a path. */
+    long slotUs(int hops, int payloadBytes) {
+        return (long) (SLOW_PATHS * hops * timing().hopUs(payloadBytes));
     }
 
     boolean isSwamped() {
@@ -95,6 +111,7 @@ final class Channel {
 
     void setAsked(List<Contact> asked) {
         devicesAsked = asked.size();
+        crowdIsAsked = asked.stream().anyMatch(contact -> contact.asking.isOfCrowd());
         votesAwaitedUs = 0;
         farVotesAwaited = false;
         for (Contact contact : asked) {

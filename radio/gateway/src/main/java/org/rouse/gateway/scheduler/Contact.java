@@ -22,6 +22,8 @@ final class Contact {
     /** A frame needs some time to reach the device, which must listen to its end. */
     static final long MARGIN_US = 8_000;
 
+    private static final double RESERVED_DELIVERY = 0.5;
+
     final Peer peer;
     final Channel channel;
     final Briefer briefer;
@@ -60,6 +62,11 @@ final class Contact {
 
     double delivery() {
         return peer.path().delivery();
+    }
+
+    /** The chance that it hears a frame. Its own are lost to collisions far more often than one for which the channel is reserved. */
+    double toldDelivery() {
+        return channel.isReserved() ? Math.max(RESERVED_DELIVERY, delivery()) : delivery();
     }
 
     long leadUs() {

@@ -20,6 +20,9 @@ final class FrameDraft {
 
     private static final int SMALL_FRAME_DEVICES = 5;
 
+    /** The most that a turn's four bits can say. */
+    private static final long LATEST_TURN_US = 15L * Downlink.Turn.STEP_US;
+
     private final OutgoingFrame frame;
     private final Channel channel;
     private final long handedUs;
@@ -29,6 +32,7 @@ final class FrameDraft {
     private final Map<Contact, Long> turnsUs = new LinkedHashMap<>();
 
     private double answersUs;
+    private long answerSlotsUs;
     private int briefs;
     private Downlink.@Nullable Attend sharedAttend;
 
@@ -58,6 +62,11 @@ final class FrameDraft {
         return frame.hops();
     }
 
+    /** How long to reserve for it and its answers. */
+    long slotUs() {
+        return channel.slotUs(hops(), frame.sizeBytes()) + answerSlotsUs;
+    }
+
     /** {@code own} says that the frame would have gone for this alone. */
     void tell(Contact contact, boolean own) {
         if (!frame.canReach(contact.peer) || !packed.add(contact)) {
@@ -66,7 +75,7 @@ final class FrameDraft {
         if (contact.peer.hasReplies()) {
             contact.peer.packReplies(frame, contact.briefer.copies(contact.knobs(), Knob.REPORT_MISS));
         } else if (contact.telling.pack(frame, false, false, handedUs)) {
-            brief(contact, contact.delivery());
+            brief(contact, contact.toldDelivery());
             contact.telling.sent(handedUs, own);
             contact.asking.dismissed(handedUs + contact.leadUs());
         }
@@ -79,14 +88,14 @@ final class FrameDraft {
             tell(contact, true);
             return true;
         }
-        if (answersUs > contact.knobs().us(Knob.ANSWERS_MS)
+        if ((channel.isReserved() ? answerSlotsUs > LATEST_TURN_US : answersUs > contact.knobs().us(Knob.ANSWERS_MS))
                 || frame.isNearlyFull()
                 || !frame.canReach(contact.peer)
                 || !packed.add(contact)) {
             return false;
         }
         Peer peer = contact.peer;
-        int steps = (int) Math.round(
+        int steps = channel.isReserved() ? (int) (answerSlotsUs / Downlink.Turn.STEP_US) : (int) Math.round(
                 answersUs * channel.timing().spread() * contact.knobs().of(Knob.TURN_PATHS) / Downlink.Turn.STEP_US);
         Downlink.Turn turn = new Downlink.Turn(peer.address(), steps);
         if (steps > 0) {
@@ -103,6 +112,7 @@ final class FrameDraft {
         if (asks) {
             brief(contact, listens * contact.delivery());
             turnsUs.put(contact, (long) turn.steps() * Downlink.Turn.STEP_US);
+            answerSlotsUs += channel.slotUs(contact.hops(), 0);
             // Where frames collide, a turn is taken up whether or not the device speaks in it.
             double share = listens * contact.delivery();
             answersUs +=

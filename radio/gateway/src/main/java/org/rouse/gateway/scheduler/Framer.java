@@ -19,6 +19,9 @@ final class Framer {
 
     private static final long STARVED_GO_EVERY_US = 50_000;
 
+    /** Of a frame that tells one room its outcomes. */
+    private static final int USUAL_BYTES = 50;
+
     /** More than this many do not fit one frame, so it is kept to the paths of the first and shorter ones. */
     private static final int SHARE_A_FRAME = 20;
 
@@ -57,7 +60,7 @@ final class Framer {
         List<Contact> toAsk = new ArrayList<>();
         for (Contact contact : asked) {
             if (contact.asking.wantsFrame(nowUs, false)) {
-                long readyUs = channel.clearUs() - horizonUs(contact, nowUs);
+                long readyUs = channel.isReserved() ? nowUs : channel.clearUs() - horizonUs(contact, nowUs);
                 againUs = Math.min(againUs, readyUs);
                 if (readyUs <= nowUs) {
                     toAsk.add(contact);
@@ -66,7 +69,17 @@ final class Framer {
         }
         Contact starved = firstStarved(asked, nowUs);
         if (toTell.isEmpty() && toAsk.isEmpty() && starved == null) {
+            channel.reservations.noFrameWaits();
             return againUs;
+        }
+        if (channel.isReserved()) {
+            // One that draws no answer may fit between others.
+            boolean onlyTells = toAsk.isEmpty() && starved == null;
+            long goesUs = channel.reservations.awaitFrame(
+                    nowUs, onlyTells ? channel.slotUs(toTell.get(0).hops(), USUAL_BYTES) : Contact.NEVER);
+            if (goesUs > nowUs) {
+                return goesUs;
+            }
         }
         toTell.sort(LEAST_TOLD);
         FrameDraft draft = new FrameDraft(air.newFrame(), channel, nowUs);
@@ -77,7 +90,11 @@ final class Framer {
         }
         fill(draft, toAsk, toTell, asked, told, nowUs);
         if (draft.isEmpty()) {
+            channel.reservations.noFrameWaits();
             return nowUs + Contact.MARGIN_US;
+        }
+        if (channel.isReserved()) {
+            channel.reservations.reserveFrame(nowUs, draft.slotUs());
         }
         sending = true;
         air.send(draft.frame(), left -> {
@@ -124,7 +141,7 @@ final class Framer {
                 .filter(contact -> contact.telling.isForSafety() && !contact.asking.wantsFrame(nowUs, true))
                 .forEach(contact -> draft.tell(contact, true));
         int hops = many ? toTell.get(0).hops() : Integer.MAX_VALUE;
-        boolean roomToAsk = channel.clearUs() - nowUs <= RIDE_HORIZON_US;
+        boolean roomToAsk = !channel.isReserved() && channel.clearUs() - nowUs <= RIDE_HORIZON_US;
         for (boolean farthest : List.of(true, false)) {
             for (Contact contact : toTell) {
                 if (farthest ? contact.hops() == hops : contact.hops() < hops) {

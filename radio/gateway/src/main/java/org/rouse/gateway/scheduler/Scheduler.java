@@ -132,7 +132,7 @@ public final class Scheduler implements RadioPolicy {
     private void plan() {
         timerUs = Contact.NEVER;
         long nowUs = loop.nowUs();
-        channel.review(locked.size());
+        channel.review(locked.size(), nowUs);
         List<Contact> asked = new ArrayList<>();
         List<Contact> told = new ArrayList<>();
         long againUs = Contact.NEVER;

@@ -27,6 +27,9 @@ final class Telling {
     /** A crowd has so many members that each must be this unlikely to miss its commit. */
     private static final double CROWD_MISS = 0.0002;
 
+    /** Where each copy has the channel to itself, it is cheaper to let the odd device ask. */
+    private static final double RESERVED_MISS = 0.06;
+
     /** Copies ride on other frames for this long after the last that had one of its own. */
     private static final long RIDES_FOR_US = 100_000;
 
@@ -188,7 +191,7 @@ final class Telling {
 
     /** Whether a copy is worth its bytes in a frame that goes now. */
     boolean rides(long nowUs) {
-        double worth = owed.any ? knob(Knob.RIDE_MISS) : Math.min(knob(Knob.LOGGED_MISS), 0.05);
+        double worth = contact.channel.isReserved() ? RESERVED_MISS / 2 : owed.any ? knob(Knob.RIDE_MISS) : Math.min(knob(Knob.LOGGED_MISS), 0.05);
         boolean callsGoOn = sleeps > callsUntil() && mustCallFirst();
         return missed > worth && !callsGoOn && contact.listensFromUs() <= nowUs + contact.leadUs();
     }
@@ -321,12 +324,15 @@ final class Telling {
 
     /** Among a crowd, some path is worse than it has seemed so far. */
     private double delivery() {
-        return owed.movesCrowd ? peer.path().worstDelivery() : contact.delivery();
+        return owed.movesCrowd ? peer.path().worstDelivery() : contact.toldDelivery();
     }
 
     private double enough() {
         if (owed.movesCrowd) {
             return CROWD_MISS;
+        }
+        if (contact.channel.isReserved()) {
+            return RESERVED_MISS;
         }
         return knob(
                 owed.moves || owed.unwanted ? Knob.SPARE_MISS : holdsWorkUp() ? Knob.READER_MISS : Knob.LOGGED_MISS);
