@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.rouse.gateway.Protocol;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Settings;
 import org.rouse.scenario.generation.Conditions;
@@ -14,7 +13,6 @@ import org.rouse.scenario.generation.RoughWorkload;
 import org.rouse.verification.history.History;
 
 class JammedCellTest {
-    /** It is short of the promise, which the next test states. It keeps the cell from collapsing altogether. */
     @Test
     void mostOfTheFiringsOfAJammedCellAreServed() {
         History history = play(1_050_502);
@@ -25,9 +23,7 @@ class JammedCellTest {
                 .isGreaterThan(history.expected().size() / 2);
     }
 
-    /** About every second seed fails, so a change in the random streams only moves the failure. */
     @Test
-    @KnownBug(name = "jammed-far-cell-misses-firings", failsWith = "the firings that were not served")
     void roomsSixHopsOutThatCannotSenseEachOtherAreAllServed() {
         for (long seed : LongStream.concat(LongStream.of(1_050_502), LongStream.rangeClosed(1, 30))
                 .toArray()) {

@@ -58,7 +58,6 @@ class WideRulesTest {
     }
 
     @Test
-    @KnownBug(name = "collisions-collapse-a-cell", failsWith = "stayed locked")
     void locksEndInADeepCellWhereMostPairsAreHidden() {
         Settings.Radio radio = new Settings.Radio(Duration.ZERO, Duration.ofMillis(50), 0.2, 0).contended(0.6);
         for (long seed = 1; seed <= 6; seed++) {

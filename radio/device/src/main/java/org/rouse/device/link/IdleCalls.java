@@ -19,11 +19,15 @@ final class IdleCalls {
     /** In days of the allowance. */
     private static final double UNPACED_DAYS = 0.15;
 
+    /** Ending a mask wakes the device once, so it must save several calls. */
+    private static final long WORTH_A_TIMER_US = 60 * Uptime.MS;
+
     private final Board board;
     private final Account account;
     private double wastedUs;
     private long calledUs = Long.MIN_VALUE / 2;
     private long maskedUntilUs;
+    private long ignoredUntilUs;
 
     IdleCalls(Board board, Account account) {
         this.board = board;
@@ -40,17 +44,23 @@ final class IdleCalls {
         }
     }
 
+    /** Calls mean nothing to it until then. Those that go on for the rest of a crowd would each wake it. */
+    void ignoreUntil(long untilUs) {
+        ignoredUntilUs = untilUs - board.uptimeUs() > WORTH_A_TIMER_US ? untilUs - Board.WAKING_US : ignoredUntilUs;
+    }
+
     /** A frame has come from the gateway that serves the cell, which paces its own calls. */
     void answered() {
         wastedUs = 0;
         maskedUntilUs = 0;
+        ignoredUntilUs = 0;
     }
 
     boolean areMasked() {
-        return board.uptimeUs() < maskedUntilUs;
+        return board.uptimeUs() < Math.max(maskedUntilUs, ignoredUntilUs);
     }
 
     long nextUs() {
-        return areMasked() ? maskedUntilUs : Uptime.NEVER;
+        return areMasked() ? Math.max(maskedUntilUs, ignoredUntilUs) : Uptime.NEVER;
     }
 }

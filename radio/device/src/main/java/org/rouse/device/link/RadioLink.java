@@ -109,11 +109,13 @@ public final class RadioLink {
     public void wakeCall() {
         idleCalls.called();
         Brief brief = briefing.brief();
-        boolean served = joiner == null
-                && (patience.called()
-                        || readiness.wasLockedWithin(brief.callMs() * MS + Board.WAKING_US)
-                        || (brief.answersCalls() && spokesman.answerCall(brief, sampler.nowMs())));
-        if (!served) {
+        if (joiner == null && patience.called()) {
+            return;
+        }
+        long ignoresUntilUs = readiness.lockedUs() + brief.callMs() * MS + Board.WAKING_US;
+        if (joiner == null && board.uptimeUs() < ignoresUntilUs) {
+            idleCalls.ignoreUntil(ignoresUntilUs);
+        } else if (joiner != null || !brief.answersCalls() || !spokesman.answerCall(brief, sampler.nowMs())) {
             attention.expect(AFTER_CALL_US);
         }
     }

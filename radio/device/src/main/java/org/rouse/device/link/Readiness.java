@@ -49,9 +49,9 @@ final class Readiness {
         }
     }
 
-    /** A call that ends this soon after its last lock began before the outcome, and was for that lock. */
-    boolean wasLockedWithin(long us) {
-        return board.uptimeUs() - lockedUs < us;
+    /** When it last held a lock. A call that ends soon after that began before the outcome, and was for that lock. */
+    long lockedUs() {
+        return lockedUs;
     }
 
     /** The ops to lock now, if any. A put among them only stands in for the one that is to come. */

@@ -83,7 +83,8 @@ final class Telling {
         }
         if (missed > 0 && nowUs + contact.leadUs() > contact.listensUntilUs()) {
             // Only a first copy is worth waking it for. Otherwise it has almost surely heard, and will ask if not.
-            sleeps += toldUs == LONG_AGO || !peer.hearsCalls() ? missed : 0;
+            // But the last voters of a crowd listen for only a few copies, and its calls go anyway.
+            sleeps += toldUs == LONG_AGO || !peer.hearsCalls() || owed.movesCrowd ? missed : 0;
             lapses += toldUs == LONG_AGO ? 1 : 0;
             missed = 0;
         }

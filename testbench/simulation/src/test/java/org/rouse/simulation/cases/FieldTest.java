@@ -16,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.hardware.SimulatedCell;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.Energy;
@@ -86,7 +85,6 @@ class FieldTest {
     }
 
     @Test
-    @KnownBug(name = "crowded-cell-wakes-a-device-too-often", failsWith = "the wake calls")
     void soItDoesInACellOfAHundredAndTwenty() {
         assertThat(wakeCallsOfACrowdedCell(120)).as("the wake calls").allMatch(calls -> calls <= MOST_WAKE_CALLS);
     }
