@@ -165,6 +165,17 @@ class CrowdedCellTest {
     }
 
     @Test
+    void aRoundThatIsTooWideForItsCellRaisesAnAlarmButNotOneWhoseDeadlineIsOnlyShort() {
+        submit(ALL_DAMPERS, Urgency.NORMAL, 500);
+        campus.pass(5_100);
+        assertThat(campus.alarms("a")).doesNotContain("crowded a/gw");
+
+        submit("rd all a/temp-* (\"v\", < 30)", Urgency.NORMAL, 25_000);
+        campus.pass(5_100);
+        assertThat(campus.alarms("a")).contains("crowded a/gw");
+    }
+
+    @Test
     void aRoundThatIsOnlyUnlikelyToFitIsTriedAndAfterItFailsIsNotTriedForAWhile() {
         muteDampers();
         List<ShardReply> first = submit(ALL_DAMPERS, Urgency.SAFETY, 3_000);
@@ -225,6 +236,8 @@ class CrowdedCellTest {
         campus.pass(5_100);
 
         assertThat(decision(reply).getDetail()).contains("85 sensors in the cell a/gw", "another gateway");
+        campus.pass(5_100);
+        assertThat(campus.alarms("a")).contains("crowded a/gw");
     }
 
     @Test

@@ -141,6 +141,23 @@ class DailyWorkTest {
     }
 
     @Test
+    void andOfAnyOtherRuleThatIsTooWideForItsDeadline(@TempDir Path site) throws IOException {
+        copyTheDemosSite(site);
+        Files.writeString(site.resolve("rules/extra.rules"), """
+                rule wide
+                  deadline 50ms
+                when
+                  rd b02/c01/lab-2/co2 ("ppm", > 9000)
+                do
+                  rd all */*/*/co2 ("ppm", > 0)
+                  rd all */*/*/hood (_, _)
+                end
+                """);
+
+        assertThat(rouse("plan", site).err()).contains("the rule wide is unlikely to commit");
+    }
+
+    @Test
     void planShowsWhatShorterHeartbeatsCost(@TempDir Path site) throws IOException {
         copyTheDemosSite(site);
         Path devices = site.resolve("devices.csv");

@@ -1,5 +1,6 @@
 package org.rouse.shard.clients;
 
+import org.rouse.shard.participant.WideRounds;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -35,12 +36,12 @@ public final class LeaderHealth {
     private final LongSupplier lastCommittedAlarmId;
 
     public LeaderHealth(
-            Tenure tenure, Cells cells, Firings firings, Home home, Sweeps sweeps, LongSupplier lastCommittedAlarmId) {
+            Tenure tenure, Cells cells, Firings firings, Home home, Sweeps sweeps, WideRounds wideRounds, LongSupplier lastCommittedAlarmId) {
         this.lastCommittedAlarmId = lastCommittedAlarmId;
         this.tenure = tenure;
         this.cells = cells;
         this.deviceAlarms = new DeviceAlarms(tenure);
-        radioAlarms = new RadioAlarms(tenure, cells, home.turns());
+        radioAlarms = new RadioAlarms(tenure, cells, home.turns(), wideRounds);
         this.firings = firings;
         this.home = home;
         this.sweeps = sweeps;

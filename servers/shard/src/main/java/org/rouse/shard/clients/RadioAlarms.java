@@ -1,5 +1,6 @@
 package org.rouse.shard.clients;
 
+import org.rouse.shard.participant.WideRounds;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.Collection;
@@ -29,14 +30,16 @@ final class RadioAlarms {
     private final Tenure tenure;
     private final Cells cells;
     private final ChannelTurns turns;
+    private final WideRounds wideRounds;
     private final Map<String, Long> fullSinceUs = new HashMap<>();
     private Map<String, Alarm> alarms = Map.of();
     private long lookedUs = Long.MIN_VALUE / 2;
 
-    RadioAlarms(Tenure tenure, Cells cells, ChannelTurns turns) {
+    RadioAlarms(Tenure tenure, Cells cells, ChannelTurns turns, WideRounds wideRounds) {
         this.tenure = tenure;
         this.cells = cells;
         this.turns = turns;
+        this.wideRounds = wideRounds;
     }
 
     Collection<Alarm> list() {
@@ -80,6 +83,10 @@ final class RadioAlarms {
         Long sinceUs = fullSinceUs.compute(
                 cell.getName(),
                 (any, before) -> cell.getChannelUse() < CROWDED_USE ? null : requireNonNullElse(before, nowUs));
+        String tooWide = wideRounds.whyTooWide(cell.getName(), nowUs - SHEDDING_REMEMBERED_US);
+        if (tooWide != null) {
+            return "a transaction could not commit: " + tooWide;
+        }
         String cure = "; give some of its devices another gateway";
         if (turns.shedUs(cell.getName()) > nowUs - SHEDDING_REMEMBERED_US) {
             return "transactions have run out of time while they waited for this cell's radio or gateway" + cure

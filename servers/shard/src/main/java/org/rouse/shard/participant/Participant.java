@@ -104,6 +104,10 @@ public final class Participant {
         endings = new BranchEndings(tenure, claims, admission, chains, promises, searches, wideRounds, parts, news);
     }
 
+    public WideRounds wideRounds() {
+        return wideRounds;
+    }
+
     public Sweeps sweeps() {
         return sweeps;
     }

@@ -1,5 +1,6 @@
 package org.rouse.shard.participant;
 
+import org.rouse.rules.Limits;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -16,7 +17,7 @@ import org.rouse.shard.proto.Progress;
  * Turns away a round whose votes the radio cannot carry in time, before any device is woken. One that is only unlikely
  * to manage is tried. If it then runs out of time, its like are turned away for a while.
  */
-final class WideRounds {
+public final class WideRounds {
     /** Fewer devices fill no channel. If they are slow, it is because one of them hardly answers. */
     static final int FEWEST_DEVICES = 16;
 
@@ -28,9 +29,12 @@ final class WideRounds {
     private final Tenure tenure;
     private final Cells cells;
     private final Map<String, Failure> failures = new HashMap<>();
+    private final Map<String, Refusal> refusals = new HashMap<>();
 
     /** A branch's votes in one cell, which are unlikely to come in the time that it has. */
-    record Doubt(String cell, String why, long likelyUs, long leftUs) {}
+    record Doubt(String cell, String why, long likelyUs, long leftUs, boolean blamesCell) {}
+
+    private record Refusal(String why, long atUs) {}
 
     private record Failure(Doubt doubt, long atUs) {}
 
@@ -58,6 +62,9 @@ final class WideRounds {
         for (Map.Entry<String, VotingTime> cell : times.entrySet()) {
             String why = whyNot(branch, cell.getKey(), cell.getValue());
             if (why != null) {
+                if (blamesCell(cell.getValue())) {
+                    refusals.put(cell.getKey(), new Refusal(why, tenure.steadyUs()));
+                }
                 return branch.failed(Reason.DEADLINE, requireNonNull(firstDevices.get(cell.getKey())), why);
             }
         }
@@ -69,7 +76,21 @@ final class WideRounds {
         long deadlineUs = branch.requestedUs + branch.request.getLeftUs();
         if (doubt != null && !branch.reachedGoal && tenure.steadyUs() >= deadlineUs - OUT_OF_TIME_US) {
             failures.put(doubt.cell, new Failure(doubt, tenure.steadyUs()));
+            if (doubt.blamesCell) {
+                refusals.put(doubt.cell, new Refusal(doubt.why, tenure.steadyUs()));
+            }
         }
+    }
+
+    /** Why a round has been too wide for this cell since then, and what to do; or null. */
+    public @Nullable String whyTooWide(String cell, long sinceUs) {
+        Refusal last = refusals.get(cell);
+        return last != null && last.atUs > sinceUs ? last.why : null;
+    }
+
+    /** Votes that would fit the usual deadline only show that their own was short. */
+    private static boolean blamesCell(VotingTime time) {
+        return time.whyUnlikely(Limits.DEADLINE.toNanos() / 1000) != null;
     }
 
     private @Nullable String whyNot(Branch branch, String cell, VotingTime time) {
@@ -79,7 +100,7 @@ final class WideRounds {
         if (impossible != null || unlikely == null) {
             return impossible;
         }
-        branch.doubt = new Doubt(cell, unlikely, time.likelyUs(), leftUs);
+        branch.doubt = new Doubt(cell, unlikely, time.likelyUs(), leftUs, blamesCell(time));
         Failure last = failures.get(cell);
         boolean failedBefore = last != null
                 && tenure.steadyUs() - last.atUs < FAILURE_REMEMBERED_US

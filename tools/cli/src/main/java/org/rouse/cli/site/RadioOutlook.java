@@ -24,8 +24,11 @@ import org.rouse.site.SiteDevice;
  * What the radio is unlikely to manage under a site, by the paths that the gateways have seen. A device that is new to
  * its cell is taken to be as far away as the middle one of those that are there now.
  */
-record RadioOutlook(List<Worry> tooSlowRules, List<Worry> crowdedCells) {
+record RadioOutlook(List<Worry> tooSlowRules, List<Worry> tooWideRules, List<Worry> crowdedCells) {
     private static final int PAGE = 1_000;
+
+    /** Other rules than {@code safety} ones are looked at from this many devices on. */
+    private static final int WIDE = 16;
 
     record Worry(String name, String why) {}
 
@@ -43,10 +46,11 @@ record RadioOutlook(List<Worry> tooSlowRules, List<Worry> crowdedCells) {
 
     static RadioOutlook of(Site site, Status status, RouseClient client) {
         List<Rule> rules = site.rules().stream()
-                .filter(rule -> rule.priority() == Priority.SAFETY)
+                .filter(rule -> rule.priority() == Priority.SAFETY || site.devicesOf(rule).size() >= WIDE)
                 .toList();
         Map<String, Paths> paths = rules.isEmpty() || status.siteVersion() == 0 ? Map.of() : paths(client);
         List<Worry> tooSlow = new ArrayList<>();
+        List<Worry> tooWide = new ArrayList<>();
         for (Rule rule : rules) {
             Map<String, VotingTime> byCell = new TreeMap<>();
             for (SiteDevice device : site.devicesOf(rule)) {
@@ -59,10 +63,11 @@ record RadioOutlook(List<Worry> tooSlowRules, List<Worry> crowdedCells) {
             byCell.values().stream()
                     .map(time -> time.whyUnlikely(rule.deadline().toNanos() / 1000))
                     .filter(Objects::nonNull)
-                    .forEach(why -> tooSlow.add(new Worry(rule.name(), why)));
+                    .forEach(why -> (rule.priority() == Priority.SAFETY ? tooSlow : tooWide).add(new Worry(rule.name(), why)));
         }
         return new RadioOutlook(
                 tooSlow,
+                tooWide,
                 status.buildings().stream()
                         .flatMap(building -> building.alarms().stream())
                         .filter(alarm -> alarm.kind().equals("crowded"))
@@ -72,10 +77,12 @@ record RadioOutlook(List<Worry> tooSlowRules, List<Worry> crowdedCells) {
     }
 
     List<String> warnings() {
-        return Stream.concat(
+        return Stream.of(
                         tooSlowRules.stream()
                                 .map(rule -> "the safety rule " + rule.name + " is unlikely to commit: " + rule.why),
+                        tooWideRules.stream().map(rule -> "the rule " + rule.name + " is unlikely to commit: " + rule.why),
                         crowdedCells.stream().map(cell -> cell.name + " is crowded: " + cell.why))
+                .flatMap(lines -> lines)
                 .toList();
     }
 
