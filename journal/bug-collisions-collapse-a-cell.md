@@ -8,8 +8,11 @@
 12 to 30 s old now asks every 1.5 s, in several copies. Few locks get so old, and it stops at the bound, where the gateway is more likely gone. The longest lock of 16 such runs was then 16 to 26 s,
 and of the eighty rules 9 to 19 s.
 
-**Still open.** With hidden pairs the bound is likely, and not certain. In a cell of 26 rooms six hops out, with calls of 50 ms, a lock outlasted it in one run of six
-where three pairs in ten are hidden, and in five of six where six are. `WideRulesTest.locksEndInADeepCellWhereMostPairsAreHidden` is expected to fail.
+That was not enough six hops out. In a cell of 26 rooms with calls of 50 ms and six pairs in ten hidden, four runs of six had a lock of 46 to 71 s, and 145 of 330 firings went unserved.
+With [reservations](bug-jammed-far-cell-misses-firings.md) all six keep every promise that `rouse verify` checks, and one firing goes unserved. `WideRulesTest.locksEndInADeepCellWhereMostPairsAreHidden` guards that.
+
+**Still open.** Reservations order only what the gateway draws. When a whole deep cell joins at once, the devices' own joins and first reports jam it for over a minute. In one of six runs with bursts of loss and slow calls, a lock lasted 30.8 s.
+The long lock that was traced in that run had been taken during the joining. `WideRulesTest.andInOneWhoseLossesComeInBursts` is expected to fail.
 
 **Cost.** In an outage each locked device sends about 20 more frames, once.
 

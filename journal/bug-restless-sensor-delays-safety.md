@@ -13,6 +13,16 @@ In simulation, at 8 and 10 samples a second, the rule committed after 0.8 to 5.4
 
 **Cost.** A device whose several points give more than 8 samples in 2 s is no longer held to one frame in that time, so it empties its battery sooner.
 
-**Still open.** A rule on the restless point itself is as late as before. `RestlessPointTest` has that as an expected failure.
-Catching up whenever more than 8 samples wait was tried first. It kept the smoke rule within 3.1 s at every rate from 0.5 to 10 samples a second, but a sensor that chatters at 50 Hz then sent 556 frames in 100 s,
-where the battery's limit and `BatteryTest` allow 60. Keeping both means passing over readings of the restless point, and telling the shard so. There was no time for that.
+## A rule on the restless point itself
+
+That rule was still tens of seconds late.
+
+**Tried.** Catching up whenever more than 8 samples wait kept the smoke rule within 3.1 s at every rate from 0.5 to 10 samples a second. But a sensor that chatters at 50 Hz then sent 556 frames in 100 s,
+where `BatteryTest` allows 60. Passing over readings would keep both, and was not built: the reading that is passed over may be the smoke.
+
+**Fix.** The battery gives way to `safety`, and to nothing else. The roster already tells a gateway which devices `safety` rules name. A bit in the brief now tells the device, which then never saves on its reports.
+A device that still seems to save is told again.
+
+**Test.** `RestlessPointTest.soDoesOneWhoseSmokeReadingIsItselfRestless`, at 4, 10 and 50 samples a second.
+
+**Cost.** Such a sensor empties its battery sooner, under a `battery` alarm. It needs the new firmware. A rule of lower priority on a restless point is still held back with its sensor, as [the limits](../docs/batteries.md#limits) say.

@@ -61,13 +61,24 @@ class WideRulesTest {
     void locksEndInADeepCellWhereMostPairsAreHidden() {
         Settings.Radio radio = new Settings.Radio(Duration.ZERO, Duration.ofMillis(50), 0.2, 0).contended(0.6);
         for (long seed = 1; seed <= 6; seed++) {
-            Scenario scenario = new Conditions(false, radio)
-                    .imposeOn(new RoughRecipe(RoughWorkload.DEEP, 1, 26, 60, 0, seed).generate());
-            assertThat(Verifier.verify(scenario, Simulation.run(scenario, Protocol.WAKE_AWARE))
-                            .violations())
-                    .filteredOn(violation -> violation.check().equals("lock-bound"))
-                    .isEmpty();
+            assertLocksEnd(radio, new RoughRecipe(RoughWorkload.DEEP, 1, 26, 60, 0, seed));
         }
+    }
+
+    @Test
+    @KnownBug(name = "collisions-collapse-a-cell", failsWith = "stayed locked")
+    void andInOneWhoseLossesComeInBursts() {
+        Settings.Radio radio = new Settings.Radio(Duration.ofMillis(50), Duration.ofMillis(50), 0.2, 0.02).contended(0.3);
+        for (long seed = 22; seed <= 52; seed++) {
+            assertLocksEnd(radio, new RoughRecipe(RoughWorkload.DEEP, 2, 46, 79, 0, seed));
+        }
+    }
+
+    private static void assertLocksEnd(Settings.Radio radio, RoughRecipe recipe) {
+        Scenario scenario = new Conditions(false, radio).imposeOn(recipe.generate());
+        assertThat(Verifier.verify(scenario, Simulation.run(scenario, Protocol.WAKE_AWARE)).violations())
+                .filteredOn(violation -> violation.check().equals("lock-bound"))
+                .isEmpty();
     }
 
     private static RunRecord play(Conditions conditions, RoughRecipe recipe) {

@@ -89,9 +89,27 @@ class FieldTest {
         assertThat(wakeCallsOfACrowdedCell(120)).as("the wake calls").allMatch(calls -> calls <= MOST_WAKE_CALLS);
     }
 
+    @Test
+    void theLastVotersOfACrowdActWithTheRest() {
+        Played played = purgeACrowdedCell(120);
+
+        long decidedUs = played.attempts("purge").get(0).decidedUs();
+        assertThat(dampers(120)).allMatch(damper -> only(played, damper, ACT).atUs() - decidedUs < 2 * SECOND_US);
+    }
+
+    private static List<String> dampers(int count) {
+        return IntStream.range(1, count).mapToObj(n -> "a/damper-" + n).toList();
+    }
+
     private List<Long> wakeCallsOfACrowdedCell(int count) {
-        List<String> dampers =
-                IntStream.range(1, count).mapToObj(n -> "a/damper-" + n).toList();
+        Played played = purgeACrowdedCell(count);
+        return dampers(count).stream()
+                .map(damper -> played.totalEnergy(damper).wakeCalls())
+                .toList();
+    }
+
+    private Played purgeACrowdedCell(int count) {
+        List<String> dampers = dampers(count);
         stage.path(1, 0.1).device("a/button", "event", "").actuators("a/fan").rules(PURGE);
         dampers.forEach(damper ->
                 stage.path(1 + Math.floorMod(damper.hashCode(), 3), 0.1).actuators(damper));
@@ -101,9 +119,7 @@ class FieldTest {
         for (String damper : dampers) {
             assertThat(played.moves(damper)).containsExactly(7L);
         }
-        return dampers.stream()
-                .map(damper -> played.totalEnergy(damper).wakeCalls())
-                .toList();
+        return played;
     }
 
     @Test
