@@ -68,7 +68,8 @@ class WideRulesTest {
     @Test
     @KnownBug(name = "collisions-collapse-a-cell", failsWith = "stayed locked")
     void andInOneWhoseLossesComeInBursts() {
-        Settings.Radio radio = new Settings.Radio(Duration.ofMillis(50), Duration.ofMillis(50), 0.2, 0.02).contended(0.3);
+        Settings.Radio radio =
+                new Settings.Radio(Duration.ofMillis(50), Duration.ofMillis(50), 0.2, 0.02).contended(0.3);
         for (long seed = 22; seed <= 52; seed++) {
             assertLocksEnd(radio, new RoughRecipe(RoughWorkload.DEEP, 2, 46, 79, 0, seed));
         }
@@ -76,7 +77,8 @@ class WideRulesTest {
 
     private static void assertLocksEnd(Settings.Radio radio, RoughRecipe recipe) {
         Scenario scenario = new Conditions(false, radio).imposeOn(recipe.generate());
-        assertThat(Verifier.verify(scenario, Simulation.run(scenario, Protocol.WAKE_AWARE)).violations())
+        assertThat(Verifier.verify(scenario, Simulation.run(scenario, Protocol.WAKE_AWARE))
+                        .violations())
                 .filteredOn(violation -> violation.check().equals("lock-bound"))
                 .isEmpty();
     }

@@ -150,7 +150,7 @@ class DailyWorkTest {
                   rd b02/c01/lab-2/co2 ("ppm", > 9000)
                 do
                   rd all */*/*/co2 ("ppm", > 0)
-                  rd all */*/*/hood (_, _)
+                  rd all */*/*/hood ("running", _)
                 end
                 """);
 

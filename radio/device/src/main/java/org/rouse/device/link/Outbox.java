@@ -1,6 +1,5 @@
 package org.rouse.device.link;
 
-import org.rouse.wire.Brief;
 import static org.rouse.device.Uptime.MS;
 import static org.rouse.device.Uptime.NEVER;
 
@@ -15,6 +14,7 @@ import org.rouse.device.memory.Change;
 import org.rouse.device.memory.Lock;
 import org.rouse.device.memory.Memory;
 import org.rouse.device.memory.Room;
+import org.rouse.wire.Brief;
 import org.rouse.wire.DeviceLink;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Frame;

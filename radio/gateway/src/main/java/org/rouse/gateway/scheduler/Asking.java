@@ -269,7 +269,9 @@ final class Asking {
         int restsAfterMs = !peer.hearsCalls() && !inCrowd ? 0 : inCrowd ? 64 : hot || part.isKept() ? 24 : 0;
         hints = new Hints(
                 part.isSafety(),
-                isOneOfMany() || contact.channel.isReserved() ? 1 : contact.briefer.copies(contact.knobs(), Knob.ASK_MISS),
+                isOneOfMany() || contact.channel.isReserved()
+                        ? 1
+                        : contact.briefer.copies(contact.knobs(), Knob.ASK_MISS),
                 restsAfterMs);
         toldToRest = restsAfterMs > 0;
         return hints;
@@ -357,7 +359,9 @@ final class Asking {
             promptedUs = atUs;
         }
         long aloneUs = speaksUs + contact.hops() * channel.timing().hopUs(2);
-        long comesUs = channel.isReserved() ? speaksUs + copies * channel.slotUs(contact.hops(), 0) : Math.max(channel.clearUs(), aloneUs);
+        long comesUs = channel.isReserved()
+                ? speaksUs + copies * channel.slotUs(contact.hops(), 0)
+                : Math.max(channel.clearUs(), aloneUs);
         long dueUs = comesUs + marginUs() + channel.lagUs();
         double worse = peer.path().worstDelivery() / contact.delivery();
         boolean counts = fair && !channel.isCongested(atUs);

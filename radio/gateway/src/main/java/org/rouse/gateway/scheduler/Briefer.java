@@ -188,9 +188,13 @@ final class Briefer {
         double framesUs = (double) (roundTripUs + LOGGING_US + timing.jitterUs() * hops);
         double spread = inCrowd ? CROWD_TURNS * timing.contention() : timing.spread();
         boolean reserved = timing.isFragile() && !inCrowd;
-        double turnUs = reserved ? (double) channel.slotUs(hops, 0) : knobs.of(Knob.TURN_PATHS) * spread * hops * timing.hopUs(0);
+        double turnUs = reserved
+                ? (double) channel.slotUs(hops, 0)
+                : knobs.of(Knob.TURN_PATHS) * spread * hops * timing.hopUs(0);
         // With reservations, a call needs only as many turns as fill the time until the next.
-        int turn = reserved ? groups.placeOf(peer) % (int) Math.ceil((double) timing.callUs() / turnUs) : groups.placeOf(peer);
+        int turn = reserved
+                ? groups.placeOf(peer) % (int) Math.ceil((double) timing.callUs() / turnUs)
+                : groups.placeOf(peer);
         double listenMs = knobs.of(Knob.LISTEN_A_HOP_MS) * (1 + (inCrowd ? 0 : 1.5 * timing.spread())) * hops
                 + timing.slowerCallUs() * (2.0 + hops) / 1_000;
         int listensMs = wide && !inCrowd && has(PointSpec.Role.ACTUATOR) ? WIDE_LISTEN_MS : (int) listenMs;
@@ -199,7 +203,9 @@ final class Briefer {
                 offers && !wastes && !inCrowd && !(chatty && !has(PointSpec.Role.EVENT)),
                 offers && called && !isUnheard(),
                 !inCrowd && !wide && knobs.of(Knob.REPEATS_AT_CALLS) > 0.5,
-                offers && !chatty && slowLogUs == 0 ? Math.min(reserved ? 2 : Brief.MOST_COPIES, copies(knobs, Knob.REPORT_MISS)) : 1,
+                offers && !chatty && slowLogUs == 0
+                        ? Math.min(reserved ? 2 : Brief.MOST_COPIES, copies(knobs, Knob.REPORT_MISS))
+                        : 1,
                 inCrowd || reserved ? 1 : copies(knobs, Knob.VOTE_MISS),
                 wide || inCrowd ? 0 : (int) Math.max(1, Math.round(knobs.of(Knob.ASKS))),
                 ms(turnUs * turn),

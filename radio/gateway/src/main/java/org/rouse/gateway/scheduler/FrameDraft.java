@@ -88,15 +88,21 @@ final class FrameDraft {
             tell(contact, true);
             return true;
         }
-        if ((channel.isReserved() ? answerSlotsUs > LATEST_TURN_US : answersUs > contact.knobs().us(Knob.ANSWERS_MS))
+        if ((channel.isReserved()
+                        ? answerSlotsUs > LATEST_TURN_US
+                        : answersUs > contact.knobs().us(Knob.ANSWERS_MS))
                 || frame.isNearlyFull()
                 || !frame.canReach(contact.peer)
                 || !packed.add(contact)) {
             return false;
         }
         Peer peer = contact.peer;
-        int steps = channel.isReserved() ? (int) (answerSlotsUs / Downlink.Turn.STEP_US) : (int) Math.round(
-                answersUs * channel.timing().spread() * contact.knobs().of(Knob.TURN_PATHS) / Downlink.Turn.STEP_US);
+        int steps = channel.isReserved()
+                ? (int) (answerSlotsUs / Downlink.Turn.STEP_US)
+                : (int) Math.round(answersUs
+                        * channel.timing().spread()
+                        * contact.knobs().of(Knob.TURN_PATHS)
+                        / Downlink.Turn.STEP_US);
         Downlink.Turn turn = new Downlink.Turn(peer.address(), steps);
         if (steps > 0) {
             frame.add(peer, turn);

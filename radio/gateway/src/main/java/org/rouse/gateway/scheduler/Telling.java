@@ -192,7 +192,9 @@ final class Telling {
 
     /** Whether a copy is worth its bytes in a frame that goes now. */
     boolean rides(long nowUs) {
-        double worth = contact.channel.isReserved() ? RESERVED_MISS / 2 : owed.any ? knob(Knob.RIDE_MISS) : Math.min(knob(Knob.LOGGED_MISS), 0.05);
+        double worth = contact.channel.isReserved()
+                ? RESERVED_MISS / 2
+                : owed.any ? knob(Knob.RIDE_MISS) : Math.min(knob(Knob.LOGGED_MISS), 0.05);
         boolean callsGoOn = sleeps > callsUntil() && mustCallFirst();
         return missed > worth && !callsGoOn && contact.listensFromUs() <= nowUs + contact.leadUs();
     }

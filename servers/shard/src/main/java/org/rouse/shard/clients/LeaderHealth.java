@@ -1,6 +1,5 @@
 package org.rouse.shard.clients;
 
-import org.rouse.shard.participant.WideRounds;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -16,6 +15,7 @@ import org.rouse.shard.firing.Firings;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Sweeps;
+import org.rouse.shard.participant.WideRounds;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.StagedPart;
@@ -36,7 +36,13 @@ public final class LeaderHealth {
     private final LongSupplier lastCommittedAlarmId;
 
     public LeaderHealth(
-            Tenure tenure, Cells cells, Firings firings, Home home, Sweeps sweeps, WideRounds wideRounds, LongSupplier lastCommittedAlarmId) {
+            Tenure tenure,
+            Cells cells,
+            Firings firings,
+            Home home,
+            Sweeps sweeps,
+            WideRounds wideRounds,
+            LongSupplier lastCommittedAlarmId) {
         this.lastCommittedAlarmId = lastCommittedAlarmId;
         this.tenure = tenure;
         this.cells = cells;

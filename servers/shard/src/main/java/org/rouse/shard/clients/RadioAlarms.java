@@ -1,6 +1,5 @@
 package org.rouse.shard.clients;
 
-import org.rouse.shard.participant.WideRounds;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.Collection;
@@ -19,6 +18,7 @@ import org.rouse.rules.Limits;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.home.ChannelTurns;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.participant.WideRounds;
 
 /** The alarms that say beforehand what the radio will not manage: a {@code safety} rule's deadline, or a cell's work. And that it is dead. */
 final class RadioAlarms {

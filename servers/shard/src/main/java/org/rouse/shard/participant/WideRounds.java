@@ -1,6 +1,5 @@
 package org.rouse.shard.participant;
 
-import org.rouse.rules.Limits;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.VotingTime;
 import org.rouse.messages.proto.Reason;
+import org.rouse.rules.Limits;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Progress;

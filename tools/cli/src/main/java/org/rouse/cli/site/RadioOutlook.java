@@ -46,7 +46,8 @@ record RadioOutlook(List<Worry> tooSlowRules, List<Worry> tooWideRules, List<Wor
 
     static RadioOutlook of(Site site, Status status, RouseClient client) {
         List<Rule> rules = site.rules().stream()
-                .filter(rule -> rule.priority() == Priority.SAFETY || site.devicesOf(rule).size() >= WIDE)
+                .filter(rule -> rule.priority() == Priority.SAFETY
+                        || site.devicesOf(rule).size() >= WIDE)
                 .toList();
         Map<String, Paths> paths = rules.isEmpty() || status.siteVersion() == 0 ? Map.of() : paths(client);
         List<Worry> tooSlow = new ArrayList<>();
@@ -63,7 +64,8 @@ record RadioOutlook(List<Worry> tooSlowRules, List<Worry> tooWideRules, List<Wor
             byCell.values().stream()
                     .map(time -> time.whyUnlikely(rule.deadline().toNanos() / 1000))
                     .filter(Objects::nonNull)
-                    .forEach(why -> (rule.priority() == Priority.SAFETY ? tooSlow : tooWide).add(new Worry(rule.name(), why)));
+                    .forEach(why ->
+                            (rule.priority() == Priority.SAFETY ? tooSlow : tooWide).add(new Worry(rule.name(), why)));
         }
         return new RadioOutlook(
                 tooSlow,
@@ -80,7 +82,8 @@ record RadioOutlook(List<Worry> tooSlowRules, List<Worry> tooWideRules, List<Wor
         return Stream.of(
                         tooSlowRules.stream()
                                 .map(rule -> "the safety rule " + rule.name + " is unlikely to commit: " + rule.why),
-                        tooWideRules.stream().map(rule -> "the rule " + rule.name + " is unlikely to commit: " + rule.why),
+                        tooWideRules.stream()
+                                .map(rule -> "the rule " + rule.name + " is unlikely to commit: " + rule.why),
                         crowdedCells.stream().map(cell -> cell.name + " is crowded: " + cell.why))
                 .flatMap(lines -> lines)
                 .toList();
