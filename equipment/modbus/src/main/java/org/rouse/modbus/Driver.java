@@ -183,6 +183,7 @@ final class Driver {
         write.inDoubt = true;
         bus.write(register.spec().getTable(), register.address(), register.encode(write.value), reply -> {
             if (reply instanceof Bus.Unanswered) {
+                write.unanswered = true;
                 endRound(new RegisterPoll.Result(reply, List.of()));
                 return;
             }

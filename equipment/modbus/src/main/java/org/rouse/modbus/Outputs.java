@@ -2,11 +2,9 @@ package org.rouse.modbus;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.KnownOutput;
@@ -30,8 +28,11 @@ final class Outputs {
     private final WrittenOutputs.Builder written;
     private final OwedWrites owed = new OwedWrites();
 
-    /** Points that changed unseen while a part was open. That is what a drive that restarts looks like, and it gets its commit. */
-    private final Set<Integer> forgotten = new HashSet<>();
+    /**
+     * Points that changed unseen while a part was open, with what they showed then. That is what a drive that restarts looks like,
+     * and it gets its commit.
+     */
+    private final Map<Integer, List<Integer>> forgotten = new HashMap<>();
 
     private Open open = Open.NOTHING;
     private int unsaved;
@@ -69,6 +70,7 @@ final class Outputs {
                         Write write = new Write(point, Protos.value(each.getValue()), 1);
                         write.begun = each.getBegun();
                         write.inDoubt = each.getBegun();
+                        each.getEarlierList().forEach(value -> write.earlier.add(Protos.value(value)));
                         write.endsHold = each.getEndsHold();
                         owed.add(write);
                     });
@@ -231,7 +233,7 @@ final class Outputs {
         open = nowOpen;
         WrittenOutputs before = written.build();
         int owedBefore = owed.all().size();
-        readBack(words, nowUs);
+        readBack(words, nowUs, afterGap);
         if (open == Open.NOTHING) {
             forgotten.clear();
         }
@@ -245,12 +247,23 @@ final class Outputs {
         return changed;
     }
 
-    private void readBack(List<List<Integer>> words, long nowUs) {
+    private void readBack(List<List<Integer>> words, long nowUs, boolean afterGap) {
+        boolean isInTurn = true;
         for (Write write : List.copyOf(owed.all())) {
-            if (write.sentUs == OwedWrites.UNSENT) {
-                continue;
+            boolean stands = shows(write.point, words.get(write.point), write.value);
+            boolean wasUndone = write.stood && !stands && !afterGap;
+            write.stood = stands && write.inDoubt;
+            if (write.sentUs == OwedWrites.UNSENT && write.unanswered && stands && isInTurn) {
+                write.sentUs = nowUs;
+                write.refused = false;
             }
-            if (shows(write.point, words.get(write.point), write.value)) {
+            isInTurn &= stands && write.sentUs != OwedWrites.UNSENT;
+            if (write.sentUs == OwedWrites.UNSENT) {
+                if (wasUndone) {
+                    owed.remove(write);
+                    put(write.point, unconfirmed(write.value));
+                }
+            } else if (stands) {
                 write.seen = true;
                 if (write.endsHold && owed.isRefused()) {
                     owed.remove(write);
@@ -274,7 +287,7 @@ final class Outputs {
     /** An override ends when the register shows what it was last written, or what it is owed. */
     private boolean differs(int point, List<Integer> words, boolean mayHaveRestarted) {
         Output output = output(point).orElse(null);
-        if (output == null || (owed.isInDoubt(point) && !output.getOverridden())) {
+        if (output == null || (!output.getOverridden() && owed.explains(point, value -> shows(point, words, value)))) {
             return false;
         }
         if (shows(point, words, Protos.value(output.getValue()))) {
@@ -289,9 +302,9 @@ final class Outputs {
             return false;
         }
         if (mayHaveRestarted) {
-            forgotten.add(point);
+            forgotten.put(point, words);
         }
-        if (!output.getOverridden() && (forgotten.contains(point) || words.equals(output.getInsteadList()))) {
+        if (!output.getOverridden() && (words.equals(forgotten.get(point)) || words.equals(output.getInsteadList()))) {
             return !owes(point) || isOverridden();
         }
         put(point, output.toBuilder().setOverridden(true));
@@ -356,6 +369,7 @@ final class Outputs {
                 .setPoint(nameOf(write.point))
                 .setValue(Protos.data(write.value))
                 .setBegun(write.begun)
+                .addAllEarlier(write.earlier.stream().map(Protos::data).toList())
                 .setEndsHold(write.endsHold));
         unsaved++;
         store.writeOutputs(all.build(), () -> {

@@ -2,8 +2,11 @@ package org.rouse.modbus;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.tuples.Value;
 
@@ -13,6 +16,7 @@ import org.rouse.tuples.Value;
  * <pre>
  * unsent --accepted--> sent --a survey shows it--> seen
  * sent or seen --a request goes unanswered--> unsent, since the equipment may have restarted
+ * unsent --a survey shows it, after a try with no answer and with all before it seen--> seen
  * </pre>
  */
 final class OwedWrites {
@@ -31,11 +35,20 @@ final class OwedWrites {
         /** Whether the disk says, or is about to, that it may be sent. */
         boolean begun;
 
-        /** Whether this or an earlier value may have reached the register, which then tells nothing of an override. */
+        /** Whether this or an earlier value may have reached the register. */
         boolean inDoubt;
+
+        /** The values that it took the place of while they were in doubt. */
+        final Set<Value> earlier = new LinkedHashSet<>();
+
+        /** Whether the last survey showed its value while it was in doubt. */
+        boolean stood;
 
         /** Whether the equipment answered its last try with an exception. */
         boolean refused;
+
+        /** Whether a try of it got no answer. */
+        boolean unanswered;
 
         boolean endsHold;
         long sentUs = UNSENT;
@@ -80,6 +93,15 @@ final class OwedWrites {
         return writes.stream().anyMatch(write -> write.point == point && write.inDoubt);
     }
 
+    /** Whether a write may be why the register is as it is. One that has just been accepted may show as anything. */
+    boolean explains(int point, Predicate<Value> isShown) {
+        return writes.stream()
+                .filter(write -> write.point == point && write.inDoubt)
+                .anyMatch(write -> write.sentUs != UNSENT
+                        || isShown.test(write.value)
+                        || write.earlier.stream().anyMatch(isShown));
+    }
+
     boolean isRefused() {
         return writes.stream().anyMatch(write -> write.refused);
     }
@@ -101,7 +123,11 @@ final class OwedWrites {
         for (Write earlier : List.copyOf(writes.subList(0, writes.indexOf(later)))) {
             if (earlier.point == later.point) {
                 later.begun |= earlier.begun;
-                later.inDoubt |= earlier.inDoubt;
+                if (earlier.inDoubt) {
+                    later.inDoubt = true;
+                    later.earlier.addAll(earlier.earlier);
+                    later.earlier.add(earlier.value);
+                }
                 writes.remove(earlier);
             }
         }

@@ -238,14 +238,28 @@ final class WiredDevice {
 
     /** As after a wipe, a new epoch, or a disk that was put back. */
     private boolean isBehind(Member member) {
+        return !memory.isBlank() && (member.getIncarnation() > memory.incarnation() || isAnOldCopy(member));
+    }
+
+    /** Whether the log has a sample or a part of this very incarnation that the files lack. */
+    private boolean isAnOldCopy(Member member) {
+        return (member.getIncarnation() == memory.incarnation()
+                        && member.getLoggedSample() > memory.backlog().newest())
+                || (member.getAppliedIn() == memory.incarnation() && !memory.isOver(member.getApplied()));
+    }
+
+    /** No later incarnation has told the log of a write, so where the two differ it is the log that has lost its end. */
+    private boolean knowsBetterThanTheLog(Member member) {
         return !memory.isBlank()
-                && (member.getIncarnation() > memory.incarnation()
-                        || (member.getIncarnation() == memory.incarnation()
-                                && member.getLoggedSample() > memory.backlog().newest()));
+                && member.getOutputsIn() > 0
+                && member.getOutputsIn() <= memory.incarnation()
+                && !isAnOldCopy(member);
     }
 
     private void startOver(Member member) {
-        outputs.prefer(member.getOutputsList());
+        if (!knowsBetterThanTheLog(member)) {
+            outputs.prefer(member.getOutputsList());
+        }
         keepUnseenReadings(member);
         forget();
     }

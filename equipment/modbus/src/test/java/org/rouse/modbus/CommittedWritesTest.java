@@ -189,6 +189,16 @@ class CommittedWritesTest {
     }
 
     @Test
+    void aWriteThatIsAnsweredTooLateIsNotRepeatedOnceItShows() {
+        rig.storesSlowly = true;
+        long part = rig.perform(put(SPEED, 80), put(RUN, 1));
+        rig.pass(10_000);
+
+        assertThat(rig.writes).containsExactly("speed 80", "run 1");
+        assertThat(rig.isApplied(part)).isTrue();
+    }
+
+    @Test
     void aBusyDriveIsAskedAgain() {
         rig.busyFor = 3;
         long part = rig.prepare(put(SPEED, 80));

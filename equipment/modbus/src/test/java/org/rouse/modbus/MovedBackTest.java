@@ -52,6 +52,7 @@ class MovedBackTest {
     private void startElsewhere(boolean overridden) {
         rig.snapshot[RUN] = 1;
         rig.member.setIncarnation(rig.member.getIncarnation() + 1).setOverridden(overridden);
+        rig.member.setOutputsIn(rig.member.getIncarnation());
         rig.member.getOutputsBuilder(RUN).setValue(Protos.data(Value.of(1))).setOverridden(overridden);
     }
 

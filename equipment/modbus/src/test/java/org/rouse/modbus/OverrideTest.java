@@ -6,9 +6,11 @@ import static org.rouse.modbus.WiredRig.SPEED;
 import static org.rouse.modbus.WiredRig.hold;
 import static org.rouse.modbus.WiredRig.put;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.proto.KnownOutput;
 import org.rouse.messages.proto.WrittenOutputs;
 
 /** A fan that runs at 80 is stopped at its panel, and nothing starts it again. */
@@ -90,6 +92,82 @@ class OverrideTest {
         assertThat(rig.isApplied(part)).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"gateway restart", "silence", "drive restart"})
+    void aWriteThatHasLongBeenRefusedIsNotMadeOverALaterStop(String trouble) {
+        rig.refusesWrites = true;
+        long part = rig.perform(put(SPEED, 50));
+        if (trouble.equals("gateway restart")) {
+            rig.restart();
+        } else {
+            rig.answers = false;
+            rig.pass(5_000);
+            rig.registers[SPEED] = trouble.equals("silence") ? 80 : 10;
+            rig.answers = true;
+        }
+        rig.pass(5_000);
+        stopAtThePanel();
+        rig.pass(2_000);
+        rig.refusesWrites = false;
+        rig.pass(5_000);
+
+        assertStopped();
+        assertThat(rig.isApplied(part)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 80})
+    void aWriteThatLostItsAnswerAndWaitsForALeaseIsNotMadeOverALaterStop(int speedBefore) {
+        rig.perform(put(SPEED, speedBefore));
+        long part = rig.prepare(put(SPEED, 50));
+        rig.afterWrite = () -> rig.answers = false;
+        rig.grantsLeases = false;
+        rig.commit(part);
+        rig.pass(15_000);
+        rig.afterWrite = () -> {};
+        rig.answers = true;
+        rig.pass(5_000);
+        assertThat(rig.registers[SPEED]).isEqualTo(50);
+        assertThat(rig.member.getOverridden()).isFalse();
+
+        stopAtThePanel();
+        rig.pass(2_000);
+        rig.grantsLeases = true;
+        rig.pass(15_000);
+        assertStopped();
+    }
+
+    @Test
+    void theRefusedEndOfAHoldIsNotWrittenOverAStopThatCameWhileTheGatewayWasDown() {
+        rig.perform(hold(SPEED, 20, 5_000));
+        rig.refusesWrites = true;
+        rig.pass(8_000);
+        stopAtThePanel();
+        rig.refusesWrites = false;
+        rig.restart();
+        rig.pass(5_000);
+
+        assertStopped();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEarlierLineForThePointIsNoOverrideWhileTheLaterIsRefused(boolean restarts) {
+        rig.afterWrite = () -> rig.refusesWrites = true;
+        long part = rig.perform(put(SPEED, 30), put(SPEED, 50));
+        assertThat(rig.registers[SPEED]).isEqualTo(30);
+        if (restarts) {
+            rig.restart();
+        }
+        rig.pass(5_000);
+        rig.afterWrite = () -> {};
+        rig.refusesWrites = false;
+        rig.pass(5_000);
+
+        assertThat(rig.registers[SPEED]).isEqualTo(50);
+        assertThat(rig.isApplied(part)).isTrue();
+    }
+
     @Test
     void anEditOfARangeKeepsWhatIsKnownOfTheRegister() {
         stopAtThePanel();
@@ -138,10 +216,25 @@ class OverrideTest {
     }
 
     @Test
-    void aGatewayThatWasDownAndHasLostItsFilesLeavesItToo() {
+    void aRestartedGatewayKnowsFromItsOwnFileWhatNoLogHas() {
+        stopAtThePanel();
+        rig.member.clearOutputs();
+        rig.restart();
+        rig.pass(5_000);
+
+        assertStopped();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGatewayThatWasDownAndHasLostItsFilesLeavesItToo(boolean keepsItsFlash) {
         stopAtThePanel();
         rig.outputs = WrittenOutputs.getDefaultInstance();
-        rig.restartWithBlankFlash();
+        if (keepsItsFlash) {
+            rig.restart();
+        } else {
+            rig.restartWithBlankFlash();
+        }
         rig.pass(5_000);
 
         assertStopped();
@@ -175,6 +268,20 @@ class OverrideTest {
 
         assertThat(rig.member.getOverridden()).isFalse();
         assertThat(rig.isApplied(rig.perform(put(SPEED, 60)))).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIsOneThatALogOnAnOldDiskHasLost(boolean stopped) {
+        List<KnownOutput> old = List.copyOf(rig.member.getOutputsList());
+        rig.perform(put(SPEED, 50));
+        rig.member.clearOutputs().addAllOutputs(old).setIncarnation(5);
+        rig.registers[SPEED] = stopped ? 0 : 50;
+        rig.restart();
+        rig.pass(5_000);
+
+        assertThat(rig.registers[SPEED]).isEqualTo(stopped ? 0 : 80);
+        assertThat(rig.member.getOverridden()).isEqualTo(stopped);
     }
 
     @Test

@@ -51,6 +51,8 @@ final class WiredRig {
     boolean refusesWrites;
     /** Whether it refuses a new speed while it runs. */
     boolean fixedWhileRunning;
+    /** Whether it carries out a write, and answers too late. */
+    boolean storesSlowly;
 
     int busyFor;
     int ceiling = Integer.MAX_VALUE;
@@ -210,7 +212,7 @@ final class WiredRig {
     private void lease(GatewayItem item) {
         LeaseRequest request = item.getLeaseRequest();
         if (item.getIncarnation() == member.getIncarnation()) {
-            member.clearOutputs().addAllOutputs(request.getOutputsList());
+            member.clearOutputs().addAllOutputs(request.getOutputsList()).setOutputsIn(item.getIncarnation());
         }
         if (grantsLeases) {
             tell(ShardItem.newBuilder()
@@ -313,7 +315,7 @@ final class WiredRig {
                 writes.add(nameOf(address) + " " + words.get(0));
                 registers[address] = Math.min(ceiling, words.get(0));
                 afterWrite.run();
-                return new Done(words);
+                return storesSlowly ? new Unanswered("timed out") : new Done(words);
             });
         }
 

@@ -40,6 +40,14 @@ final class FakeDrive {
         final byte[] flash = new byte[Board.FLASH_BYTES];
         WrittenOutputs outputs = WrittenOutputs.getDefaultInstance();
         long layout;
+
+        Files copy() {
+            Files copy = new Files();
+            System.arraycopy(flash, 0, copy.flash, 0, flash.length);
+            copy.outputs = outputs;
+            copy.layout = layout;
+            return copy;
+        }
     }
 
     Wiring wiredTo(String gateway, Loop loop) {

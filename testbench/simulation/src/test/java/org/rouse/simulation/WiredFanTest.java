@@ -555,6 +555,24 @@ class WiredFanTest {
         assertThat(drive.holding(1)).isEqualTo(800);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGatewayWhoseDiskIsPutBackFromACopyKeepsToTheHoldsThatTheShardHas(boolean released) {
+        String hold = "hold b1/fan (\"speed\", 0)";
+        if (released) {
+            site.submit("b1", Urgency.SAFETY, hold);
+        }
+        Map<Integer, FakeDrive.Files> copy = new HashMap<>();
+        drive.disk.forEach((address, files) -> copy.put(address, files.copy()));
+        site.submit("b1", Urgency.SAFETY, released ? "release b1/fan (\"speed\")" : hold);
+        drive.disk.putAll(copy);
+
+        restartGateway();
+
+        assertThat(decide("put b1/fan (\"speed\", 70)").getOutcome()).isEqualTo(Outcome.COMMITTED);
+        assertThat(drive.holding(1)).isEqualTo(released ? 700 : 0);
+    }
+
     @Test
     void aTimedHoldEndsWithNoCoordinator() {
         site.submit("b1", Urgency.MANUAL, "hold b1/fan (\"speed\", 20) for 20s");

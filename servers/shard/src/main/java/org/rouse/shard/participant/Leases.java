@@ -47,6 +47,9 @@ public final class Leases implements Cells.Listener {
         Leased leased = tenure.state().device(device.getName()).leased();
         return member.toBuilder()
                 .setLeased(true)
+                .setApplied(leased.getApplied())
+                .setAppliedIn(leased.getAppliedIn())
+                .setOutputsIn(leased.getOutputsIn())
                 .addAllOutputs(leased.getOutputsList())
                 .build();
     }
@@ -58,10 +61,30 @@ public final class Leases implements Cells.Listener {
 
     @Override
     public void heard(DeviceSpec device, GatewayItem item) {
+        if (item.hasApplied() && device.hasModbus()) {
+            noteApplied(device, item.getIncarnation(), item.getApplied());
+        }
         if (!item.hasLeaseRequest()) {
             next.heard(device, item);
         } else if (device.hasModbus()) {
             requested(device, item.getIncarnation(), item.getLeaseRequest());
+        }
+    }
+
+    /** The floor passes aborted parts too, so it cannot show a gateway that its files have missed a commit. */
+    private void noteApplied(DeviceSpec device, int incarnation, long number) {
+        DeviceState state = tenure.state().device(device.getName());
+        Leased leased = state.leased();
+        if (!leased.getGateway().isEmpty()
+                && incarnation == state.incarnation()
+                && state.pending().containsKey(number)
+                && (leased.getAppliedIn() != incarnation || leased.getApplied() < number)) {
+            tenure.log()
+                    .recordLazily(Fact.newBuilder()
+                            .setLeased(leased.toBuilder()
+                                    .setDevice(device.getName())
+                                    .setApplied(number)
+                                    .setAppliedIn(incarnation)));
         }
     }
 
@@ -73,7 +96,9 @@ public final class Leases implements Cells.Listener {
         }
         leased.setGateway(device.getCell());
         if (incarnation == state.incarnation()) {
-            leased.clearOutputs().addAllOutputs(sound(device, request.getOutputsList()));
+            leased.clearOutputs()
+                    .addAllOutputs(sound(device, request.getOutputsList()))
+                    .setOutputsIn(incarnation);
         }
         if (tenure.clusterVersion() >= 3 && !leased.build().equals(state.leased())) {
             tenure.log().record(Fact.newBuilder().setLeased(leased.setDevice(device.getName())));
