@@ -5,7 +5,6 @@ import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
-import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.SocketAddress;
@@ -70,18 +69,21 @@ public final class ApiServer implements AutoCloseable {
         }
         Routes routes = new Routes(coordinator, limits);
         int threads = Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 4));
-        Vertx vertx = Vertx.vertx(new VertxOptions()
-                .setEventLoopPoolSize(threads)
-                .setUseDaemonThread(true)
-                .setFileSystemOptions(
-                        new FileSystemOptions().setFileCachingEnabled(false).setClassPathResolvingEnabled(false)));
+        Vertx vertx = Vertx.builder()
+                .withTransport(new ConnectionLimit(limits.connections()))
+                .with(new VertxOptions()
+                        .setEventLoopPoolSize(threads)
+                        .setUseDaemonThread(true)
+                        .setFileSystemOptions(new FileSystemOptions()
+                                .setFileCachingEnabled(false)
+                                .setClassPathResolvingEnabled(false)))
+                .build();
         vertx.setPeriodic(ResponseRoom.SWEEP_EVERY_MS, timer -> routes.sweep());
         AtomicInteger port = new AtomicInteger();
-        AtomicInteger connections = new AtomicInteger();
         try {
             await(vertx.deployVerticle(
                     () -> context -> vertx.createHttpServer(options)
-                            .connectionHandler(connection -> count(connection, connections, limits.connections()))
+                            .connectionHandler(connection -> connection.exceptionHandler(resetByClient -> {}))
                             .exceptionHandler(strangerOrBrokenHandshake -> {})
                             .requestHandler(routes.router(vertx))
                             .listen(shared)
@@ -128,13 +130,6 @@ public final class ApiServer implements AutoCloseable {
                 .setHttp2ClearTextEnabled(false)
                 .setMaxInitialLineLength(REQUEST_LINE_BYTES)
                 .setMaxHeaderSize(HEADER_BYTES);
-    }
-
-    private static void count(HttpConnection connection, AtomicInteger open, int most) {
-        connection.closeHandler(closed -> open.decrementAndGet()).exceptionHandler(resetByClient -> {});
-        if (open.incrementAndGet() > most) {
-            connection.close();
-        }
     }
 
     private static void await(Future<?> work) throws IOException {

@@ -11,11 +11,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.api.Rejection.Kind;
 import org.rouse.coordinator.Coordinator;
@@ -30,6 +31,8 @@ import org.rouse.messages.proto.Watch;
  * Outcomes as server-sent events. A building is asked for more only once the client has taken its last page, so a slow reader falls behind in the shard's own window, and is told how many it missed.
  */
 final class OutcomeStream {
+    private static final String EVENTS = "text/event-stream";
+    private static final String LAST_ID = "last-event-id";
     private static final long TICK_MS = 250;
     private static final int TICKS_BETWEEN_COMMENTS = 4;
     /** A quiet building's question waits for a second with its room reserved, so it has little. A busy one's grows. */
@@ -42,6 +45,9 @@ final class OutcomeStream {
     private static final Pattern PLACE =
             Pattern.compile("((?:[^=%]|%\\p{XDigit}{2})++)=([0-9]{1,18})(?:@([0-9]{1,18}))?");
 
+    /** In an id, before the name of a building that has yet to say where it is. Earlier releases take it for an unknown building. */
+    private static final String UNPLACED = "?";
+
     private static final Watch FROM_THE_FIRST = Watch.newBuilder().setCursor(0).build();
 
     private final Coordinator coordinator;
@@ -52,8 +58,12 @@ final class OutcomeStream {
     private final Map<String, Watch> cursors;
     private final ResponseRoom room;
     private final Outflow outflow;
-    /** A reader that resumes may have missed the beginning of any building that its id does not name. */
-    private final List<String> fromNow;
+    /** Buildings to follow from wherever they say that they are. Any other without a place is newer than the reader. */
+    private final Set<String> fromNow = new TreeSet<>();
+
+    /** Those of them that an earlier stream was waiting for. Nobody can count what they have decided since it began. */
+    private final Set<String> leftWaiting = new HashSet<>();
+
     /** The buildings whose page is being asked for or sent. */
     private final Set<String> underWay = new HashSet<>();
 
@@ -77,8 +87,18 @@ final class OutcomeStream {
         this.cursors = cursors;
         this.room = room;
         outflow = new Outflow(call, room, ResponseRoom.Use.STREAM);
-        fromNow = cursors.isEmpty() ? Buildings.pastAndPresent(coordinator) : List.of();
-        response = call.begin(200, "text/event-stream").setChunked(true);
+        for (String name : List.copyOf(cursors.keySet())) {
+            if (name.startsWith(UNPLACED)) {
+                cursors.remove(name);
+                leftWaiting.add(name.substring(UNPLACED.length()));
+            }
+        }
+        leftWaiting.removeAll(cursors.keySet());
+        fromNow.addAll(leftWaiting);
+        if (cursors.isEmpty()) {
+            fromNow.addAll(only == null ? Buildings.pastAndPresent(coordinator) : List.of(only));
+        }
+        response = call.begin(200, EVENTS).setChunked(true);
     }
 
     static void open(Coordinator coordinator, RequestGate gate, Semaphore streams, ResponseRoom room, Call call) {
@@ -87,7 +107,7 @@ final class OutcomeStream {
             throw Rejection.cutOff(coordinator.name());
         }
         List<String> buildings = Buildings.chosen(coordinator, only);
-        Map<String, Watch> cursors = cursors(call.request().getHeader("last-event-id"));
+        Map<String, Watch> cursors = cursors(call.request().getHeader(LAST_ID));
         // This node may have yet to hear of a building, so its place is kept. A place that is made up costs only its
         // own reader.
         if (only != null) {
@@ -106,6 +126,19 @@ final class OutcomeStream {
                 stream.tick();
             }
         });
+    }
+
+    /** An {@code EventSource} that reconnects gives up for good at any status but 200, so it gets "ask again" as an event. */
+    static void turnAway(Call call, RuntimeException failure) {
+        Rejection why = Rejection.of(failure);
+        String id = call.request().getHeader(LAST_ID);
+        if (why == null
+                || (why.kind() != Kind.UNAVAILABLE && why.kind() != Kind.TOO_FAST)
+                || id == null
+                || !EVENTS.equals(call.request().getHeader("accept"))) {
+            throw failure;
+        }
+        call.reply(200, EVENTS, event(new Body(), "error", why.content(), id));
     }
 
     private static Map<String, Watch> cursors(@Nullable String eventId) {
@@ -218,13 +251,17 @@ final class OutcomeStream {
         Body events = new Body();
         long cursor = decisions.getCursor() - decisions.getDecisionsCount();
         boolean isFirst = cursors.put(building, after(cursor, decisions.getEpoch())) == null;
-        long missed = passedOver.remove(building) ? cursor : decisions.getMissed();
+        fromNow.remove(building);
+        long missed = passedOver.remove(building)
+                ? cursor
+                : leftWaiting.remove(building) ? Math.min(1, cursor) : decisions.getMissed();
         if (missed > 0) {
             event(events, "missed", json -> {
                 json.writeStringField("building", building);
                 json.writeNumberField("missed", missed);
             });
-        } else if (isFirst) {
+        }
+        if (isFirst) {
             event(events, "position", json -> json.writeStringField("building", building));
         }
         for (Decision decision : decisions.getDecisionsList()) {
@@ -244,9 +281,15 @@ final class OutcomeStream {
     }
 
     private Body event(Body events, String name, JsonWriter.Content content) {
-        String id = cursors.entrySet().stream()
-                .map(cursor -> place(cursor.getKey(), cursor.getValue()))
-                .collect(Collectors.joining(","));
+        StringJoiner id = new StringJoiner(",");
+        cursors.forEach((building, next) -> id.add(place(building, next)));
+        if (!cursors.isEmpty()) {
+            fromNow.forEach(building -> id.add(place(UNPLACED + building, FROM_THE_FIRST)));
+        }
+        return event(events, name, content, id.toString());
+    }
+
+    private static Body event(Body events, String name, JsonWriter.Content content, String id) {
         return JsonWriter.line(events.add("event: " + name + "\ndata: "), content)
                 .add("id: " + id + "\n\n");
     }

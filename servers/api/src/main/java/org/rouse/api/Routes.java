@@ -79,9 +79,7 @@ final class Routes {
                 .handler(forRole(VIEWER, (call, token) -> bags.apply(call).read(call)));
         router.get("/v1/bags")
                 .handler(forRole(ADMIN, (call, token) -> bags.apply(call).dump(call)));
-        router.get("/v1/outcomes")
-                .handler(forRole(
-                        VIEWER, (call, token) -> OutcomeStream.open(coordinator, gate, streams, responses, call)));
+        router.get("/v1/outcomes").handler(forAnyone(this::stream));
         router.get("/v1/status").handler(forRole(VIEWER, (call, token) -> health.status(call)));
         router.get("/v1/history")
                 .handler(forRole(VIEWER, (call, token) -> history.apply(call).page(call)));
@@ -173,6 +171,15 @@ final class Routes {
         return router;
     }
 
+    private void stream(Call call) {
+        try {
+            admit(call, VIEWER, token -> false);
+            OutcomeStream.open(coordinator, gate, streams, responses, call);
+        } catch (RuntimeException failure) {
+            OutcomeStream.turnAway(call, failure);
+        }
+    }
+
     private void explain(Router router, Kind kind, String message) {
         router.errorHandler(kind.status, forAnyone(call -> call.reject(new Rejection(kind, message))));
     }
@@ -189,11 +196,13 @@ final class Routes {
 
     private Handler<RoutingContext> admitting(
             TokenGrant.Role role, Predicate<TokenGrant> mayUseSpare, BiConsumer<Call, TokenGrant> endpoint) {
-        return forAnyone(call -> {
-            TokenGrant token = gate.admit(call.request(), role);
-            call.occupy(requests.enter(mayUseSpare.test(token)));
-            endpoint.accept(call, token);
-        });
+        return forAnyone(call -> endpoint.accept(call, admit(call, role, mayUseSpare)));
+    }
+
+    private TokenGrant admit(Call call, TokenGrant.Role role, Predicate<TokenGrant> mayUseSpare) {
+        TokenGrant token = gate.admit(call.request(), role);
+        call.occupy(requests.enter(mayUseSpare.test(token)));
+        return token;
     }
 
     private Handler<RoutingContext> forAnyone(Consumer<Call> endpoint) {

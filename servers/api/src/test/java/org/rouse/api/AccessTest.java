@@ -8,6 +8,7 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -21,6 +22,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.client.NoAnswerException;
 import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
@@ -194,6 +197,21 @@ class AccessTest extends ApiFixture {
         HttpRequest plain = HttpRequest.newBuilder(URI.create("http://" + url.getAuthority() + "/health/live"))
                 .build();
         assertThatThrownBy(() -> HTTP.send(plain, BodyHandlers.ofString())).isInstanceOf(IOException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void connectionsThatHaveSaidNothingCountTowardsTheLimit(boolean tls) throws Exception {
+        ApiServer small = start(cluster, tls, new ApiLimits(1_000, 100, 1, 2, 40 << 20, 1 << 20));
+        try (Socket first = new Socket();
+                Socket second = new Socket()) {
+            first.connect(small.address());
+            second.connect(small.address());
+
+            assertThatThrownBy(trusting("cluster", small.url())::status).isInstanceOf(NoAnswerException.class);
+        }
+        RouseClient later = trusting("cluster", small.url()).withPatience(Duration.ofSeconds(50));
+        assertThat(later.status().siteVersion()).isEqualTo(1);
     }
 
     @Test

@@ -69,6 +69,52 @@ class ReadersTest extends ApiFixture {
         }
     }
 
+    @Test
+    void aReaderThatResumesBeforeABuildingHasSaidWhereItIsGetsNoOldOutcomeAndIsToldOfTheGap() throws Exception {
+        String id;
+        try (Stream<String> lines = HTTP.send(request("viewer", "/v1/outcomes").build(), BodyHandlers.ofLines())
+                .body()) {
+            cluster.asked.take().answer(page(4, 0, 0));
+            id = lines.filter(line -> line.startsWith("id: "))
+                    .findFirst()
+                    .orElseThrow()
+                    .substring("id: ".length());
+        }
+        FakeCoordinator second = new FakeCoordinator();
+        server = start(second, false, ApiLimits.DEFAULT);
+        HttpRequest resume =
+                request("viewer", "/v1/outcomes").header("Last-Event-ID", id).build();
+        try (Stream<String> lines = HTTP.send(resume, BodyHandlers.ofLines()).body()) {
+            assertThat(second.asked.take().request().getWatch().getCursor()).isEqualTo(4);
+            FakeCoordinator.Asked late = second.asked.take();
+            late.answer(page(9, 0, late.request().getWatch().hasCursor() ? 9 : 0));
+
+            assertThat(lines.filter(line -> line.startsWith("event") || line.startsWith("id"))
+                            .limit(4))
+                    .containsExactly("event: missed", "id: b1=4,b2=9", "event: position", "id: b1=4,b2=9");
+        }
+    }
+
+    @Test
+    void anEventSourceThatReconnectsToANodeThatIsCutOffIsNotMadeToGiveUp() throws Exception {
+        cluster.cutOff = true;
+        HttpRequest.Builder resume = request("viewer", "/v1/outcomes").header("Last-Event-ID", "b1=4,b2=9");
+        assertThat(HTTP.send(resume.build(), BodyHandlers.ofString()).statusCode())
+                .isEqualTo(503);
+
+        var answer = HTTP.send(resume.header("Accept", "text/event-stream").build(), BodyHandlers.ofString());
+
+        assertThat(answer.statusCode()).isEqualTo(200);
+        assertThat(answer.headers().firstValue("content-type")).contains("text/event-stream");
+        assertThat(answer.body())
+                .startsWith("event: error\n")
+                .contains("cut off")
+                .endsWith("id: b1=4,b2=9\n\n");
+        cluster.tokens.clear();
+        assertThat(HTTP.send(resume.build(), BodyHandlers.ofString()).statusCode())
+                .isEqualTo(401);
+    }
+
     @ParameterizedTest
     @CsvSource({"old=3, outcome", "new=0, missed"})
     void aReaderThatResumesGetsTheLastOutcomesOfAFormerBuildingOrIsToldOfThem(String id, String event)
