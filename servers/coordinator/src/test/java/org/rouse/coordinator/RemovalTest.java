@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.rouse.coordinator.TestCluster.name;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +31,10 @@ class RemovalTest {
         site.cluster.await(CompletableFuture.allOf(
                 site.cluster.node(3).removeCoordinator(name(1), "admin"),
                 site.cluster.node(3).removeCoordinator(name(2), "admin")));
+        // They hear at one moment that they hold nothing, so each one's last directory lists the other.
+        site.cluster.losesTo = (node, mailbox) -> List.of(name(1), name(2)).contains(node) && mailbox.equals("peers");
+        site.waitS(60);
+        site.cluster.losesTo = (node, mailbox) -> false;
         site.waitS(60);
 
         for (int removed : new int[] {1, 2}) {

@@ -22,6 +22,7 @@ import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Submit;
+import org.rouse.site.SiteFiles;
 
 class RevocationTest {
     private static final TokenGrant LEAVER = new TokenGrant("leaver", TokenGrant.Role.ADMIN, false);
@@ -141,6 +142,24 @@ class RevocationTest {
         assertThat(cluster.life(3).issuedAfterS).containsOnlyKeys("b2/gw");
         assertThat(cluster.life(3).issuedAfterS.get("b2/gw"))
                 .isBetween(beforeS, cluster.clock.wallUs() / SECOND_US - 1);
+    }
+
+    @Test
+    void gatewaysThatHaveLeftTheSiteCanBeRevokedAndARollbackDoesNotLetThemIn() {
+        SiteFiles withASpare = Sites.of(
+                "b1/gw,b1/spare\nb1/spare,\n", "b1/lamp,b1/gw,10,yes\n", "b1/lamp,level,actuator,number,0,100,0\n", "");
+        cluster.await(cluster.node(1).apply(withASpare, "admin", ""));
+        cluster.await(cluster.node(1).apply(Sites.of(1, ""), "admin", ""));
+
+        for (String gateway : List.of("b3/gw", "b1/spare")) {
+            cluster.await(cluster.node(1).revokeCertificate(gateway, OptionalInt.of(0), "admin"));
+            assertThat(cluster.node(2).certificates()).contains(new SeenCertificate(gateway, 0, true));
+        }
+        cluster.await(cluster.node(1).apply(Sites.of(3, ""), "admin", ""));
+
+        assertThat(cluster.life(3).leastGenerations).containsEntry("b3/gw", 1).containsEntry("b1/spare", 1);
+        assertThatThrownBy(() -> cluster.await(cluster.node(1).revokeCertificate("b4/gw", OptionalInt.of(0), "admin")))
+                .hasCauseInstanceOf(MistakeException.class);
     }
 
     @Test

@@ -231,7 +231,7 @@ final class CatalogLeader {
     }
 
     private Directory withRevoked(Directory directory, String node, int renewalsIssued, long issuedAfterS) {
-        Directory next = Certificates.withRevoked(directory, node, renewalsIssued, issuedAfterS);
+        Directory next = Certificates.withRevoked(directory, state.book(), node, renewalsIssued, issuedAfterS);
         if (!Certificates.standing(directory, node).getRevoked()
                 && new Redundancy(directory, host::heartbeat).isNeededForAMajority(node)) {
             throw new Directories.Objection(

@@ -2,13 +2,18 @@ package org.rouse.coordinator.catalog;
 
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.rouse.coordinator.proto.CellEntry;
 import org.rouse.coordinator.proto.CertificateChange;
 import org.rouse.coordinator.proto.CertificateStanding;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Placement;
 import org.rouse.coordinator.proto.Seat;
+import org.rouse.messages.proto.GatewayDirectory;
 import org.rouse.rules.Names;
 
 /** Which certificate of each node the directory still takes. Every change is safe to repeat, and none lets an old one back in. */
@@ -39,18 +44,32 @@ public final class Certificates {
         return news;
     }
 
-    /** The coordinators of the cluster, and the gateways that the site gives a cell with devices. */
+    /** The coordinators of the cluster, the gateways that the site gives a cell with devices, and then those that have left. */
     public static List<String> nodes(Directory directory) {
-        return Stream.concat(
+        return Stream.of(
                         directory.getCoordinatorsList().stream().map(Seat::getNode),
-                        directory.getCellsList().stream()
-                                .flatMap(cell -> Stream.of(
-                                        cell.getSpec().getGateway(),
-                                        cell.getSpec().getBackup()))
-                                .filter(name -> !name.isEmpty())
-                                .sorted())
+                        gateways(directory.getCellsList()).stream(),
+                        directory.getCertificatesMap().keySet().stream().sorted())
+                .flatMap(names -> names)
                 .distinct()
                 .toList();
+    }
+
+    /** A certificate outlasts its gateway's place in the site, so one that leaves is noted as having its first, if it has no other. */
+    static Map<String, CertificateStanding> ofLeavers(Directory directory, List<GatewayDirectory.Cell> nextCells) {
+        SortedSet<String> leavers = gateways(directory.getCellsList());
+        leavers.removeAll(gateways(nextCells));
+        Map<String, CertificateStanding> standings = new TreeMap<>();
+        leavers.forEach(gateway -> standings.put(gateway, standing(directory, gateway)));
+        return standings;
+    }
+
+    private static SortedSet<String> gateways(List<GatewayDirectory.Cell> cells) {
+        return cells.stream()
+                .flatMap(cell ->
+                        Stream.of(cell.getSpec().getGateway(), cell.getSpec().getBackup()))
+                .filter(name -> !name.isEmpty())
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     public static CertificateStanding standing(Directory directory, String node) {
@@ -74,12 +93,14 @@ public final class Certificates {
     }
 
     /** The cluster has not seen a renewal that was never used. It is ended by the authority's count, or else by its date. */
-    static Directory withRevoked(Directory directory, String node, int renewalsIssued, long issuedAfterS) {
+    static Directory withRevoked(
+            Directory directory, List<CellEntry> book, String node, int renewalsIssued, long issuedAfterS) {
         List<String> nodes = nodes(directory);
-        if (!nodes.contains(node)) {
-            throw new Directories.Objection(
-                    Names.quoted(node) + " is neither a coordinator of this cluster nor a gateway of its site"
-                            + Names.suggestion(node, nodes));
+        if (!nodes.contains(node)
+                && !directory.getRemovedList().contains(node)
+                && book.stream().noneMatch(cell -> cell.getCell().equals(node))) {
+            throw new Directories.Objection(Names.quoted(node)
+                    + " is no coordinator or gateway that this cluster knows of" + Names.suggestion(node, nodes));
         }
         CertificateStanding before = standing(directory, node);
         Directory next = directory.toBuilder()

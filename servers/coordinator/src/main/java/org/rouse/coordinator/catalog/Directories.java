@@ -66,6 +66,7 @@ public final class Directories {
                 .setSiteVersion(version)
                 .clearBuildings()
                 .addAllBuildings(buildings)
+                .putAllCertificates(Certificates.ofLeavers(directory, site.cells()))
                 .clearCells()
                 .addAllCells(site.cells());
         Set<String> placed =
