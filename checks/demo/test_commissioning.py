@@ -3,9 +3,13 @@
 import csv
 import hashlib
 import hmac
+import os
+import subprocess
 import unicodedata
+from unittest import mock
 
 from by_hand import ClusterCase
+from campus import ROUSE
 
 FAN, LAMP = "süd/küche/lüfter", "süd/廚房/燈"
 FIRST_ID, SECOND_ID = "f4:ce:36:00:00:00:00:01", "f4:ce:36:00:00:00:00:02"
@@ -59,6 +63,20 @@ class CommissioningTest(ClusterCase):
         self.command(FAN, 4)
         unit.printed(r'lüfter act \("stufe", 4\)')
         self.assertNotIn('("stufe", 4)', self.cell.text())
+
+    def test_names_arrive_whole_under_a_locale_that_the_machine_lacks(self):
+        for lacking in {"LANG": "xx_XX.UTF-8"}, {"LANG": "C.UTF-8", "LC_TIME": "xx_XX.UTF-8"}:
+            others = {name: value for name, value in os.environ.items() if not name.startswith("LC_")}
+            with mock.patch.dict(os.environ, others | lacking, clear=True):
+                self.assertEqual(self.rouse("rd", FAN)["bag"], FAN)
+
+    def test_keys_that_cannot_be_written_are_a_failure_unless_their_reader_has_left(self):
+        reader, pipe = os.pipe()
+        os.close(reader)
+        for target, code in (os.open("/dev/full", os.O_WRONLY), 1), (pipe, 0):
+            self.addCleanup(os.close, target)
+            done = subprocess.run([ROUSE, "keys", "--site", "site", FAN], cwd=self.folder, stdout=target, stderr=subprocess.PIPE, text=True)
+            self.assertEqual((done.returncode, "cut short" in done.stderr), (code, code == 1), done.stderr)
 
     def test_a_replaced_unit_joins_likewise_and_is_renamed_without_new_keys(self):
         self.command(LAMP, 5)

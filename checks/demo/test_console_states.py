@@ -129,6 +129,12 @@ class ConsoleStatesTest(unittest.TestCase):
 
         self.assertNotIn("in force", self.browser.texts("tbody")[0])
 
+    def test_a_hold_shows_every_digit_of_its_value(self):
+        self.server.answers["holds"] = page([{**HOLD, "value": 12345678901234567891}])
+        self.show("holds", "in force")
+
+        self.assertIn("12345678901234567891", self.browser.texts("tbody")[0])
+
     def test_with_no_leader_a_page_does_not_say_that_nothing_is_held(self):
         self.server.answers["holds"] = page([], missing=["b1"])
         self.show("holds", "No leader answered")

@@ -122,6 +122,9 @@ class BridgeTest(DemoCase):
         for number, (payload, error) in enumerate(cases):
             self.publish(f"bad-{number}", payload)
             self.assertEqual(self.answers(f"bad-{number}")[0].get("error"), error, payload)
+        for key in "", "k" * 201:
+            self.publish(key, f'put {FAN} ("speed", 14)')
+            self.assertEqual(self.answers(key)[0].get("error"), "invalid", key)
 
     def test_a_viewers_bridge_changes_nothing_and_ends_with_its_token(self):
         bridge = self.start_bridge("viewer", "--accept-transactions")

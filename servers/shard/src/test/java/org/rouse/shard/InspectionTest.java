@@ -165,6 +165,20 @@ class InspectionTest {
     }
 
     @Test
+    void soIsOneWhoseLateSampleWasLoggedJustBeforeTheDateJumpedAhead() {
+        gateway.sample("a/co2", 6);
+        campus.pass(10_000);
+        gateway.lateSample("a/co2", 7, 5_000);
+        campus.pass(300);
+        campus.suspendedUs = 3_600_000_000L;
+
+        assertThat(inspect(Inspect.newBuilder().setChangedWithinMs(1_000).setLimit(9))
+                        .getDevicesList())
+                .extracting(DeviceRow::getName)
+                .containsExactly("a/co2");
+    }
+
+    @Test
     void eachBatteryIsChargedToWhatCalledItsDevice() {
         gateway.sample("a/co2", 11);
         campus.pass(300);

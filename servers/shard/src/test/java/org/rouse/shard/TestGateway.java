@@ -120,6 +120,16 @@ final class TestGateway {
         }
     }
 
+    void lateSample(String device, long value, long ageMs) {
+        send(
+                device,
+                GatewayItem.newBuilder()
+                        .setSample(Sample.newBuilder()
+                                .setNumber(samples.merge(device, 1L, Long::sum))
+                                .setAgeMs(ageMs)
+                                .setValue(Protos.data(Value.of(value)))));
+    }
+
     /** The device's first sample, with an offer under its first number. */
     void offer(String device, long value, long ageMs) {
         samples.put(device, 1L);

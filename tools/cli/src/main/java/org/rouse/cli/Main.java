@@ -7,7 +7,10 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -68,6 +71,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
         usageHelpAutoWidth = true,
         scope = ScopeType.INHERIT)
 public final class Main {
+    private static final int FILE_TYPE = 0xF000;
+    private static final int PIPE = 0x1000;
+
     private Main() {}
 
     /**
@@ -129,11 +135,24 @@ public final class Main {
 
     public static void runAndExit(Menu menu, String... arguments) {
         // Not through System.out, which would hide that the reader of a pipe has gone.
-        System.exit(run(
-                menu,
-                new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8),
-                new PrintWriter(System.err, true, StandardCharsets.UTF_8),
-                arguments));
+        PrintWriter out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8);
+        PrintWriter err = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
+        int code = run(menu, out, err, arguments);
+        if (out.checkError() && !writesToAPipe()) {
+            err.println("rouse: the output is cut short, since it could not be written; is the disk full?"
+                    + " Whatever the command changed stays changed");
+            code = code == Exit.FINE ? Exit.FAILED : code;
+        }
+        System.exit(code);
+    }
+
+    /** A reader may leave when it has had enough, as {@code head} does. */
+    private static boolean writesToAPipe() {
+        try {
+            return ((Integer) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode") & FILE_TYPE) == PIPE;
+        } catch (IOException | UnsupportedOperationException unknown) {
+            return false;
+        }
     }
 
     static int run(PrintWriter out, PrintWriter err, String... arguments) {
@@ -142,6 +161,13 @@ public final class Main {
 
     public static int run(Menu menu, PrintWriter out, PrintWriter err, String... arguments) {
         CommandLine line = new CommandLine(new Main());
+        // The JVM puts this for whatever bytes it cannot decode, which would make different keys and texts the same.
+        if (Arrays.stream(arguments).anyMatch(argument -> argument.contains("\uFFFD"))) {
+            Output.report(
+                    line.setErr(err),
+                    "an argument is not text in this locale's encoding; write it in UTF-8, and set LC_ALL=C.UTF-8");
+            return Exit.BAD_INPUT;
+        }
         Map<String, Class<?>> commands = new LinkedHashMap<>(menu.commands());
         commands.put("help", HelpCommand.class);
         String named = arguments.length == 0 ? "help" : arguments[0];

@@ -131,6 +131,28 @@ class AnswersOnABadDayTest {
     }
 
     @Test
+    void aKeyThatTheLocaleHasGarbledIsNotSent() {
+        reply(200, "{\"outcome\": \"committed\", \"txn\": \"b1.1.1\", \"building\": \"b1\"}");
+
+        Ran ran = rouse("put", "b1/doses", "(1)", "--key", "M\uFFFD\uFFFDller");
+
+        assertThat(ran.code()).isEqualTo(2);
+        assertThat(ran.err()).contains("locale");
+        assertThat(bodies).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"alarms", "status"})
+    void aCoordinatorThatKnowsNothingDoesNotSayThatAllIsWell(String command) {
+        reply(200, "{\"node\": \"coordinator-1\", \"site_version\": 0, \"coordinators\": [], \"buildings\": []}");
+
+        Ran ran = rouse(command);
+
+        assertThat(ran.code()).isEqualTo(1);
+        assertThat(ran.out() + ran.err()).contains("knows of no site").doesNotContain("rouse apply");
+    }
+
+    @Test
     void twoPartsThatWaitOnOneBagAreTwoAlarms() {
         replyWithAlarms("its part of b1.1.1", "its part of b1.1.2");
 

@@ -27,7 +27,7 @@ final class AlarmList {
     private int shownMost;
     private volatile int most = MOST;
 
-    private record Shown(String text, long count) {}
+    private record Shown(String subject, String text, long count) {}
 
     private record Alarms(int total, List<OpenAlarm> alarms) {}
 
@@ -42,7 +42,7 @@ final class AlarmList {
 
     void show(Map<String, OpenAlarm> open) {
         Map<String, Shown> now = new HashMap<>();
-        open.forEach((key, alarm) -> now.put(key, new Shown(alarm.text(), alarm.count())));
+        open.forEach((key, alarm) -> now.put(key, new Shown(alarm.subject(), alarm.text(), alarm.count())));
         if (most < MOST && System.nanoTime() - cutNs > GUESS_LASTS.toNanos()) {
             most = MOST;
         }

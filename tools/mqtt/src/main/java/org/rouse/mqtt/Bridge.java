@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rouse.client.AlarmWatch;
 import org.rouse.client.Answer;
 import org.rouse.client.NoAnswerException;
 import org.rouse.client.OpenAlarm;
@@ -26,6 +27,7 @@ import org.rouse.client.Status;
  */
 public final class Bridge implements RouseClient.Watcher {
     private static final long LOOK_EVERY_MS = 1_000;
+    private static final int LOOKS_BETWEEN_REPEATS = 10;
     /** Giving up on the stream would lose its place. */
     private static final Duration STREAM_PATIENCE = Duration.ofDays(3650);
 
@@ -36,10 +38,12 @@ public final class Bridge implements RouseClient.Watcher {
     private final Map<String, Readings> readings = new HashMap<>();
     private final UnconfirmedEvents outbox;
     private final AlarmList alarms;
+    private final AlarmWatch alarmWatch = new AlarmWatch();
 
-    /** The buildings whose outcomes an earlier run of the bridge may have been publishing. */
+    /** The buildings whose outcomes an earlier stream may have been publishing, or that may have begun without one. */
     private final Set<String> startedLate = ConcurrentHashMap.newKeySet();
 
+    private long looks;
     private String state = "";
     private String trouble = "";
 
@@ -55,7 +59,7 @@ public final class Bridge implements RouseClient.Watcher {
 
     /** Fails at once if it cannot start. After that it ends only if the cluster turns its token away. */
     public void run() throws IOException, InterruptedException {
-        cluster.status().buildings().forEach(building -> startedLate.add(building.name()));
+        cluster.status();
         connect();
         CompletableFuture<Void> stream = CompletableFuture.completedFuture(null);
         for (; ; Thread.sleep(LOOK_EVERY_MS)) {
@@ -67,13 +71,15 @@ public final class Bridge implements RouseClient.Watcher {
                     connect();
                 }
                 Status status = cluster.status();
+                Map<String, OpenAlarm> open = alarmWatch.read(status);
                 // It cannot start before there is a site.
-                if (stream.isDone()) {
+                if (stream.isDone() && !status.buildings().isEmpty()) {
+                    status.buildings().forEach(building -> startedLate.add(building.name()));
                     stream = CompletableFuture.runAsync(
                             () -> cluster.withPatience(STREAM_PATIENCE).watch(null, this),
                             task -> daemon(task).start());
                 }
-                look(status);
+                look(status, open);
                 announce("online", "");
             } catch (IOException failure) {
                 announce("offline", String.valueOf(failure.getMessage()));
@@ -120,9 +126,12 @@ public final class Bridge implements RouseClient.Watcher {
         state = "";
     }
 
-    private void look(Status status) {
+    private void look(Status status, Map<String, OpenAlarm> open) {
         outbox.sendAgain();
-        alarms.show(OpenAlarm.of(status));
+        if (++looks % LOOKS_BETWEEN_REPEATS == 0) {
+            broker.repeatRefused();
+        }
+        alarms.show(open);
         Set<String> gone = new HashSet<>(readings.keySet());
         for (Status.Building building : status.buildings()) {
             gone.remove(building.name());
@@ -131,11 +140,8 @@ public final class Bridge implements RouseClient.Watcher {
                         .look(building.siteVersion());
             }
         }
-        // A node that has only just started may know no site yet.
-        if (!status.buildings().isEmpty()) {
-            gone.forEach(building ->
-                    Objects.requireNonNull(readings.remove(building)).keepOnly(Set.of()));
-        }
+        gone.forEach(
+                building -> Objects.requireNonNull(readings.remove(building)).keepOnly(Set.of()));
     }
 
     private void announce(String newState, String why) {

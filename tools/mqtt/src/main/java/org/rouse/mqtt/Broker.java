@@ -3,6 +3,7 @@ package org.rouse.mqtt;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.hivemq.client.mqtt.MqttClientSslConfig;
+import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
 import com.hivemq.client.mqtt.datatypes.MqttQos;
 import com.hivemq.client.mqtt.exceptions.ConnectionClosedException;
 import com.hivemq.client.mqtt.exceptions.MqttClientStateException;
@@ -53,6 +54,9 @@ final class Broker {
     private final Consumer<String> log;
     private final Semaphore room = new Semaphore(MOST_UNACKNOWLEDGED);
     private final Map<String, Object> deleting = new ConcurrentHashMap<>();
+    /** By topic, the newest retained message, while it is on its way or has been refused. One thread publishes all of those. */
+    private final Map<String, Retained> untaken = new ConcurrentHashMap<>();
+
     private final AtomicLong lost = new AtomicLong();
     private final AtomicLong connections = new AtomicLong();
 
@@ -61,6 +65,15 @@ final class Broker {
         REFUSED,
         /** With its connection, which some brokers break over a message that is too large. */
         LOST
+    }
+
+    private static final class Retained {
+        final byte[] payload;
+        volatile boolean refused;
+
+        Retained(byte[] payload) {
+            this.payload = payload;
+        }
     }
 
     Broker(BrokerSettings settings, Consumer<String> log) throws IOException {
@@ -133,6 +146,12 @@ final class Broker {
     /** Hands over the last level of the topic, and the payload, for as long as this connection lasts. */
     void subscribe(String parent, BiConsumer<String, byte[]> receiver) throws IOException, InterruptedException {
         String start = prefix + parent + "/";
+        // A broker matches an empty level with "+", and the library does not.
+        client.publishes(MqttGlobalPublishFilter.REMAINING, message -> {
+            if (message.getTopic().toString().equals(start)) {
+                receiver.accept("", message.getPayloadAsBytes());
+            }
+        });
         try {
             await(client.subscribeWith()
                     .topicFilter(start + "+")
@@ -150,7 +169,28 @@ final class Broker {
     /** Waits while too many are unacknowledged. One that the broker refuses or never gets is counted. */
     void publish(String topic, byte[] payload, boolean retained) {
         deleting.remove(topic);
-        publish(topic, payload, retained, fate -> {});
+        if (!retained) {
+            publish(topic, payload, false, fate -> {});
+            return;
+        }
+        Retained state = new Retained(payload);
+        untaken.put(topic, state);
+        publish(topic, payload, true, fate -> {
+            if (fate == Fate.REFUSED) {
+                state.refused = true;
+            } else {
+                untaken.remove(topic, state);
+            }
+        });
+    }
+
+    /** A broker may refuse for a while, for a quota or its access list, and would then retain an old state for good. */
+    void repeatRefused() {
+        Map.copyOf(untaken).forEach((topic, state) -> {
+            if (state.refused) {
+                publish(topic, state.payload, true);
+            }
+        });
     }
 
     /** The same, and tells what became of it, on a thread that may not wait. */
@@ -174,6 +214,7 @@ final class Broker {
     /** Deletes a retained message, on the next connection if this one is lost first. */
     void delete(String topic) {
         Object order = new Object();
+        untaken.remove(topic);
         deleting.put(topic, order);
         publish(topic, new byte[0], true, fate -> {
             if (fate != Fate.LOST) {

@@ -28,7 +28,6 @@ final class PublishedTransactions {
 
     private static final int AT_ONCE = 32;
     private static final int MOST_WAITING = 256;
-    private static final int LONGEST_KEY = 200;
     private static final Duration LOOK_EVERY = Duration.ofMillis(200);
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
 
@@ -79,16 +78,12 @@ final class PublishedTransactions {
         if (payload.length == 0) {
             return;
         }
-        if (key.length() > LONGEST_KEY) {
-            drop("a key has at most " + LONGEST_KEY + " characters");
-            return;
-        }
         long receivedUs = stillness.look();
         try {
             workers.execute(() ->
                     broker.publish("answers/" + key, Payloads.write(answer(key, payload, sinceUs, receivedUs)), false));
         } catch (RejectedExecutionException full) {
-            drop("too many wait already");
+            drop();
         }
     }
 
@@ -137,9 +132,9 @@ final class PublishedTransactions {
         };
     }
 
-    private void drop(String why) {
+    private void drop() {
         if (Long.bitCount(dropped.incrementAndGet()) == 1) {
-            log.accept("Transactions dropped without an answer: " + dropped + ", the last because " + why + ".");
+            log.accept("Transactions dropped without an answer: " + dropped + ", because too many wait already.");
         }
     }
 }

@@ -27,6 +27,7 @@ import org.rouse.platform.Stillness;
 @Timeout(120)
 class UnconfirmedEventsTest {
     private static final byte[] CONNACK = {0x20, 3, 0, 0, 0};
+    private static final byte QUOTA_EXCEEDED = (byte) 0x97;
     /** Packets of at most 1,024 bytes, and ten topic aliases. */
     private static final byte[] CONNACK_WITH_LIMITS = {0x20, 11, 0, 0, 8, 0x27, 0, 0, 4, 0, 0x22, 0, 10};
 
@@ -72,6 +73,32 @@ class UnconfirmedEventsTest {
                 assertThat(readThrough("online", second.getInputStream()))
                         .contains("p/readings/gone")
                         .doesNotContain("p/readings/back");
+            }
+        }
+    }
+
+    @Test
+    void aReadingThatTheBrokerRefusedIsPublishedAgainUnlessANewerOneHasFollowed() throws Exception {
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Broker broker = brokerAt(server);
+            try (Socket link = connect(broker, server)) {
+                CountDownLatch answered = new CountDownLatch(1);
+                broker.publish("readings/a", "steady".getBytes(ISO_8859_1), true);
+                broker.publish("readings/b", "older".getBytes(ISO_8859_1), true);
+                broker.publish("readings/b", "newer".getBytes(ISO_8859_1), true);
+                broker.publish("first", new byte[0], false, fate -> answered.countDown());
+                readThrough("p/first", link.getInputStream());
+                for (byte packet = 1; packet <= 4; packet++) {
+                    link.getOutputStream().write(new byte[] {0x40, 3, 0, packet, packet <= 2 ? QUOTA_EXCEEDED : 0});
+                }
+                answered.await();
+
+                broker.repeatRefused();
+                broker.publish("last", new byte[0], false);
+
+                assertThat(readThrough("p/last", link.getInputStream()))
+                        .contains("steady")
+                        .doesNotContain("readings/b");
             }
         }
     }

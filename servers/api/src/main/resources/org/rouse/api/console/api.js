@@ -46,8 +46,8 @@ async function send(path, options) {
   return answer;
 }
 
-/** A field of a tuple may have more digits than a JavaScript number. */
+/** A field of a tuple, or the value of a hold, may have more digits than a JavaScript number. */
 function keepLongNumbers(key, value, context) {
-  const inList = /^\d+$/.test(key);
-  return inList && typeof value === 'number' && context ? {digits: context.source} : value;
+  const isField = key === 'value' || /^\d+$/.test(key);
+  return isField && typeof value === 'number' && context ? {digits: context.source} : value;
 }

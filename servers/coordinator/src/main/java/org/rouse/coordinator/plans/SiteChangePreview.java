@@ -86,6 +86,10 @@ public final class SiteChangePreview {
         if (!was.getName().equals(device.getName())) {
             renamed.add(was.getName() + " to " + device.getName() + ", which " + fate(was, device));
         }
+        if (device.hasModbus()) {
+            // Its gateway takes up new points and settings by itself.
+            return;
+        }
         if (Fittings.pointsDigest(was) != Fittings.pointsDigest(device)) {
             otherPoints.add(device.getName());
         } else if (was.getSettings() != device.getSettings()) {

@@ -172,9 +172,9 @@ public final class Inspector {
         long steadyUs = Math.max(tenure.state().device(device).diagnosedUs(), change == null ? 0 : change.steadyUs());
         steadyUs = Math.max(steadyUs, HoldRows.lastEndedUs(tenure.state().device(device), tenure.steadyUs()));
         steadyUs = Math.max(steadyUs, cells.outageChangedUs(spec));
-        long changedUs =
-                Math.max(tenure.wallUs(steadyUs), tenure.trace().usage(device).changedUs());
-        return Math.min(tenure.trace().countedUs(), tenure.loop().wallUs() - changedUs);
+        long unsampledUs =
+                tenure.trace().usage(device).unchangedUs(tenure.loop().nowUs());
+        return Math.min(tenure.trace().countedUs(), Math.min(unsampledUs, tenure.steadyUs() - steadyUs));
     }
 
     private String health(DeviceSpec device) {

@@ -111,12 +111,13 @@ public final class Trace {
     }
 
     public void sampled(String device, long tupleId, long takenWallUs) {
-        usages.computeIfAbsent(device, any -> new Usage())
-                .sampled(new Usage.SampleTimes(tupleId, takenWallUs, loop.wallUs()));
+        Usage usage = usages.computeIfAbsent(device, any -> new Usage());
+        usage.sampled(new Usage.SampleTimes(tupleId, takenWallUs, loop.wallUs()));
+        usage.changed(loop.nowUs());
     }
 
     public void expired(String device) {
-        usages.computeIfAbsent(device, any -> new Usage()).expired(loop.wallUs());
+        usages.computeIfAbsent(device, any -> new Usage()).changed(loop.nowUs());
     }
 
     /** At the home, before any device is told. {@code sinceWallUs} is when its match first fired, or its client asked. */

@@ -14,6 +14,7 @@ public final class Usage {
     private static final int MOST_RECENT_SAMPLES = 64;
     private static final int SAMPLES_BETWEEN_TRIMS = 4;
     private static final long SAMPLE_KEPT_US = 60_000_000;
+    private static final long NEVER = Long.MIN_VALUE;
     private static final String OTHERS = "other rules";
     private static final String[] NO_CAUSES = {};
     private static final long[] NO_COUNTS = {};
@@ -23,7 +24,7 @@ public final class Usage {
     private Timeline.@Nullable Part open;
 
     private long samples;
-    private long expiredUs;
+    private long changedUs = NEVER;
     private @Nullable SampleTimes recent;
     private String[] causes = NO_CAUSES;
     private long[] partsByCause = NO_COUNTS;
@@ -44,8 +45,8 @@ public final class Usage {
 
     Usage() {}
 
-    void expired(long wallUs) {
-        expiredUs = wallUs;
+    void changed(long nowUs) {
+        changedUs = nowUs;
     }
 
     public long parts() {
@@ -56,9 +57,9 @@ public final class Usage {
         return samples;
     }
 
-    /** When a sample was last logged or an event expired, on the wall clock. */
-    public long changedUs() {
-        return Math.max(expiredUs, recent == null ? 0 : recent.loggedUs);
+    /** How long ago a sample was last logged or an event expired. */
+    public long unchangedUs(long nowUs) {
+        return changedUs == NEVER ? Long.MAX_VALUE : nowUs - changedUs;
     }
 
     /** The cause of most of its parts, and their number. */

@@ -18,6 +18,7 @@ import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
+import org.rouse.client.AlarmWatch;
 import org.rouse.client.NoAnswerException;
 import org.rouse.client.OpenAlarm;
 import org.rouse.client.RejectedException;
@@ -64,7 +65,7 @@ public final class AlarmsCommand implements Callable<Integer> {
         if (url != null) {
             forward(client.withPatience(CLUSTER_PATIENCE), new Webhook(url, WEBHOOK_PATIENCE));
         }
-        Collection<OpenAlarm> alarms = OpenAlarm.of(client.status()).values();
+        Collection<OpenAlarm> alarms = new AlarmWatch().read(client.status()).values();
         Columns rows = new Columns("id", "kind", "subject", "since", "");
         alarms.forEach(alarm -> rows.add(
                 Objects.requireNonNullElse(alarm.id(), ""),
@@ -78,10 +79,11 @@ public final class AlarmsCommand implements Callable<Integer> {
 
     /** A post may hang, so the alarms are looked at by another thread. */
     private void forward(RouseClient client, Webhook webhook) throws InterruptedException {
+        AlarmWatch watch = new AlarmWatch();
         // Whichever ends first has failed, and ends the command.
         ExecutorService threads = Executors.newFixedThreadPool(2);
         CompletionService<Void> jobs = new ExecutorCompletionService<>(threads);
-        var unusedLooks = jobs.submit(() -> repeat(() -> look(client, webhook)));
+        var unusedLooks = jobs.submit(() -> repeat(() -> look(client, watch, webhook)));
         var unusedPosts = jobs.submit(() -> repeat(() -> post(webhook)));
         try {
             jobs.take().get();
@@ -112,10 +114,10 @@ public final class AlarmsCommand implements Callable<Integer> {
     }
 
     /** Says what went wrong, if anything. A revoked token blinds it as much as a dead cluster does. */
-    private static String look(RouseClient client, Webhook webhook) {
+    private static String look(RouseClient client, AlarmWatch watch, Webhook webhook) {
         Instant asked = Instant.now();
         try {
-            webhook.saw(OpenAlarm.of(client.status()));
+            webhook.saw(watch.read(client.status()));
             return "";
         } catch (NoAnswerException | RejectedException failure) {
             String why = "the alarms cannot be read: " + failure.getMessage();

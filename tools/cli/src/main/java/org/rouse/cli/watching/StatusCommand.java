@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "status",
         description = "Show the coordinators, the buildings and their alarms.",
-        footer = "%nIt exits with 1 if a building has no leader.")
+        footer = "%nIt exits with 1 if a building has no leader, or neither a site nor the catalog's leader is known.")
 @SuppressWarnings("NullAway.Init")
 public final class StatusCommand implements Callable<Integer> {
     private static final int ALARMS_SHOWN = 20;
@@ -46,7 +46,13 @@ public final class StatusCommand implements Callable<Integer> {
         }
         Status status = cluster.client().status();
         output.result(status, () -> text(status));
-        return status.buildings().stream().allMatch(building -> building.leader() != null) ? Exit.FINE : Exit.FAILED;
+        return !knowsNothing(status) && status.buildings().stream().allMatch(building -> building.leader() != null)
+                ? Exit.FINE
+                : Exit.FAILED;
+    }
+
+    private static boolean knowsNothing(Status status) {
+        return status.siteVersion() == 0 && status.catalogLeader() == null;
     }
 
     private static String text(Status status) {
@@ -67,6 +73,10 @@ public final class StatusCommand implements Callable<Integer> {
                         ? "NO more failures"
                         : Output.count(status.failuresToSpare(), "more failure"))
                 + ".\n\n" + nodes + "\n\n";
+        if (knowsNothing(status)) {
+            return heading
+                    + "It knows of no site, and cannot tell whether there is one until it reaches the catalog's leader.";
+        }
         return status.siteVersion() == 0
                 ? heading + "There is no site yet; use 'rouse apply'."
                 : heading + "Site version " + status.siteVersion() + "\n" + buildings(status) + "\n\n"

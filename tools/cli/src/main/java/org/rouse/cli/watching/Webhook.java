@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
@@ -27,6 +29,7 @@ import org.rouse.client.OpenAlarm;
  */
 final class Webhook {
     private static final int MOST_OWED = 10_000;
+    private static final int MOST_IN_A_POST = 100;
     private static final String CLUSTER = "cluster";
 
     private final URI url;
@@ -34,12 +37,17 @@ final class Webhook {
     private final HttpClient http;
     private final Map<String, OpenAlarm> owed = new LinkedHashMap<>();
     private Map<String, OpenAlarm> open = Map.of();
-    private Map<String, OpenAlarm> told = Map.of();
+    private final Map<String, OpenAlarm> told = new LinkedHashMap<>();
+    private int most = MOST_IN_A_POST;
+
+    /** Those whose post of their own has failed. They take turns once nothing else is due. */
+    private final Set<String> failedAlone = new LinkedHashSet<>();
 
     /** Those that a post without an answer said had cleared. It may have arrived all the same. */
     private final Set<String> mayThinkCleared = new HashSet<>();
 
-    private record News(Map<String, OpenAlarm> all, String json) {}
+    private record News(
+            Map<String, OpenAlarm> opened, Map<String, OpenAlarm> cleared, Set<String> keys, boolean isAll) {}
 
     Webhook(URI url, Duration patience) {
         if (url.getHost() == null || !List.of("http", "https").contains(url.getScheme())) {
@@ -71,33 +79,61 @@ final class Webhook {
         follow(now);
     }
 
+    /** Posts all that is news, a part at a time. */
     void post() throws IOException, InterruptedException {
-        News news = news();
-        if (news != null) {
-            send(news.json);
+        for (News news = news(); news != null; news = news.isAll ? null : news()) {
+            try {
+                send(Output.json(Map.of("opened", news.opened.values(), "cleared", news.cleared.values())));
+            } catch (IOException failure) {
+                failed(news);
+                throw failure;
+            }
             accepted(news);
         }
     }
 
+    /** Alarms that are open go first, then those that came and went untold, and then those that have cleared. */
     private synchronized @Nullable News news() {
-        Map<String, OpenAlarm> all = new LinkedHashMap<>(owed);
-        all.putAll(open);
-        List<OpenAlarm> opened = all.entrySet().stream()
-                .filter(alarm -> isNews(alarm.getKey(), alarm.getValue()))
-                .map(Map.Entry::getValue)
-                .toList();
-        Map<String, OpenAlarm> cleared = new LinkedHashMap<>(told);
-        cleared.keySet().removeAll(all.keySet());
-        if (opened.isEmpty() && cleared.isEmpty()) {
+        Map<String, OpenAlarm> untold = new LinkedHashMap<>(open);
+        owed.forEach(untold::putIfAbsent);
+        Map<String, OpenAlarm> over = new LinkedHashMap<>(told);
+        over.keySet().removeAll(untold.keySet());
+        untold.entrySet().removeIf(alarm -> !isNews(alarm.getKey(), alarm.getValue()));
+        Set<String> due = new LinkedHashSet<>(untold.keySet());
+        due.addAll(over.keySet());
+        failedAlone.retainAll(due);
+        if (due.isEmpty()) {
             return null;
         }
-        mayThinkCleared.addAll(cleared.keySet());
-        return new News(all, Output.json(Map.of("opened", opened, "cleared", cleared.values())));
+        Set<String> chosen = due.size() == failedAlone.size()
+                ? Set.of(failedAlone.iterator().next())
+                : due.stream()
+                        .filter(key -> !failedAlone.contains(key))
+                        .limit(most)
+                        .collect(Collectors.toSet());
+        untold.keySet().retainAll(chosen);
+        over.keySet().retainAll(chosen);
+        mayThinkCleared.addAll(over.keySet());
+        return new News(untold, over, chosen, chosen.size() == due.size());
+    }
+
+    /** The post may have been too large or slow for the receiver, or had one alarm that it never takes. Neither may stop the others. */
+    private synchronized void failed(News news) {
+        most = Math.max(1, news.keys.size() / 2);
+        if (news.keys.size() == 1) {
+            failedAlone.removeAll(news.keys);
+            failedAlone.addAll(news.keys);
+        }
     }
 
     private synchronized void accepted(News news) {
-        mayThinkCleared.clear();
-        told = news.all;
+        most = Math.min(MOST_IN_A_POST, 2 * most);
+        if (failedAlone.containsAll(news.keys)) {
+            failedAlone.clear();
+        }
+        mayThinkCleared.removeAll(news.keys);
+        told.putAll(news.opened);
+        told.keySet().removeAll(news.cleared.keySet());
         owed.entrySet().removeIf(alarm -> !isNews(alarm.getKey(), alarm.getValue()));
     }
 
@@ -110,10 +146,14 @@ final class Webhook {
         });
     }
 
-    /** An alarm that is raised again has a higher count. */
+    /** An alarm that is raised again has a higher count. A forced recovery may give an id to another alarm. */
     private boolean isNews(String key, OpenAlarm alarm) {
         OpenAlarm known = told.get(key);
-        return known == null || known.count() != alarm.count() || mayThinkCleared.contains(key);
+        return known == null
+                || known.count() != alarm.count()
+                || mayThinkCleared.contains(key)
+                || !known.subject().equals(alarm.subject())
+                || (alarm.id() != null && !known.text().equals(alarm.text()));
     }
 
     /** The request's own timeout would end with the answer's headers, and its body may never come. */

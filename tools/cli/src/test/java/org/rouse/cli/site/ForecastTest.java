@@ -33,6 +33,27 @@ class ForecastTest {
         assertThat(firing(labs("h/c", "h/b"), List.of("purge"))).isEmpty();
     }
 
+    @Test
+    void onlyADeviceOnTheRadioHasToBeInstalledAgainAfterAnEdit() {
+        Site before = wiredAndNot("1", "number");
+        SiteChangePreview deadband = new SiteChangePreview(before, wiredAndNot("2", "number"), List.of());
+        SiteChangePreview type = new SiteChangePreview(before, wiredAndNot("", "boolean"), List.of());
+
+        assertThat(deadband.otherSettings()).containsExactly("h/co2");
+        assertThat(type.otherPoints()).containsExactly("h/co2");
+    }
+
+    private static Site wiredAndNot(String deadband, String type) {
+        return SiteLoader.load(SiteFiles.of(Map.of(
+                "gateways.csv",
+                "gateway\nh/gw\n",
+                "devices.csv",
+                "device,gateway,wake_period_s,on_demand,modbus_host\nh/co2,h/gw,5,yes,\nh/fan,h/gw,,,drive.example\n",
+                "points.csv",
+                "device,point,role,type,deadband,register\nh/co2,v,sensor,%1$s,%2$s,\nh/fan,v,sensor,%1$s,%2$s,input 0\n"
+                        .formatted(type, deadband))));
+    }
+
     private static List<String> firing(Site after, List<String> disabled) {
         SiteChangePreview preview = new SiteChangePreview(BEFORE, after, List.of());
         Forecast.Before before =

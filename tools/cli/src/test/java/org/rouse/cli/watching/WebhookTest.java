@@ -13,10 +13,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.client.OpenAlarm;
 
 @Timeout(60)
@@ -28,12 +32,19 @@ class WebhookTest {
     private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private volatile int status = 204;
     private volatile boolean stalls;
+    private volatile Predicate<String> refuses = body -> false;
     private volatile Runnable whileAnswering = () -> {};
     private volatile Webhook webhook;
 
     WebhookTest() throws IOException {
         server.createContext("/", exchange -> {
-            bodies.add(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+            String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+            if (refuses.test(body)) {
+                exchange.sendResponseHeaders(413, -1);
+                exchange.close();
+                return;
+            }
+            bodies.add(body);
             whileAnswering.run();
             boolean stalling = stalls;
             exchange.sendResponseHeaders(stalling ? 200 : status, stalling ? 10 : -1);
@@ -126,6 +137,44 @@ class WebhookTest {
         }
 
         assertThat(bodies).hasSize(2).last().asString().contains("\"count\":2");
+    }
+
+    @Test
+    void anotherAlarmUnderTheSameIdIsPosted() throws Exception {
+        for (String text : List.of("staff call", "gas leak")) {
+            tell(Map.of("b1:1", new OpenAlarm("b1:1", "b1", "raised", "call", text, null, 1)));
+        }
+
+        assertThat(bodies).hasSize(2).last().asString().contains("gas leak");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void neitherALongBacklogNorOneAlarmThatTheReceiverRefusesKeepsBackTheOthers(boolean refusesOne) throws Exception {
+        refuses = body -> refusesOne ? body.contains("room 0.") : body.length() > 8_000;
+        Map<String, OpenAlarm> backlog = new TreeMap<>();
+        for (int room = 0; room < 300; room++) {
+            backlog.put("b1:" + room, new OpenAlarm("b1:" + room, "b1", "raised", "r", "room " + room + ".", null, 1));
+        }
+        webhook.saw(backlog);
+
+        int failures = 0;
+        for (int look = 0; look < 40; look++) {
+            try {
+                tell(SILENT);
+            } catch (IOException refused) {
+                failures++;
+            }
+        }
+
+        assertThat(failures).isPositive();
+        assertThat(bodies.get(0)).contains("b1/fan");
+        String all = String.join("", bodies);
+        for (int room = refusesOne ? 1 : 0; room < 300; room++) {
+            assertThat(all.split("room " + room + "\\.", -1))
+                    .as("what lies around the opening and clearing of room " + room)
+                    .hasSize(3);
+        }
     }
 
     private Webhook webhook(Duration patience) {

@@ -1,0 +1,70 @@
+package org.rouse.cli.watching;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.rouse.client.AlarmWatch;
+import org.rouse.client.NoAnswerException;
+import org.rouse.client.Status;
+
+class AlarmWatchTest {
+    private static final String NODE = "coordinator-1";
+
+    private long nowS;
+    private final AlarmWatch watch = new AlarmWatch(() -> TimeUnit.SECONDS.toNanos(nowS));
+
+    @Test
+    void aConditionThatANewLeaderHasYetToNoticeStandsUntilThatLeaderEndsIt() {
+        look(NODE, 1, "radio", "silent");
+        look(null, 0);
+        nowS += 600;
+
+        assertThat(look(NODE, 2)).containsExactly("radio b1/x");
+        assertThat(look(NODE, 2, "radio")).containsExactly("radio b1/x");
+        assertThat(look(NODE, 2)).isEmpty();
+    }
+
+    @Test
+    void oneThatEndedInTheFailoverClearsWhenTheNewLeaderHasHadTimeToNoticeIt() {
+        look(NODE, 1, "radio", "crowded");
+        look(NODE, 2);
+
+        nowS += 60;
+        assertThat(look(NODE, 2)).containsExactly("crowded b1/x");
+        nowS += 300;
+        assertThat(look(NODE, 2)).isEmpty();
+    }
+
+    @Test
+    void aCoordinatorThatHasLostTheSiteIsNoAnswer() {
+        assertThat(watch.read(status(0, NODE))).isEmpty();
+        look(NODE, 1, "silent");
+
+        for (Status blind : List.of(status(0, null), status(0, NODE), status(1, null, building(null, 0)))) {
+            assertThatThrownBy(() -> watch.read(blind)).isInstanceOf(NoAnswerException.class);
+        }
+        assertThat(watch.read(status(1, NODE, building(NODE, 9)))).isEmpty();
+    }
+
+    private Set<String> look(@Nullable String leader, long term, String... kinds) {
+        return watch.read(status(2, NODE, building(leader, term, kinds))).keySet();
+    }
+
+    private static Status status(long siteVersion, @Nullable String catalogLeader, Status.Building... buildings) {
+        return new Status(NODE, siteVersion, 3, catalogLeader, 3, 1, List.of(), List.of(buildings), null);
+    }
+
+    private static Status.Building building(@Nullable String leader, long term, String... kinds) {
+        List<Status.Alarm> alarms = Arrays.stream(kinds)
+                .map(kind -> new Status.Alarm(kind, "b1/x", "", null, null, 1))
+                .toList();
+        return new Status.Building(
+                "b1", List.of(), leader, null, term, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, null, null, alarms);
+    }
+}
