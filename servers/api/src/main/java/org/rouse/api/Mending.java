@@ -36,8 +36,12 @@ final class Mending {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
             RequestFields fields = RequestFields.ofBody(body, List.of("building", "afresh"));
             String building = fields.optionalText("building");
-            List<String> buildings = building == null ? Buildings.all(coordinator) : List.of(building);
-            answer(call, repairs.compare(buildings, fields.truth("afresh")));
+            boolean afresh = fields.truth("afresh");
+            answer(
+                    call,
+                    building == null
+                            ? repairs.compareAll(Buildings.all(coordinator), afresh)
+                            : repairs.compare(List.of(building), afresh));
         });
     }
 

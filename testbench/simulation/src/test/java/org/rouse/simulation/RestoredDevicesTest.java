@@ -6,6 +6,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
@@ -189,6 +190,28 @@ class RestoredDevicesTest {
 
         assertThat(shop.await(shop.repairs().unit("b1/fan"))).isEqualTo(2);
         shop.assertServes();
+    }
+
+    @Test
+    void aBuildingThatTheBackupLacksLeavesTheSiteAndNoneOfItsOutputsMoves() {
+        SortedMap<String, String> texts =
+                new TreeMap<>(without("b2/valve", "b2/shelf").files());
+        texts.replaceAll((name, text) -> text.replace("bag b2/notes\n", ""));
+        shop.apply(new SiteFiles(texts));
+        byte[] backup = shop.backUp();
+        shop.apply(shop.files());
+        shop.pass(60);
+        shop.commit("hold b2/valve (\"open\", 7)");
+        shop.pass(10);
+        List<String> moves = shop.moves();
+        assertThat(moves).endsWith("b2/valve 7");
+
+        shop.restore(backup);
+        shop.resume();
+        shop.pass(120);
+
+        assertThat(shop.node().buildings()).containsExactly("b1");
+        assertThat(shop.moves()).isEqualTo(moves);
     }
 
     private void loseAndRestore() {

@@ -1,8 +1,10 @@
 package org.rouse.coordinator.mending;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -89,7 +91,14 @@ final class BackupCheck {
                             .collect(Collectors.toSet())
                             .equals(idsByBag.keySet()),
                     "its bags are not those of its site, which may have been changing");
-            require(pagesByBuilding.size() == backup.getBuildingsCount(), "it has pages of another building");
+            Set<String> buildings = new HashSet<>(site.buildings());
+            for (BuildingImage former : backup.getFormerBuildingsList()) {
+                require(
+                        buildings.add(former.getBuilding()) && former.getDevicesCount() == 0,
+                        "a building that has left is in its site, which may have been changing");
+                check(former, site);
+            }
+            require(pagesByBuilding.size() == buildings.size(), "it has pages of another building");
             idsByBag.forEach(BackupCheck::checkIds);
             for (Unit unit : backup.getDepartedList()) {
                 require(

@@ -6,13 +6,17 @@ import static java.util.stream.Collectors.joining;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.InstalledSite;
 import org.rouse.coordinator.MistakeException;
@@ -80,10 +84,43 @@ public final class Backups {
                         return Shards.all(
                                 images.keySet(), building -> fetch(requireNonNull(images.get(building)), 0, pages));
                     }))
-                    .thenApply(images -> backup.addAllBuildings(images.values())
+                    .thenCompose(images -> {
+                        backup.addAllBuildings(images.values());
+                        // One that is in both lists has left during the backup.
+                        List<String> former = coordinator.formerBuildings().stream()
+                                .filter(building -> !images.containsKey(building)
+                                        && images.values().stream().anyMatch(BuildingImage::hasOversight))
+                                .toList();
+                        return Shards.all(former, building -> remainsOf(building, pages));
+                    })
+                    .thenApply(former -> backup.addAllFormerBuildings(former.values().stream()
+                                    .flatMap(Optional::stream)
+                                    .toList())
                             .setRevocations(coordinator.revocations())
                             .build());
         });
+    }
+
+    /** Of a building that has left the site. Empty if it has nothing to keep, or only a part of another backup. */
+    private CompletableFuture<Optional<BuildingImage>> remainsOf(
+            String building, Function<StorePage, CompletableFuture<Void>> pages) {
+        CompletableFuture<Optional<BuildingImage>> nothing = CompletableFuture.completedFuture(Optional.empty());
+        return Shards.order(coordinator, building, Mend.newBuilder().setImage(true))
+                .thenApply(Optional::of)
+                .exceptionallyCompose(failure -> failure.getCause() instanceof MistakeException
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(failure))
+                .thenCompose(saved -> saved.isEmpty()
+                        ? nothing
+                        : page(saved.get(), 0)
+                                .thenCompose(first -> first.getAnswersCount() == 0
+                                                && saved.get()
+                                                                .getImage()
+                                                                .getOversight()
+                                                                .getAlarmsCount()
+                                                        == 0
+                                        ? nothing
+                                        : fetch(saved.get(), 0, pages).thenApply(Optional::of)));
     }
 
     private static int formatOf(Collection<Mended> images) {
@@ -106,9 +143,12 @@ public final class Backups {
     public CompletableFuture<Map<String, Mended>> restore(
             Backup backup, Supplier<CompletableFuture<BackupPiece>> pieces, String who, long wallUs) {
         Map<String, BuildingImage> images = new HashMap<>();
-        backup.getBuildingsList()
+        Stream.concat(backup.getBuildingsList().stream(), backup.getFormerBuildingsList().stream())
                 .forEach(image -> images.put(image.getBuilding(), aged(image, wallUs - backup.getTakenWallUs())));
         List<String> buildings = backup.getBuildingsList().stream()
+                .map(BuildingImage::getBuilding)
+                .toList();
+        List<String> former = backup.getFormerBuildingsList().stream()
                 .map(BuildingImage::getBuilding)
                 .toList();
         List<Unit> inSite = backup.getBuildingsList().stream()
@@ -126,21 +166,44 @@ public final class Backups {
         Supplier<CompletableFuture<InstalledSite>> apply = () -> coordinator.apply(files, who, why, 0, units, true);
         return checkVersion(backup).thenCompose(clusterVersion -> revokeAgain(
                         backup.getRevocations(), clusterVersion, who)
-                .thenCompose(revoked -> makeShards(buildings, who))
+                .thenCompose(revoked -> makeShards(buildings, former, who))
                 .thenCompose(made -> made || clusterVersion < 3
                         ? CompletableFuture.completedFuture(null)
                         : coordinator.check(files, units))
-                .thenCompose(checked -> new Repairs(coordinator).pause(buildings, pause))
+                .thenCompose(checked -> new Repairs(coordinator).pause(withShards(buildings, former), pause))
                 .thenCompose(paused -> (clusterVersion >= 3 ? applyWithLoadsOwed(apply, paused) : apply.get())
                         .thenCompose(applied -> loadPages(pieces, paused))
                         .thenCompose(loaded -> Shards.all(
-                                buildings,
+                                paused.keySet(),
                                 building -> insist(
                                         building,
                                         Mend.newBuilder().setBy(who).setLoad(requireNonNull(images.get(building))),
                                         paused,
                                         MOST_TRIES)))
+                        .thenCompose(loaded -> resumeFormer(loaded, former, who))
                         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(afterPausing(failure)))));
+    }
+
+    /** A cluster that has a site of its own may never have had a former building. */
+    private List<String> withShards(List<String> buildings, List<String> former) {
+        return Stream.concat(
+                        buildings.stream(),
+                        former.stream()
+                                .filter(building -> coordinator.buildings().contains(building)
+                                        || coordinator.formerBuildings().contains(building)))
+                .toList();
+    }
+
+    /** They have no device to compare. Gives the others. */
+    private CompletableFuture<Map<String, Mended>> resumeFormer(
+            Map<String, Mended> loaded, List<String> former, String who) {
+        Map<String, Mended> others = new LinkedHashMap<>(loaded);
+        others.keySet().removeAll(Set.copyOf(former));
+        return Shards.all(
+                        former.stream().filter(loaded::containsKey).toList(),
+                        building ->
+                                insist(building, Mend.newBuilder().setBy(who).setResume(true), loaded, MOST_TRIES))
+                .thenApply(resumed -> others);
     }
 
     /** The time for which the backup has lain counts towards its rules' rests. */
@@ -223,31 +286,36 @@ public final class Backups {
 
     private CompletableFuture<BuildingImage> fetch(
             Mended frozen, int number, Function<StorePage, CompletableFuture<Void>> pages) {
+        return page(frozen, number).thenCompose(page -> pages.apply(page)
+                .thenCompose(taken -> page.getLast()
+                        ? CompletableFuture.completedFuture(frozen.getImage().toBuilder()
+                                .setPages(number + 1)
+                                .build())
+                        : fetch(frozen, number + 1, pages)));
+    }
+
+    private CompletableFuture<StorePage> page(Mended frozen, int number) {
         Mend.Fetch.Builder wanted =
                 Mend.Fetch.newBuilder().setTicket(frozen.getTicket()).setNumber(number);
         return Shards.order(
                         coordinator,
                         frozen.getImage().getBuilding(),
                         Mend.newBuilder().setFetch(wanted))
-                .thenCompose(answer -> pages.apply(answer.getPage())
-                        .thenCompose(taken -> answer.getPage().getLast()
-                                ? CompletableFuture.completedFuture(frozen.getImage().toBuilder()
-                                        .setPages(number + 1)
-                                        .build())
-                                : fetch(frozen, number + 1, pages)));
+                .thenApply(Mended::getPage);
     }
 
     private CompletableFuture<Void> loadPages(
             Supplier<CompletableFuture<BackupPiece>> pieces, Map<String, Mended> paused) {
-        return pieces.get()
-                .thenCompose(piece -> piece.hasPage()
-                        ? insist(
-                                        piece.getPage().getBuilding(),
-                                        Mend.newBuilder().setLoadPage(piece.getPage()),
-                                        paused,
-                                        MOST_TRIES)
-                                .thenCompose(loaded -> loadPages(pieces, paused))
-                        : CompletableFuture.completedFuture(null));
+        return pieces.get().thenCompose(piece -> {
+            String building = piece.getPage().getBuilding();
+            if (!piece.hasPage()) {
+                return CompletableFuture.completedFuture(null);
+            }
+            return paused.containsKey(building)
+                    ? insist(building, Mend.newBuilder().setLoadPage(piece.getPage()), paused, MOST_TRIES)
+                            .thenCompose(loaded -> loadPages(pieces, paused))
+                    : loadPages(pieces, paused);
+        });
     }
 
     private CompletableFuture<Mended> insist(
@@ -260,7 +328,7 @@ public final class Backups {
     }
 
     /** A cluster that has never had a site gets one with the buildings and nothing in them. Tells whether it was such a one. */
-    private CompletableFuture<Boolean> makeShards(List<String> buildings, String who) {
+    private CompletableFuture<Boolean> makeShards(List<String> buildings, List<String> former, String who) {
         return version().thenCompose(version -> {
             if (version == 0) {
                 SiteFiles empty = SiteFiles.of(Map.of(
@@ -271,7 +339,7 @@ public final class Backups {
                         SiteFiles.POINTS,
                         "device,point,role,type\n",
                         "rules/restoring.rules",
-                        buildings.stream()
+                        Stream.concat(buildings.stream(), former.stream())
                                 .map(building -> "bag " + building + "/restoring\n")
                                 .collect(joining())));
                 return coordinator

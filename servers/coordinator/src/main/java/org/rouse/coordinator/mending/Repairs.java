@@ -1,5 +1,6 @@
 package org.rouse.coordinator.mending;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,18 @@ public final class Repairs {
     public CompletableFuture<Map<String, Mended>> compare(List<String> buildings, boolean afresh) {
         return new Shards(coordinator, buildings)
                 .order(building -> Mend.newBuilder().setCompare(afresh));
+    }
+
+    /** The same of the site's buildings, and of each former one that answers: a forced recovery pauses those too. */
+    public CompletableFuture<Map<String, Mended>> compareAll(List<String> buildings, boolean afresh) {
+        CompletableFuture<Map<String, Map<String, Mended>>> former =
+                Shards.all(coordinator.formerBuildings(), building -> compare(List.of(building), afresh)
+                        .exceptionally(failure -> Map.of()));
+        return compare(buildings, afresh).thenCombine(former, (present, others) -> {
+            Map<String, Mended> all = new LinkedHashMap<>(present);
+            others.values().forEach(all::putAll);
+            return all;
+        });
     }
 
     /** Naming the epoch keeps a late order from ending a later pause. */
