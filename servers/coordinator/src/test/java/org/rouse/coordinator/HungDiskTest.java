@@ -2,9 +2,11 @@ package org.rouse.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.proto.BackupPiece;
 
 /** A coordinator whose syncs do not return still answers, but can store nothing. */
 class HungDiskTest {
@@ -38,6 +40,22 @@ class HungDiskTest {
         site.apply(via, Sites.of(2, ""));
 
         site.commit(via, "b2", "first");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void norDoesARestore(int hung) {
+        int via = hung % 3 + 1;
+        List<BackupPiece> backup = site.backUp(via);
+        site.apply(via, Sites.of(1, "bag b1/more\n"));
+        site.cluster.disk(hung).setSyncUs(AN_HOUR_US);
+        site.waitS(10);
+
+        site.restore(via, backup);
+        site.resume(via, "b1");
+
+        site.commit(via, "b1", "first");
+        assertThat(site.cluster.node(via).leaderOf("b1")).isNotEqualTo(TestCluster.name(hung));
     }
 
     @Test

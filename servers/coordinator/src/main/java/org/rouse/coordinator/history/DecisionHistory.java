@@ -154,7 +154,7 @@ public final class DecisionHistory {
                                 block.getDecisionsCount(),
                                 failure.toString());
                         fileBytes = FILE_BYTES;
-                        secure(first);
+                        salvage(first);
                         onGap.run();
                     }
                 }));
@@ -253,13 +253,24 @@ public final class DecisionHistory {
                 blocks,
                 failure -> loop.execute(() -> {
                     filling--;
-                    keep(first);
+                    files.add(first);
                     if (failure != null) {
                         LOG.warn("{} could not be written: {}", name(first), failure.toString());
-                        secure(first);
+                        salvage(first);
                         onGap.run();
                     }
+                    dropOldest();
                 }));
+    }
+
+    /** After a failed write. A file that holds nothing must not take the place of one that does. */
+    private void salvage(long first) {
+        if (files.contains(first)) {
+            secure(first);
+            if (blocks(first).isEmpty()) {
+                delete(first);
+            }
+        }
     }
 
     /** What a failed sync leaves readable would hide the gap from the backfill, and then vanish at a power cut. */
@@ -276,8 +287,7 @@ public final class DecisionHistory {
         }
     }
 
-    private void keep(long first) {
-        files.add(first);
+    private void dropOldest() {
         while (files.size() > mostFiles) {
             delete(files.first());
         }
@@ -286,7 +296,8 @@ public final class DecisionHistory {
     /** The end of an old file may be torn, so none is ever added to. A replay writes again what later files had. */
     private void startFile(long first) {
         List.copyOf(files.tailSet(first, true)).forEach(this::delete);
-        keep(first);
+        files.add(first);
+        dropOldest();
         file = first;
         fileBytes = 0;
     }

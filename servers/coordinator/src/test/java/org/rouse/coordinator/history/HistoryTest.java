@@ -126,6 +126,22 @@ class HistoryTest {
     }
 
     @Test
+    void writesThatFailDoNotPushOutWhatIsKept() {
+        DecisionHistory history = open(5);
+        add(history, 1, 1_000);
+        history.write();
+        clock.advance(1_000_000);
+        disk.setCapacityBytes(0);
+
+        for (long number = 1_001; number <= 1_020; number++) {
+            add(history, number, number);
+            clock.advance(10_000_000);
+        }
+
+        assertThat(recall(history, Recall.newBuilder())).hasSize(1_000);
+    }
+
+    @Test
     void soItDoesIfTheProcessEndedBeforeItHeardOfTheFailure() {
         Loop dead = new VirtualClock(0);
         DecisionHistory history = new DecisionHistory("b1", dead, disk, neverRun -> {}, 100, Assertions::fail);

@@ -23,6 +23,8 @@ import org.rouse.shard.state.ShardState;
  * that it proposed, and a new leader starts on the same member. To everyone else that is a failover.
  */
 public record Overhaul(Mend order, Consumer<ShardReply> reply, boolean resumesAtOnce) {
+    private static final String FORCED = "recovery was forced";
+
     public Overhaul(Mend order, Consumer<ShardReply> reply) {
         this(order, reply, false);
     }
@@ -33,7 +35,7 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply, boolean resumesAt
 
     /** The pause that follows a forced recovery. */
     public static Overhaul afterOverride() {
-        Pause.Builder pause = Pause.newBuilder().setBy("an operator").setWhy("recovery was forced");
+        Pause.Builder pause = Pause.newBuilder().setBy("an operator").setWhy(FORCED);
         return new Overhaul(Mend.newBuilder().setPause(pause).build(), unheard -> {});
     }
 
@@ -94,7 +96,12 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply, boolean resumesAt
                     .setEpoch(Math.max(order.getPause().getEpoch(), Epoch.at(wallUs)))
                     .setSinceWallUs(wallUs);
         }
-        Mending.Builder mending = Mending.newBuilder().setLogTerm(logTerm).setSteadyUs(steadyUs);
+        boolean mayHaveLost =
+                order.hasLoad() || resumesAtOnce || order.getPause().getWhy().equals(FORCED);
+        Mending.Builder mending = Mending.newBuilder()
+                .setLiftsAlarmIds(mayHaveLost && clusterVersion >= 3)
+                .setLogTerm(logTerm)
+                .setSteadyUs(steadyUs);
         Fact.Builder next = resumesAtOnce
                 ? Fact.newBuilder()
                         .setMending(mending.clone().setOrder(Mend.newBuilder().setResume(true)))

@@ -76,6 +76,9 @@ final class MendingFacts {
                 restartTimers(state, mending.getSteadyUs());
             }
         }
+        if (mending.getLiftsAlarmIds()) {
+            state.alarms.startAbove(epoch.number());
+        }
         // The leader starts afresh after each order, and must not give out its ids again.
         long termOffset = Math.max(epoch.termOffset() + 1, epoch.leastTerm() - mending.getLogTerm());
         state.epoch = new Epoch(epoch.number(), termOffset, epoch.pause());

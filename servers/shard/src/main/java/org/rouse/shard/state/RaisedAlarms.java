@@ -66,6 +66,10 @@ public final class RaisedAlarms {
                 (factVersion >= 3 && alarm.getKind().equals(ERROR) ? 3 : 2) * MOST);
     }
 
+    void startAbove(long id) {
+        lastId = Math.max(lastId, id);
+    }
+
     void acknowledge(long id) {
         open.values().removeIf(alarm -> alarm.getId() == id);
     }
