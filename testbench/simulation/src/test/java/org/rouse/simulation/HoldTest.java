@@ -141,6 +141,19 @@ class HoldTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {250, 280, 310})
+    void aLongHoldWhoseTimeRanOutWithoutAGatewayEndsSoonAfterThatReturns(int backS) throws IOException {
+        Ward ward = new Ward(folder, LONG, "1000,b1/ward/reader,badge,60\n", """
+        duration: 360s
+        faults:
+          - {at: 20s, do: kill, target: device b1/ward/fan-1, for: 150s}
+          - {at: 175s, do: kill, target: gateway b1/gw, for: %ds}
+        """.formatted(backS - 175));
+
+        assertThat(ward.moves(FAN)).hasSize(2).last().asString().matches("0 at " + backS / 10 + "[0-5]");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"kill", "wipe"})
     void noWallClockShortensAHoldThroughAnOutageOfItsWholeShard(String deviceFault) throws IOException {
         Ward ward = new Ward(
