@@ -108,15 +108,17 @@ class Ordeals:
         if node in self._cluster.gateways:
             time.sleep(HAND_OVER_S)
 
-    def upgrade_in_turn(self, nodes):
-        """One process of devices gets the new firmware at its next start, and the others keep the old for good."""
+    def upgrade_in_turn(self, nodes, are_the_last=True):
+        """After the last gateway, one process of devices gets the new firmware at its next start. The others keep the old for good."""
         cluster = self._cluster
         cluster.wait_until_rejoined(cluster.coordinators)
         cluster.note_version()
         with self._stretch("upgrade", 0):
             for node in nodes:
-                cluster.install_this_release([node, cluster.racks[0]])
+                cluster.install_this_release([node])
                 self._restart(node)
+            if are_the_last:
+                cluster.install_this_release([cluster.racks[0]])
             cluster.wait_until_rejoined(cluster.coordinators)
             time.sleep(HAND_OVER_S)
         cluster.note_version()

@@ -131,7 +131,8 @@ class Trial:
             return []
         groups = self._cluster.coordinators, self._cluster.gateways
         still_old = [node for group in groups for node in group[1::2] if self._options.mixed]
-        self._ordeals.upgrade_in_turn([node for group in groups for node in group if node not in still_old])
+        first = [node for group in groups for node in group if node not in still_old]
+        self._ordeals.upgrade_in_turn(first, are_the_last=not still_old)
         return still_old
 
     def _client(self, name):
