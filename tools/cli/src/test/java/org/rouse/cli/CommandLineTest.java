@@ -88,6 +88,19 @@ class CommandLineTest {
     }
 
     @Test
+    void anInitThatFailsHalfwayDoesNotSayThatNothingChanged() throws IOException {
+        Path folder = scratch.resolve("credentials");
+        assertThat(rouse("init", folder, "--site", site).code()).isZero();
+        Files.createDirectories(Credentials.gatewayFolder(folder, "b1/gw-a").resolve("cells.secret.new/in-the-way"));
+
+        Ran ran = rouse("init", folder, "--site", site, "--stolen", "b1/gw-a");
+
+        assertThat(Credentials.open(folder).renewals("b1/gw-a")).isOne();
+        assertThat(ran.code()).isEqualTo(1);
+        assertThat(ran.err()).contains("changed in part");
+    }
+
+    @Test
     void renewingAGatewayThatIsNamedLikeANumberLeavesThatCoordinatorAlone() throws IOException {
         Files.writeString(site.resolve("gateways.csv"), "gateway,backup\nb1/gw-a,\n2,\n");
         Path folder = scratch.resolve("credentials");

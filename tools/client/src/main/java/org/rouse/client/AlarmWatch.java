@@ -23,7 +23,7 @@ public final class AlarmWatch {
             "battery", Duration.ofHours(1));
 
     private final LongSupplier clockNs;
-    private final Map<String, Shown> shown = new HashMap<>();
+    private final Map<String, Shown> shown = new LinkedHashMap<>();
     private final Map<String, Term> terms = new HashMap<>();
     private long siteVersion;
 
@@ -58,7 +58,7 @@ public final class AlarmWatch {
         shown.values().removeIf(earlier -> !mayStand(earlier, buildings.get(earlier.alarm.building()), nowNs));
         open.forEach((key, alarm) -> {
             Term term = terms.get(alarm.building());
-            if (term != null && alarm.id() == null && NOTICED_WITHIN.containsKey(alarm.kind())) {
+            if (term != null && !alarm.kind().equals("leaderless")) {
                 shown.put(key, new Shown(alarm, term.number));
             }
         });
@@ -66,6 +66,7 @@ public final class AlarmWatch {
         return open;
     }
 
+    /** A building without a leader shows no alarms, which does not mean that they have cleared. */
     private boolean mayStand(Shown earlier, Status.@Nullable Building building, long nowNs) {
         Term term = terms.get(earlier.alarm.building());
         Duration patience = NOTICED_WITHIN.getOrDefault(earlier.alarm.kind(), Duration.ZERO);

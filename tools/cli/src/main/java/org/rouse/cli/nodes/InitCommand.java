@@ -94,16 +94,21 @@ public final class InitCommand implements Callable<Integer> {
                 wanted.add(number);
             }
         }
-        for (int number : wanted) {
-            credentials.issueCoordinator(number, hosts, renewing.contains(number));
+        try {
+            for (int number : wanted) {
+                credentials.issueCoordinator(number, hosts, renewing.contains(number));
+            }
+            if (!servers.isEmpty()) {
+                Credentials.writeServers(Credentials.clientFolder(folder), servers);
+            }
+            RenewalOptions.Renewed renewed = renewals.carryOut(credentials, cells);
+            int gateways = renewed.certificates().size() + credentials.issueGateways(cells);
+            Issued issued = new Issued(folder.toString(), created, wanted.size(), gateways, renewed);
+            output.result(issued, issued::text);
+        } catch (IOException failure) {
+            throw Exit.failed(folder
+                    + " may be changed in part, so copy nothing from it until this command has succeeded: " + failure);
         }
-        if (!servers.isEmpty()) {
-            Credentials.writeServers(Credentials.clientFolder(folder), servers);
-        }
-        RenewalOptions.Renewed renewed = renewals.carryOut(credentials, cells);
-        int gateways = renewed.certificates().size() + credentials.issueGateways(cells);
-        Issued issued = new Issued(folder.toString(), created, wanted.size(), gateways, renewed);
-        output.result(issued, issued::text);
         return Exit.FINE;
     }
 

@@ -62,14 +62,7 @@ final class Webhook {
     }
 
     synchronized void saw(Map<String, OpenAlarm> seen) {
-        Map<String, OpenAlarm> now = new LinkedHashMap<>(seen);
-        // A building without a leader shows no alarms, which does not mean that they have cleared.
-        open.forEach((key, alarm) -> {
-            if (seen.containsKey("leaderless " + alarm.building())) {
-                now.putIfAbsent(key, alarm);
-            }
-        });
-        follow(now);
+        follow(seen);
     }
 
     /** The cluster could not be asked, which is an alarm too, and clears no other. */

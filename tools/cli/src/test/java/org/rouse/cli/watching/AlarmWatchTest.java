@@ -22,8 +22,9 @@ class AlarmWatchTest {
     @Test
     void aConditionThatANewLeaderHasYetToNoticeStandsUntilThatLeaderEndsIt() {
         look(NODE, 1, "radio", "silent");
-        look(null, 0);
-        nowS += 600;
+        for (int looks = 0; looks < 2; looks++, nowS += 600) {
+            assertThat(look(null, 0)).containsExactly("leaderless b1", "radio b1/x", "silent b1/x");
+        }
 
         assertThat(look(NODE, 2)).containsExactly("radio b1/x");
         assertThat(look(NODE, 2, "radio")).containsExactly("radio b1/x");

@@ -69,13 +69,11 @@ class WebhookTest {
         status = 204;
         tell(SILENT);
         tell(SILENT);
-        tell(Map.of("leaderless b1", new OpenAlarm(null, "b1", "leaderless", "b1", "", null, 1)));
         tell(Map.of());
 
-        assertThat(bodies).hasSize(4);
+        assertThat(bodies).hasSize(3);
         assertThat(bodies.get(1)).contains("b1/fan", "\"cleared\":[]");
-        assertThat(bodies.get(2)).doesNotContain("b1/fan");
-        assertThat(bodies.get(3)).contains("b1/fan", "\"opened\":[]");
+        assertThat(bodies.get(2)).contains("b1/fan", "\"opened\":[]");
     }
 
     @Test
