@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class EquipmentHost implements Session.Wired {
     private static final Logger LOG = LoggerFactory.getLogger(EquipmentHost.class);
+    private static final long RETRY_US = 5_000_000;
 
     private final String gateway;
     private final Loop loop;
@@ -34,6 +35,12 @@ public final class EquipmentHost implements Session.Wired {
     private final Map<Integer, Hosted> hosted = new HashMap<>();
     private final Map<Session, Set<Integer>> unhosted = new HashMap<>();
 
+    private final SamplePacer pacer;
+    /** Of each session's last roster, a device whose files could not be opened. */
+    private final Map<Session, DeviceSpec> withoutFiles = new HashMap<>();
+
+    private boolean retrying;
+
     private record Hosted(Session session, Equipment equipment, WiredDevice device) {}
 
     public EquipmentHost(String gateway, Loop loop, RandomGenerator random, Wiring wiring) {
@@ -41,6 +48,7 @@ public final class EquipmentHost implements Session.Wired {
         this.loop = loop;
         this.random = random;
         this.wiring = wiring;
+        pacer = new SamplePacer(loop, hosted::size);
     }
 
     @Override
@@ -55,6 +63,7 @@ public final class EquipmentHost implements Session.Wired {
                 stop(address);
             }
         }
+        withoutFiles.remove(session);
         Set<Integer> refused = new HashSet<>();
         for (Member member : wired) {
             if (!member.getSpec().getCell().equals(gateway) || !host(session, member)) {
@@ -109,14 +118,42 @@ public final class EquipmentHost implements Session.Wired {
                     wiring.connect(spec.getModbus()),
                     store,
                     member.getOutputsList(),
+                    pacer.new Share(),
                     item -> session.send(item.setDevice(spec.getAddress()).build()));
             hosted.put(spec.getAddress(), new Hosted(session, equipment, device));
             device.boot(member);
             return true;
         } catch (UncheckedIOException failure) {
             LOG.error("{} cannot take part: {}", spec.getName(), String.valueOf(failure.getCause()));
+            withoutFiles.put(session, spec);
+            retryLater();
             return false;
         }
+    }
+
+    private void retryLater() {
+        if (!retrying && !withoutFiles.isEmpty()) {
+            retrying = true;
+            loop.after(RETRY_US, () -> {
+                retrying = false;
+                withoutFiles.entrySet().removeIf(each -> reopensFor(each.getKey(), each.getValue()));
+                retryLater();
+            });
+        }
+    }
+
+    /** A device starts only from a fresh roster. Asking for one disturbs the cell, so the disk is tried first. */
+    private boolean reopensFor(Session session, DeviceSpec spec) {
+        try {
+            // An edit may have given it to another building's session, whose files must stay.
+            if (!hosted.containsKey(spec.getAddress())) {
+                wiring.open(spec, Equipment.of(spec).layout()).close();
+            }
+        } catch (UncheckedIOException still) {
+            return false;
+        }
+        session.reopen();
+        return true;
     }
 
     private boolean isHostedFor(Session session, int address) {

@@ -37,6 +37,7 @@ final class ShardTalk {
     private final Sampler sampler;
     private final Driver driver;
     private final Outputs outputs;
+    private final SamplePacer.Share share;
     private final Consumer<GatewayItem.Builder> shard;
     private final Set<Long> toVote = new TreeSet<>();
     private final List<Vote.Builder> declined = new ArrayList<>();
@@ -56,6 +57,7 @@ final class ShardTalk {
     boolean holdsGoOn;
 
     private long reported;
+    private long loggedAtRepeat;
     private long repeatUs;
     private long soughtAfterRound = NOT_SOUGHT;
     private boolean probed;
@@ -69,6 +71,7 @@ final class ShardTalk {
             Sampler sampler,
             Driver driver,
             Outputs outputs,
+            SamplePacer.Share share,
             Consumer<GatewayItem.Builder> shard) {
         this.board = board;
         this.memory = memory;
@@ -76,6 +79,7 @@ final class ShardTalk {
         this.sampler = sampler;
         this.driver = driver;
         this.outputs = outputs;
+        this.share = share;
         this.shard = shard;
         cut = memory.backlog().newest();
     }
@@ -89,6 +93,7 @@ final class ShardTalk {
 
     void forget() {
         cut = 0;
+        reported = 0;
         holdsGoOn = false;
         afterGaps.clear();
         repeatUs = 0;
@@ -156,11 +161,19 @@ final class ShardTalk {
         return unwritten.contains(number) || (toAcknowledge.contains(number) && outputs.owes());
     }
 
+    /** It cannot wait for the disk, which is why it is said. */
+    void sayDiskHangs() {
+        shard.accept(item().setSilent(true));
+        toldSilent = true;
+    }
+
     void speak(long nonce) {
         List<GatewayItem.Builder> items = new ArrayList<>();
         if (driver.answers() && board.uptimeUs() >= repeatUs) {
             repeatUs = board.uptimeUs() + REPEAT_US;
-            reported = 0;
+            // While the log is catching up, nothing has been lost.
+            reported = memory.backlog().logged() == loggedAtRepeat ? 0 : reported;
+            loggedAtRepeat = memory.backlog().logged();
             memory.locks().forEach(lock -> toVote.add(lock.number()));
             if (memory.isBlank()) {
                 items.add(item().setJoin(nonce).setNameplate(nameplate()));
@@ -178,9 +191,14 @@ final class ShardTalk {
         }
     }
 
+    /** No vote or acknowledgement may pass a sample, or wait for the pace. */
     private void addSamples(List<GatewayItem.Builder> items) {
+        boolean mustGo = !toVote.isEmpty() || !declined.isEmpty() || (!toAcknowledge.isEmpty() && outputs.isSettled());
         while (Math.max(reported, memory.backlog().logged()) < memory.backlog().newest()) {
             for (Sample sample : Translation.samples(memory.backlog().report(reported, cut, sampler.nowMs()))) {
+                if (!share.take(mustGo)) {
+                    return;
+                }
                 Sample.Builder told = sample.toBuilder().setFollowsGap(afterGaps.contains(sample.getNumber()));
                 items.add(item().setSample(
                                 sample.getKind() == Sample.Kind.BOOT

@@ -39,6 +39,8 @@ import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Op;
 import org.rouse.wire.Uplink.Answer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One piece of equipment as a participant: a radio device's {@link Voter} and journal, between a shard and a {@link Driver}.
@@ -50,13 +52,15 @@ import org.rouse.wire.Uplink.Answer;
  * </pre>
  */
 final class WiredDevice {
+    private static final Logger LOG = LoggerFactory.getLogger(WiredDevice.class);
+    private static final long COMPLAIN_EVERY_US = 60_000_000;
     /** Far more than a device can lock. */
     private static final int MOST_ASKED = 1_024;
 
     private final Equipment equipment;
     private final Loop loop;
     private final RandomGenerator random;
-    private final EquipmentStore store;
+    private final WatchedStore store;
     private final Outputs outputs;
     private final WriteLease lease;
     private final Driver driver;
@@ -74,6 +78,7 @@ final class WiredDevice {
     private boolean resumesPart;
 
     private long resumedFloor;
+    private long complainUs = Long.MIN_VALUE;
     private Loop.@Nullable Timer holdTimer;
 
     private record Asked(Prepare prepare, long afterRound) {}
@@ -83,12 +88,13 @@ final class WiredDevice {
             Loop loop,
             RandomGenerator random,
             Bus bus,
-            EquipmentStore store,
+            EquipmentStore files,
             List<KnownOutput> logged,
+            SamplePacer.Share share,
             Consumer<GatewayItem.Builder> shard) {
         this.loop = loop;
         this.random = random;
-        this.store = store;
+        store = new WatchedStore(files, loop, this::diskHangs);
         this.equipment = equipment;
         outputs = new Outputs(equipment, store, logged, () -> turn(() -> {}));
         lease = new WriteLease(loop, shard);
@@ -110,7 +116,7 @@ final class WiredDevice {
         sampler = new Sampler(board, memory, journal, voter, owed);
         holdTimers = new HoldTimers(board, memory, journal, sampler);
         holdTimers.reportEveryEnd();
-        talk = new ShardTalk(board, memory, journal, sampler, driver, outputs, shard);
+        talk = new ShardTalk(board, memory, journal, sampler, driver, outputs, share, shard);
         nonce = random.nextLong();
     }
 
@@ -336,6 +342,16 @@ final class WiredDevice {
                         .anyMatch(tuple -> !memory.points().get(op.point()).takes(tuple.value())));
     }
 
+    private void diskHangs() {
+        if (loop.nowUs() >= complainUs) {
+            complainUs = loop.nowUs() + COMPLAIN_EVERY_US;
+            LOG.error(
+                    "{} is silent, because the disk that has its state does not answer",
+                    equipment.provisioning().name());
+        }
+        talk.sayDiskHangs();
+    }
+
     private void flashWritten() {
         turn(journal::written);
     }
@@ -360,7 +376,9 @@ final class WiredDevice {
             lease.speak(
                     memory.incarnation(), outputs.known(), takesPart || (outputs.owes() && !outputs.isOverridden()));
         }
-        talk.speak(nonce);
+        if (!store.hangs()) {
+            talk.speak(nonce);
+        }
         journal.flush();
         driver.setWatchful(takesPart);
         cancelHoldTimer();

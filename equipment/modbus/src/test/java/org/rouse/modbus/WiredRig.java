@@ -113,6 +113,7 @@ final class WiredRig {
                 new Drive(loop),
                 new Disk(loop),
                 member.getOutputsList(),
+                new SamplePacer(loop, () -> 1).new Share(),
                 item -> loop.execute(() -> hear(item.build())));
         device.boot(member.build());
         for (long number = member.getFloor(); number < nextNumber && member.getIncarnation() > 0; number++) {

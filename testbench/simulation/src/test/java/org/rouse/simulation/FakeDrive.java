@@ -1,10 +1,14 @@
 package org.rouse.simulation;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -20,7 +24,6 @@ import org.rouse.platform.Loop;
 
 /** A drive's registers, and the disk of the gateway that hosts it. What a killed gateway had under way is lost. */
 final class FakeDrive {
-    private static final long ANSWER_US = 5_000;
     private static final long TIMEOUT_US = 1_000_000;
     private static final long SYNC_US = 3_000;
 
@@ -33,6 +36,9 @@ final class FakeDrive {
     boolean answers = true;
     boolean refusesReads;
     boolean refusesWrites;
+    long oneWayUs = 5_000;
+    boolean diskIsFull;
+    boolean diskHangs;
     int ceiling = Integer.MAX_VALUE;
     Runnable afterWrite = () -> {};
 
@@ -59,6 +65,9 @@ final class FakeDrive {
 
             @Override
             public EquipmentStore open(DeviceSpec device, long layout) {
+                if (diskIsFull) {
+                    throw new UncheckedIOException(new IOException("no space left on device"));
+                }
                 Files files = disk.computeIfAbsent(device.getAddress(), first -> new Files());
                 if (files.layout != layout) {
                     files.layout = layout;
@@ -108,18 +117,27 @@ final class FakeDrive {
         public void close() {}
 
         private void serve(boolean refuses, Consumer<Reply> then, Supplier<List<Integer>> work) {
-            loop.after(ANSWER_US, () -> {
+            loop.after(oneWayUs, () -> {
                 if (!answers) {
                     loop.after(TIMEOUT_US, () -> then.accept(new Unanswered("timed out")));
                 } else {
                     Reply reply = refuses ? new Refused("exception 4") : new Done(work.get());
-                    loop.after(ANSWER_US, () -> then.accept(reply));
+                    loop.after(oneWayUs, () -> then.accept(reply));
                 }
             });
         }
     }
 
-    private record FakeStore(Files files, Loop loop) implements EquipmentStore {
+    private final class FakeStore implements EquipmentStore {
+        private final Files files;
+        private final Loop loop;
+        private final Queue<Runnable> syncs = new ArrayDeque<>();
+
+        FakeStore(Files files, Loop loop) {
+            this.files = files;
+            this.loop = loop;
+        }
+
         @Override
         public byte[] readFlash(int offset, int length) {
             return Arrays.copyOfRange(files.flash, offset, offset + length);
@@ -127,7 +145,7 @@ final class FakeDrive {
 
         @Override
         public void writeFlash(int offset, byte[] bytes, Runnable done) {
-            loop.after(SYNC_US, () -> {
+            sync(() -> {
                 System.arraycopy(bytes, 0, files.flash, offset, bytes.length);
                 done.run();
             });
@@ -140,7 +158,7 @@ final class FakeDrive {
 
         @Override
         public void writeOutputs(WrittenOutputs outputs, Runnable done) {
-            loop.after(SYNC_US, () -> {
+            sync(() -> {
                 files.outputs = outputs;
                 done.run();
             });
@@ -148,5 +166,18 @@ final class FakeDrive {
 
         @Override
         public void close() {}
+
+        private void sync(Runnable done) {
+            syncs.add(done);
+            loop.after(SYNC_US, this::finishOldest);
+        }
+
+        private void finishOldest() {
+            if (diskHangs) {
+                loop.after(TIMEOUT_US, this::finishOldest);
+            } else {
+                syncs.remove().run();
+            }
+        }
     }
 }

@@ -574,6 +574,32 @@ class WiredFanTest {
     }
 
     @Test
+    void aHoldThatAHungDiskKeepsFromEndingRaisesAnAlarm() {
+        decide(BOTH);
+        site.submit("b1", Urgency.MANUAL, "hold b1/fan (\"speed\", 0) for 20s");
+        drive.diskHangs = true;
+        site.pass(40);
+        assertThat(drive.holding(1)).isZero();
+        assertThat(alarms()).containsExactly("silent");
+
+        drive.diskHangs = false;
+        site.pass(10);
+        assertThat(drive.holding(1)).isEqualTo(800);
+        assertThat(alarms()).isEmpty();
+    }
+
+    @Test
+    void equipmentWhoseFilesCouldNotBeOpenedServesOnceTheyCan() {
+        drive.diskIsFull = true;
+        restartGateway();
+        drive.diskIsFull = false;
+        site.pass(10);
+
+        assertThat(decide(BOTH).getOutcome()).isEqualTo(Outcome.COMMITTED);
+        assertThat(drive.holding(1)).isEqualTo(800);
+    }
+
+    @Test
     void aTimedHoldEndsWithNoCoordinator() {
         site.submit("b1", Urgency.MANUAL, "hold b1/fan (\"speed\", 20) for 20s");
         site.campus.fault(Target.GATEWAY, "b1/gw", Action.ISOLATE, true);

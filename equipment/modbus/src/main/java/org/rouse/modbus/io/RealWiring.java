@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
@@ -23,11 +25,15 @@ import org.rouse.platform.Loop;
 
 /** TCP connections, and a folder that one gateway has to itself. Neither is touched until there is equipment. */
 public final class RealWiring implements Wiring {
+    /** The cell's radio waits meanwhile, though only once for a disk that hangs. */
+    private static final long PATIENCE_S = 3;
+
     private final Path folder;
     private final Loop loop;
     private final Executor disk;
     private final Consumer<String> fatal;
     private @Nullable FileChannel lock;
+    private CompletableFuture<?> opening = CompletableFuture.allOf();
 
     /**
      * @param disk one thread
@@ -47,12 +53,24 @@ public final class RealWiring implements Wiring {
 
     @Override
     public EquipmentStore open(DeviceSpec device, long layout) {
+        if (!opening.isDone()) {
+            throw hung();
+        }
+        CompletableFuture<EquipmentStore> files =
+                CompletableFuture.supplyAsync(() -> openFiles(device.getAddress() + "-", layout), disk);
+        opening = files;
         try {
-            return CompletableFuture.supplyAsync(() -> openFiles(device.getAddress() + "-", layout), disk)
-                    .join();
+            return files.copy().orTimeout(PATIENCE_S, TimeUnit.SECONDS).join();
         } catch (CompletionException failure) {
+            if (failure.getCause() instanceof TimeoutException) {
+                throw hung();
+            }
             throw failure.getCause() instanceof UncheckedIOException cause ? cause : failure;
         }
+    }
+
+    private UncheckedIOException hung() {
+        return new UncheckedIOException(new IOException("the disk of " + folder + " does not answer"));
     }
 
     private EquipmentStore openFiles(String prefix, long layout) {

@@ -9,7 +9,10 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -42,6 +45,29 @@ class RealWiringTest {
                 assertThatThrownBy(() -> connection.getInputStream().read()).isInstanceOf(SocketException.class);
             }
         }
+    }
+
+    @Test
+    void aDiskThatHangsIsWaitedForOnceAndUsedAgainWhenItReturns(@TempDir Path folder) {
+        List<Runnable> waiting = new ArrayList<>();
+        AtomicBoolean hangs = new AtomicBoolean(true);
+        Executor disk = task -> {
+            if (hangs.get()) {
+                waiting.add(task);
+            } else {
+                task.run();
+            }
+        };
+        RealWiring wiring = new RealWiring(folder, loop, disk, Assertions::fail);
+        DeviceSpec fan = DeviceSpec.newBuilder().setAddress(7).build();
+        for (int tries = 0; tries < 2; tries++) {
+            assertThatThrownBy(() -> wiring.open(fan, 1)).hasMessageContaining("does not answer");
+        }
+        assertThat(waiting).hasSize(1);
+
+        hangs.set(false);
+        waiting.forEach(Runnable::run);
+        assertThat(wiring.open(fan, 1).readOutputs().getByPointMap()).isEmpty();
     }
 
     @Test

@@ -231,7 +231,7 @@ public final class Session {
     }
 
     /** Asks for a new Roster. */
-    private void reopen() {
+    public void reopen() {
         id = 0;
         outgoing.clear();
         sendTo(leader == null ? members : List.of(leader));

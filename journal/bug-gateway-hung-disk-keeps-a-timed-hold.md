@@ -1,0 +1,15 @@
+# A gateway's hung disk kept a timed hold, with no alarm
+
+**Found by.** A tester of an operator's work, on real processes.
+
+**Showed.** A hold of 8 s still stood after 62 s, while the fan was `ok` and shown running. An edit then stopped the cell's radio too.
+
+**Cause.** Every write and every word waits for the disk, with no limit. Opening files waited for it on the gateway's loop.
+
+**Fix.** After 5 s the equipment is said to be `silent`, which is an alarm. Opening files gives up after 3 s, and at once while that try still hangs.
+
+**Not taken.** Ending the hold without the disk would make a write that no file explains, which a restart takes for an override.
+
+**Cost.** The hold still lasts until the disk returns. The radio may stand still for 3 s, once.
+
+**Tests.** `WiredFanTest.aHoldThatAHungDiskKeepsFromEndingRaisesAnAlarm`, `RealWiringTest.aDiskThatHangsIsWaitedForOnceAndUsedAgainWhenItReturns`.
