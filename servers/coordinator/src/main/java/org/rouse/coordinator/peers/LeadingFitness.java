@@ -46,6 +46,7 @@ final class LeadingFitness {
     private final Transport transport;
     private final LongSupplier machineUs;
     private final List<LoopWatch> loops;
+    private final VainHandovers handovers = new VainHandovers();
     private volatile boolean reluctant;
     private double busy;
     private long nearUs;
@@ -83,7 +84,7 @@ final class LeadingFitness {
         loops.forEach(LoopWatch::start);
     }
 
-    /** Fills in this node's heartbeat, given those of the others that are up. */
+    /** Fills in this node's heartbeat, which has its leads, given those of the others that are up. */
     void describe(Heartbeat.Builder own, Map<String, Heartbeat> others, long nowUs) {
         // Only the shortest counts, since a far peer cannot lengthen that.
         long tripUs = others.keySet().stream()
@@ -100,10 +101,13 @@ final class LeadingFitness {
             allStarvedUs = nowUs;
         }
         boolean far = isFar(tripUs, processor, others, nowUs);
-        boolean resting = isResting(!hadOwnWork(nowUs) && processor == Processor.STARVED, others.values(), nowUs);
+        boolean starved = !hadOwnWork(nowUs) && processor == Processor.STARVED;
+        handovers.note(own.getLeadsCount(), starved ? starvedWaitUs() : 0, nowUs);
+        boolean resting = isResting(starved, others.values(), nowUs);
         own.setRoundTripUs(tripUs)
                 .setLagging(processor != Processor.PROMPT)
                 .setSlow(far || resting)
+                .setWaitAsHeirUs(handovers.waitAsHeirUs())
                 .setBusy(busy);
         long idler = others.values().stream()
                 .filter(beat -> !beat.getSlow() && busy > BUSIER_BY * beat.getBusy())
@@ -134,6 +138,14 @@ final class LeadingFitness {
         return nowUs - nearUs >= FAR_FOR_US;
     }
 
+    private long starvedWaitUs() {
+        return loops.stream()
+                .filter(loop -> loop.state() == Processor.STARVED)
+                .mapToLong(LoopWatch::usualWaitUs)
+                .max()
+                .orElse(0);
+    }
+
     /** For as long as the loops' samples may still show it. */
     private boolean hadOwnWork(long nowUs) {
         if (nowUs - measuredUs >= SHARE_OVER_US) {
@@ -148,9 +160,10 @@ final class LeadingFitness {
 
     /** Half of the others must keep up. One that only rests does, and its rest ends early once most nodes are resting. */
     private boolean isResting(boolean starved, Collection<Heartbeat> others, long nowUs) {
-        long fit = others.stream().filter(beat -> !beat.getLagging()).count();
+        long fit = others.stream().filter(beat -> !beat.getLagging()).filter(beat -> !handovers.isNoBetter(beat, nowUs)).count();
         if (starved && fit > 0 && 2 * fit >= others.size()) {
             if (nowUs >= restEndsUs) {
+                handovers.beginsRest(nowUs);
                 restUs = nowUs - restEndsUs < restUs ? Math.min(2 * restUs, LONGEST_REST_US) : FIRST_REST_US;
                 LOG.warn(
                         "{} is short of processor time, and leads nothing for at least {} s.",

@@ -31,6 +31,7 @@ final class LoopWatch {
     private final Runnable starvedNow;
     private final ArrayDeque<Sample> newestFirst = new ArrayDeque<>();
     private volatile LeadingFitness.Processor state = LeadingFitness.Processor.PROMPT;
+    private volatile long usualWaitUs;
 
     private long notShortUs;
     private boolean probing;
@@ -51,6 +52,11 @@ final class LoopWatch {
     /** Any thread may ask. */
     LeadingFitness.Processor state() {
         return state;
+    }
+
+    /** How long most tasks waited when it was last short. Any thread may ask. */
+    long usualWaitUs() {
+        return usualWaitUs;
     }
 
     /** A timer may go before the queue, so a probe goes through that. One that has yet to get through counts already. */
@@ -83,6 +89,7 @@ final class LoopWatch {
         boolean wasStarved = state == LeadingFitness.Processor.STARVED;
         if (!full && late(SAMPLES, SHORT_US) > SAMPLES / 2) {
             boolean starved = late(SAMPLES, STARVED_US) > SAMPLES / 2 || sample.atUs - notShortUs >= SHORT_FOR_US;
+            usualWaitUs = newestFirst.stream().mapToLong(Sample::waitedUs).sorted().toArray()[SAMPLES / 2];
             state = starved ? LeadingFitness.Processor.STARVED : LeadingFitness.Processor.SHORT;
             if (starved && !wasStarved) {
                 starvedNow.run();

@@ -189,7 +189,7 @@ public final class NodeHeartbeats {
         }
         PeerSurvey census = census();
         judgeLineage(census);
-        Heartbeat.Builder own = Heartbeat.newBuilder();
+        Heartbeat.Builder own = Heartbeat.newBuilder().addAllLeads(node.leads());
         fitness.describe(own, others, loop.nowUs());
         describeDisk(own);
         transport.setAllStarved(fitness.areAllStarved(loop.nowUs()));
@@ -205,7 +205,6 @@ public final class NodeHeartbeats {
                         .setApart(!whyApart.isEmpty())
                         .addAllLeaderless(node.leaderless())
                         .addAllCopying(node.copying())
-                        .addAllLeads(node.leads())
                         .addAllHung(node.hung()))
                 .build();
         for (Seat seat : directory.getCoordinatorsList()) {
