@@ -63,6 +63,12 @@ record GroupOutlook(Group group, Group.Node node) implements Outlook {
                 : againstActingUnheard(census, 1, "going on from a disk that may be from before the cluster grew");
     }
 
+    @Override
+    public boolean isFoundedForGood(List<String> founders) {
+        Placement placement = group.placement();
+        return placement.getFounded() && Set.copyOf(placement.getFoundersList()).equals(Set.copyOf(founders));
+    }
+
     private boolean isAheadElsewhere(PeerSurvey census) {
         Leaderless own = group.logEnd();
         return census.isBehind()

@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 
 /** The care that is taken over a founding leaves no honest cluster without a leader. */
 class FirstStartTest {
@@ -194,30 +193,76 @@ class FirstStartTest {
     }
 
     @Test
-    void aDeathAtAnyMomentOfABuildingsFoundingLosesNothing() {
+    void aDeathAtAnyMomentOfABuildingsFoundingNeitherStopsItNorLosesAnything() {
         long ledAfterUs = foundingUs();
         for (int dead = 1; dead <= 3; dead++) {
-            for (long afterUs = Math.max(0, ledAfterUs - 4_000); afterUs < ledAfterUs + 2_000; afterUs += 400) {
+            for (long afterUs = Math.max(0, ledAfterUs - 4_000); afterUs < ledAfterUs + 2_000; afterUs += 200) {
                 int via = dead % 3 + 1;
                 TestOperator site = killWhileFounding(dead, afterUs);
-                boolean served = TestOperator.isCommitted(site.put(via, "b2", "first"));
+                assertThat(site.put(via, "b2", "first"))
+                        .as("the answer once node %d has died after %d us", dead, afterUs)
+                        .matches(TestOperator::isCommitted);
 
                 site.start(dead);
                 site.cluster.runUntil(() -> site.cluster.status(via).margin().failuresToSpare() == 1, 60);
 
-                assertThat(site.notes(dead, "b2")).isEqualTo(served ? 1 : 0);
+                assertThat(site.notes(dead, "b2")).isOne();
             }
         }
     }
 
     @Test
-    @KnownBug(name = "founder-dies-before-its-shard-begins", failsWith = "the new building has no leader")
     void aBuildingServesThoughOneOfItsFirstMembersDiesInTheMiddleOfItsFirstCommit() {
         TestOperator site = killWhileFounding(3, foundingUs());
 
         assertThat(site.put(1, "b2", "first").getUnavailable())
                 .as("the new building has no leader")
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,0", "2,0", "1,400", "2,400", "1,800", "2,800"})
+    void butNotIfAnotherRestartsThenAndMayHaveForgotten(int restarted, long beforeUs) {
+        TestOperator site = placeABuilding();
+        site.cluster.clock.advance(foundingUs() - beforeUs);
+        site.kill(3);
+        site.cluster.loses = "raft/b2"::equals;
+        site.waitS(5);
+        site.kill(restarted);
+        site.start(restarted);
+        site.cluster.loses = mailbox -> false;
+        site.waitS(10);
+
+        assertThat(site.put(1, "b2", "first").getUnavailable()).contains("b2 has no leader");
+    }
+
+    @Test
+    void norUntilTheCatalogHasRuledOutASecondFounding() {
+        TestOperator site = placeABuilding();
+        site.cluster.clock.advance(foundingUs());
+        site.cluster.loses = "raft/(catalog)"::equals;
+        site.kill(3);
+        site.waitS(10);
+        assertThat(site.put(1, "b2", "first").getUnavailable()).contains("b2 has no leader");
+
+        site.cluster.loses = mailbox -> false;
+        site.waitS(10);
+        site.commit(1, "b2", "second");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,2", "2,1"})
+    void whatTheTwoCommittedOutlastsTheEmptyingOfOneOfThem(int emptied, int away) {
+        TestOperator site = killWhileFounding(3, foundingUs());
+        site.commit(1, "b2", "first");
+        site.kill(away);
+        site.wipe(emptied);
+        site.start(emptied, 3);
+        site.waitS(20);
+        site.start(away);
+
+        site.cluster.runUntil(() -> site.cluster.status(3).margin().failuresToSpare() == 1, 60);
+        assertThat(site.notes(3, "b2")).isOne();
     }
 
     /** From a building's placing until it has a leader. */

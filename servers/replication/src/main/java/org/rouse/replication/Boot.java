@@ -1,15 +1,20 @@
 package org.rouse.replication;
 
+import java.util.List;
 import org.rouse.replication.proto.Rejoined;
 
 /**
  * One life of a member. It cannot tell an old disk from a good one, so it starts outside every ordinary quorum, and
  * enters them once it has applied a record with this life's nonce. That record was made after the life began and
  * committed without it, so the log before it holds all that an earlier life may have promised.
+ *
+ * <p>A life that founded its group together with every other voter needs no record: all their logs were empty then, so
+ * earlier lives promised nothing. It must wait until nobody can take empty logs as leave to found the group again.
  */
 final class Boot {
     private final Rejoined record;
     private boolean rejoined;
+    private List<Long> foundingBoots = List.of();
 
     /** The clock is mixed in so that a host which repeats its seed still gets a fresh nonce. */
     Boot(Seat seat) {
@@ -27,6 +32,23 @@ final class Boot {
 
     boolean hasRejoined() {
         return rejoined;
+    }
+
+    /** Empty unless this life is among them. */
+    List<Long> foundingBoots() {
+        return foundingBoots;
+    }
+
+    void heardOfFounding(List<Long> boots) {
+        if (boots.contains(nonce())) {
+            foundingBoots = List.copyOf(boots);
+        }
+    }
+
+    void rejoinIfAFounder(Seat seat) {
+        if (!rejoined && !foundingBoots.isEmpty()) {
+            rejoined = seat.outlook().isFoundedForGood(seat.initial().getVotersList());
+        }
     }
 
     /** An earlier life may have voted in this term, so the vote counts as spent. */

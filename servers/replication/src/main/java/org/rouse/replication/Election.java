@@ -2,6 +2,7 @@ package org.rouse.replication;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +51,8 @@ final class Election {
     private final MemberSender outbox;
     private final Winner winner;
     private final RaftTimeouts patience;
-    /** Those who granted the current ask, and whether they have rejoined. */
-    private final TreeMap<String, Boolean> grants = new TreeMap<>();
+    /** By who granted the current ask. */
+    private final TreeMap<String, Grant> grants = new TreeMap<>();
 
     private final TreeMap<String, Long> answeredUs = new TreeMap<>();
     private @Nullable VoteAsk ask;
@@ -68,6 +69,8 @@ final class Election {
     private long quorateSinceUs;
     private int lastLedTerm;
     private boolean gaveWay;
+
+    private record Grant(long boot, boolean rejoined) {}
 
     /** Hears of a win, and whether it took a recovery quorum. */
     interface Winner {
@@ -197,7 +200,7 @@ final class Election {
                 && answer.getAskerBoot() == boot.nonce()
                 && answer.getTrial() == ask.getTrial()
                 && answer.getTerm() == ask.getTerm()) {
-            grants.put(voter, message.getRejoined());
+            grants.put(voter, new Grant(message.getBoot(), message.getRejoined()));
             tally(ask);
         }
     }
@@ -284,7 +287,7 @@ final class Election {
             if (!begun.getTrial()) {
                 waitFor(patience.candidacyUs());
             }
-            grants.put(seat.self(), boot.hasRejoined());
+            grants.put(seat.self(), new Grant(boot.nonce(), boot.hasRejoined()));
             tally(begun);
         });
     }
@@ -303,14 +306,17 @@ final class Election {
                 ? current.getTerm() == raft.term() + 1
                 : current.getTerm() == raft.term() && raft.isCandidate();
         Quorum quorum = new Quorum(raft.voters().size());
-        raft.voters().stream()
-                .filter(grants::containsKey)
-                .forEach(voter -> quorum.count(1, grants.getOrDefault(voter, false)));
+        List<Grant> counted =
+                raft.voters().stream().map(grants::get).filter(Objects::nonNull).toList();
+        counted.forEach(grant -> quorum.count(1, grant.rejoined));
         if (!stillOpen || quorum.any() == Quorum.NONE) {
             return;
         }
         boolean recovering = quorum.ordinary() == Quorum.NONE;
         if (!current.getTrial()) {
+            if (raft.lastIndex() == 0 && counted.size() == raft.voters().size()) {
+                boot.heardOfFounding(counted.stream().map(Grant::boot).toList());
+            }
             leaderIsAlive();
             raft.lead();
             winner.won(recovering);

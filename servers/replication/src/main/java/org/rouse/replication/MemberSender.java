@@ -1,5 +1,6 @@
 package org.rouse.replication;
 
+import java.util.List;
 import org.rouse.replication.proto.Envelope;
 
 /** Sends to other members, with the sender's term and standing as they are at that moment. */
@@ -16,6 +17,7 @@ record MemberSender(Seat seat, Boot boot, Raft raft) {
                 .setTerm(raft.term())
                 .setBoot(boot.nonce())
                 .setRejoined(boot.hasRejoined())
+                .addAllFoundingBoots(raft.commitIndex() == 0 ? boot.foundingBoots() : List.of())
                 .build();
     }
 }

@@ -1,5 +1,7 @@
 package org.rouse.replication;
 
+import java.util.List;
+
 /**
  * What a member's host knows of the world beyond the member's own log. An empty log cannot tell whether its group has been
  * founded, nor a lone voter's whether its group has grown since. Each answer says why the member must wait, or is empty.
@@ -22,4 +24,9 @@ public interface Outlook {
 
     /** {@code forced} says that an operator has made it the only voter. */
     String againstLeadingAlone(boolean forced);
+
+    /** Whether it is settled that these members founded the group, so that no others ever will. */
+    default boolean isFoundedForGood(List<String> founders) {
+        return false;
+    }
 }

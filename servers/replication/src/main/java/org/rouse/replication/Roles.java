@@ -92,6 +92,7 @@ final class Roles {
         if (closed) {
             return;
         }
+        boot.heardOfFounding(message.getFoundingBootsList());
         int term = message.getTerm();
         // This covers a refused trial, whose term MicroRaft ignores: the group might then never elect anyone.
         if (term > raft.term() && !message.hasVoteAsk()) {
@@ -137,6 +138,7 @@ final class Roles {
     }
 
     void tick(boolean stalled) {
+        boot.rejoinIfAFounder(seat);
         if (leader != null) {
             election.leaderIsAlive();
             leader.tick();

@@ -11,6 +11,7 @@ import org.rouse.coordinator.plans.CompiledSite;
 import org.rouse.coordinator.plans.Packing;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Heartbeat;
+import org.rouse.coordinator.proto.Leaderless;
 import org.rouse.coordinator.proto.Placement;
 import org.rouse.coordinator.proto.Seat;
 import org.rouse.coordinator.proto.SiteChange;
@@ -79,7 +80,7 @@ final class Lineage {
         for (int i = 0; i < directory.getShardsCount(); i++) {
             Placement shard = directory.getShards(i);
             if (!shard.getFounded()) {
-                Placement noted = host.leaderTerm(shard.getGroup()) > 0
+                Placement noted = host.leaderTerm(shard.getGroup()) > 0 || wasLeftHalfFounded(shard, host)
                         ? shard.toBuilder().setFounded(true).build()
                         : withoutDeadFounders(shard, host);
                 next = next.toBuilder().setShards(i, noted).build();
@@ -95,16 +96,31 @@ final class Lineage {
     private static Placement withoutDeadFounders(Placement shard, CatalogHost host) {
         Placement fewer = Directories.foundedByTheLiving(shard, node -> host.heartbeat(node) != null);
         boolean isAsPlaced = shard.getDepartedCount() == 0 && shard.getFoundersCount() >= shard.getWantedCount();
-        return isAsPlaced && fewer.getFoundersList().stream().allMatch(node -> hasEmptyLog(host.heartbeat(node), shard))
+        return isAsPlaced && fewer.getFoundersList().stream().allMatch(node -> logEnd(host.heartbeat(node), shard) == 0)
                 ? fewer
                 : shard;
     }
 
-    private static boolean hasEmptyLog(@Nullable Heartbeat beat, Placement shard) {
-        return beat != null
-                && beat.getLeaderlessList().stream()
-                        .anyMatch(
-                                replica -> replica.getGroup().equals(shard.getGroup()) && replica.getLastIndex() == 0);
+    /** One of three has died after electing a leader that has yet to serve. The other two can go on once that founding stands. */
+    private static boolean wasLeftHalfFounded(Placement shard, CatalogHost host) {
+        List<Heartbeat> living = shard.getFoundersList().stream()
+                .map(host::heartbeat)
+                .filter(Objects::nonNull)
+                .toList();
+        return shard.getFoundersCount() == 3
+                && living.size() == 2
+                && living.stream().anyMatch(beat -> logEnd(beat, shard) > 0);
+    }
+
+    /** Negative unless the node says that it has a replica without a leader. */
+    private static long logEnd(@Nullable Heartbeat beat, Placement shard) {
+        return beat == null
+                ? -1
+                : beat.getLeaderlessList().stream()
+                        .filter(replica -> replica.getGroup().equals(shard.getGroup()))
+                        .mapToLong(Leaderless::getLastIndex)
+                        .findFirst()
+                        .orElse(-1);
     }
 
     /** The nodes' copy may be newer than the forced log's, and then has revocations and moves that must not be undone. */

@@ -160,7 +160,10 @@ final class LeadingFitness {
 
     /** Half of the others must keep up. One that only rests does, and its rest ends early once most nodes are resting. */
     private boolean isResting(boolean starved, Collection<Heartbeat> others, long nowUs) {
-        long fit = others.stream().filter(beat -> !beat.getLagging()).filter(beat -> !handovers.isNoBetter(beat, nowUs)).count();
+        long fit = others.stream()
+                .filter(beat -> !beat.getLagging())
+                .filter(beat -> !handovers.isNoBetter(beat, nowUs))
+                .count();
         if (starved && fit > 0 && 2 * fit >= others.size()) {
             if (nowUs >= restEndsUs) {
                 handovers.beginsRest(nowUs);

@@ -89,7 +89,8 @@ final class LoopWatch {
         boolean wasStarved = state == LeadingFitness.Processor.STARVED;
         if (!full && late(SAMPLES, SHORT_US) > SAMPLES / 2) {
             boolean starved = late(SAMPLES, STARVED_US) > SAMPLES / 2 || sample.atUs - notShortUs >= SHORT_FOR_US;
-            usualWaitUs = newestFirst.stream().mapToLong(Sample::waitedUs).sorted().toArray()[SAMPLES / 2];
+            usualWaitUs =
+                    newestFirst.stream().mapToLong(Sample::waitedUs).sorted().toArray()[SAMPLES / 2];
             state = starved ? LeadingFitness.Processor.STARVED : LeadingFitness.Processor.SHORT;
             if (starved && !wasStarved) {
                 starvedNow.run();
