@@ -86,6 +86,15 @@ class BagOrderTest {
         assertThat(decision(reply).getOutcome()).isEqualTo(COMMITTED);
     }
 
+    @Test
+    void theUpperOfTwoLinesThatAnIfTiesTogetherGetsItsOldestThoughOnlyTheLowerTakesAToken() {
+        fill("put a/tokens (4); put a/tokens (3); put a/store (4); put a/store (5)");
+        campus.submit("rd a/tokens (?x > 0); get a/store (?y); if ?y > ?x; put a/fan (\"v\", 1)");
+        campus.pass(500);
+
+        assertThat(campus.tuples("a/store")).containsExactly("(4)");
+    }
+
     private void fill(String lines) {
         campus.submit(lines);
         campus.pass(10);

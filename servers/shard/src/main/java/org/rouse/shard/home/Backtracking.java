@@ -1,5 +1,6 @@
 package org.rouse.shard.home;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,19 @@ import org.jspecify.annotations.Nullable;
 /** Where a transaction's search has got to among the choices that lie in different steps, and so in different rounds. */
 final class Backtracking {
     private static final int MOST = 1_024;
+    private static final int FEW = 8;
+
+    /** The values of the choices that have failed travel in one message. */
+    private static final long MOST_CHARS = 1 << 20;
+
+    /** The rounds of the present course that have failed, and those of the trial that led to an {@code else}. */
+    private final List<Refutation> ofChoices = new ArrayList<>(0);
+
+    private List<Refutation> ofTheIf = List.of();
+    private long refutedChars;
+
+    /** The present choices have met every line. */
+    private boolean metAll;
 
     /** How many solutions each step passes over. */
     private Map<Integer, Integer> skips = new HashMap<>();
@@ -38,17 +52,47 @@ final class Backtracking {
     void reset() {
         spent |= wentBack;
         wentBack = false;
-        skips.clear();
         backtracks = 0;
-        passed = null;
-        retrying = false;
+        rewind();
     }
 
     /** Begins again from the first choices, with what is left of the limit. */
     void rewind() {
         skips.clear();
+        forgetFailedChoices();
         passed = null;
         retrying = false;
+    }
+
+    void refuted(Refutation round) {
+        ofChoices.add(round);
+        refutedChars += round.chars();
+        metAll = false;
+    }
+
+    /** Every choice of a trial has failed. */
+    void foundTheIfFalse() {
+        ofTheIf = List.copyOf(ofChoices);
+    }
+
+    void forgetTheIf() {
+        ofTheIf = List.of();
+    }
+
+    /** Whether checking the refutations in each round would cost far more than playing the one that succeeds twice. */
+    boolean hasManyAndNoSolution() {
+        return !metAll && ofChoices.size() > FEW;
+    }
+
+    void metAllLines() {
+        metAll = true;
+    }
+
+    /** All that the next round rests on. */
+    List<Refutation> refutations() {
+        List<Refutation> all = new ArrayList<>(ofTheIf);
+        all.addAll(ofChoices);
+        return all;
     }
 
     boolean isRetryingATrial() {
@@ -57,7 +101,7 @@ final class Backtracking {
 
     /** Moves the last of these steps on to its next solution. False if there is no such step, or the search is too long. */
     boolean next(List<Integer> choices) {
-        if (choices.isEmpty() || ++backtracks >= MOST) {
+        if (choices.isEmpty() || ++backtracks >= MOST || refutedChars > MOST_CHARS) {
             return false;
         }
         int choice = choices.get(choices.size() - 1);
@@ -70,6 +114,7 @@ final class Backtracking {
     void leave(Program trial, List<Integer> choices) {
         passed = new Passed(trial, skips, choices);
         skips = new HashMap<>();
+        forgetFailedChoices();
         retrying = false;
     }
 
@@ -85,5 +130,11 @@ final class Backtracking {
         retrying = true;
         wentBack = true;
         return next(last.choices) ? last.trial : null;
+    }
+
+    private void forgetFailedChoices() {
+        ofChoices.clear();
+        refutedChars = 0;
+        metAll = false;
     }
 }

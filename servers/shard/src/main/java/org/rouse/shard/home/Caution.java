@@ -19,6 +19,9 @@ final class Caution {
 
     private boolean wary;
 
+    /** How often a round that had failed would have gone otherwise by the time of the one that rested on it. */
+    private int differences;
+
     Caution(LateFailures lateFailures, Work work) {
         this.lateFailures = lateFailures;
         this.work = work;
@@ -30,12 +33,17 @@ final class Caution {
     }
 
     boolean bindsAllEarly() {
-        return bindsAllEarly || (wary && lateFailures.hasAny(work));
+        return bindsAllEarly || differences > 0 || (wary && lateFailures.hasAny(work));
     }
 
     /** A shard has said that the rule's rounds have wasted too much on one of its devices. */
     boolean isWary() {
         return wary;
+    }
+
+    /** Beginning again at once would then only spin. */
+    boolean keepsFindingDifferences() {
+        return differences > 1;
     }
 
     void beWary() {
@@ -55,5 +63,6 @@ final class Caution {
         bindsAllEarly |=
                 why.getStatus() == Progress.Status.UNMET && (rehearsedInVain || step >= script.firstToRevisitABag());
         rehearsesAll |= step >= script.early();
+        differences += why.getFailedRoundDiffers() ? 1 : 0;
     }
 }

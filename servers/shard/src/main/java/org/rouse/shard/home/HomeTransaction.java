@@ -49,7 +49,7 @@ public final class HomeTransaction {
     @SuppressWarnings("UnnecessaryLambda")
     private final Runnable wake = () -> wake(true);
 
-    private final Backtracking backtracking = new Backtracking();
+    final Backtracking backtracking = new Backtracking();
 
     /** The course of the latest round, and the one that the next round alone takes in place of the first. */
     private Program course;
@@ -180,10 +180,6 @@ public final class HomeTransaction {
         return Math.max(0, deadlineUs - tenure.steadyUs());
     }
 
-    int skip(int step) {
-        return backtracking.skip(step);
-    }
-
     boolean isFirstInLine() {
         return previous == null;
     }
@@ -193,10 +189,15 @@ public final class HomeTransaction {
         if (!standing.cameUnstuck(tenure.loop().wallUs())) {
             return false;
         }
+        repeatRound();
+        return true;
+    }
+
+    /** At once, or those that have queued for its tuples would take them first. */
+    void repeatRound() {
         nextCourse = course;
         endRound();
-        beginRound(); // At once, or those that have queued for its tuples would take them first.
-        return true;
+        beginRound();
     }
 
     /** Every early line is bound, and the devices are about to be asked. */
@@ -247,6 +248,9 @@ public final class HomeTransaction {
             abort(why);
             return;
         }
+        if (why.getStatus() == Progress.Status.UNMET && step >= 0 && !inWhen && (course.trial || !choices.isEmpty())) {
+            backtracking.refuted(requireNonNull(round).refutation(step));
+        }
         endRound();
         long pollUs = script.homeBags().contains(why.getBag()) ? POLL_DEVICE_US : POLL_OTHER_SHARD_US;
         if (why.getStatus() == Progress.Status.UNREADY && why.getLongSearch()) {
@@ -255,6 +259,8 @@ public final class HomeTransaction {
         } else if (why.getStatus() == Progress.Status.UNREADY) {
             meet(script, why);
             await(List.of(why.getBag()), pollUs);
+        } else if (why.getFailedRoundDiffers() && caution.keepsFindingDifferences()) {
+            await(List.of(), POLL_OTHER_SHARD_US);
         } else if (why.getStatus() != Progress.Status.UNMET) {
             backtracking.rewind();
             start();
@@ -262,6 +268,9 @@ public final class HomeTransaction {
             nextCourse = course;
             start();
         } else if (course.fallback != null && !inWhen && (choices.isEmpty() || !course.trial)) {
+            if (course.trial) {
+                backtracking.foundTheIfFalse();
+            }
             turnTo(course.fallback);
         } else if (why.getLongSearch()) {
             awaitTurnToSearch();
@@ -328,6 +337,7 @@ public final class HomeTransaction {
     }
 
     private void beginRound() {
+        boolean afresh = nextCourse == null;
         Program wanted = requireNonNullElse(nextCourse, work.program());
         nextCourse = null;
         if (ended || round != null) {
@@ -342,7 +352,13 @@ public final class HomeTransaction {
             standing.comeAfter(previous.rank());
         }
         course = wanted;
-        found = wanted == work.program() ? Map.of() : found;
+        if (afresh) {
+            backtracking.rewind();
+        }
+        if (wanted == work.program()) {
+            found = Map.of();
+            backtracking.forgetTheIf();
+        }
         NameResolver.Result meaning = home.meanings.lookUp(course);
         if (meaning instanceof NameResolver.Invalid invalid) {
             abort(Progress.newBuilder()

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.rouse.rules.Line;
@@ -34,6 +35,15 @@ final class Phases {
         // A line's choice of tuple and the lines that depend on it are searched together.
         Set<String> matched = Set.copyOf(earlyVariables);
         spread(actions, earlyBags, earlyVariables, matched, Line.Seek.class::isInstance);
+        Set<String> overtaken = overtakenBags(devices, matched);
+        if (!overtaken.isEmpty()) {
+            earlyBags.addAll(overtaken);
+            spread(actions, earlyBags, earlyVariables, matched, Line.Seek.class::isInstance);
+            if (!overtakenBags(devices, matched).isEmpty()) {
+                actions.stream().map(Line::bag).filter(Objects::nonNull).forEach(earlyBags::add);
+                spread(actions, earlyBags, earlyVariables, matched, Line.Seek.class::isInstance);
+            }
+        }
         for (Line line : actions) {
             (isEarly(line) ? early : late).add(line);
         }
@@ -73,6 +83,32 @@ final class Phases {
 
     private boolean isEarly(Line line) {
         return line.bag() != null ? earlyBags.contains(line.bag()) : earlyVariables.containsAll(line.variables());
+    }
+
+    /**
+     * The bags of late lines that choose a tuple above an early line which does so too, where an {@code if} ties the two choices
+     * together. Left late, the upper line would not get its oldest tuple.
+     */
+    private Set<String> overtakenBags(Set<String> devices, Set<String> matched) {
+        Set<String> tied = new HashSet<>();
+        int lastEarlyChoice = 0;
+        for (int index = 0; index < actions.size(); index++) {
+            if (actions.get(index) instanceof Line.Seek seek
+                    && isEarly(seek)
+                    && !matched.containsAll(seek.variables())
+                    && (seek.verb() == Line.Verb.GET || !devices.contains(seek.bag()))) {
+                tied.add(seek.bag());
+                lastEarlyChoice = index;
+            }
+        }
+        spread(actions, tied, new HashSet<>(), matched, line -> !(line instanceof Line.Put));
+        Set<String> overtaken = new HashSet<>();
+        for (Line line : actions.subList(0, lastEarlyChoice)) {
+            if (line instanceof Line.Seek seek && !isEarly(seek) && tied.contains(seek.bag())) {
+                overtaken.add(seek.bag());
+            }
+        }
+        return overtaken;
     }
 
     /** A tuple that is taken and not put back could be gone by the time the devices have voted. */

@@ -96,6 +96,18 @@ final class Round {
         return transaction.work.culprit();
     }
 
+    /** This step has been found unmet. */
+    Refutation refutation(int step) {
+        return Refutation.of(
+                script,
+                script.linkedTo(step).stream()
+                        .filter(index -> index == step || stepsDone.contains(index))
+                        .toList(),
+                transaction.backtracking::skip,
+                transaction.bindingsFor(script).keySet(),
+                Bindings.read(values.toBindWith(Advance.Goal.REHEARSE)));
+    }
+
     void proceed() {
         if (over || shares.isAnyAwaited()) {
             return;
@@ -131,6 +143,9 @@ final class Round {
         } else if (nextStep < steps) {
             String building = script.steps().get(nextStep).building();
             bind(nextStep++, script.visits(building, nextStep) ? Advance.Goal.BIND : lastGoal(building));
+        } else if (onlyTriesItsChoices()) {
+            transaction.backtracking.metAllLines();
+            transaction.repeatRound();
         } else {
             decide();
         }
@@ -280,6 +295,7 @@ final class Round {
                 .flatMap(share -> share.takes.stream())
                 .map(take -> Ops.effect(take, tenure.plan()))
                 .toList();
+        requests.restOn(onlyTriesItsChoices() ? List.of() : transaction.backtracking.refutations());
         transaction.voting(shares.all().stream().anyMatch(share -> share.holds && share.progress.getHasDevices()));
         for (Share share : shares.all()) {
             if (share.holds && endsWithItsVotes(share)) {
@@ -292,6 +308,11 @@ final class Round {
             }
         }
         proceed();
+    }
+
+    /** Without devices, each choice that fails gets as far as the late steps. */
+    private boolean onlyTriesItsChoices() {
+        return script.width() == 0 && transaction.backtracking.hasManyAndNoSolution();
     }
 
     /** A match that another shard's readings feed is judged only once they have come as far as that shard's votes. */

@@ -6,6 +6,7 @@ import java.util.function.LongSupplier;
 import org.rouse.rules.Line;
 import org.rouse.rules.RuleText;
 import org.rouse.shard.proto.Advance;
+import org.rouse.shard.proto.FailedRounds;
 
 /** Writes a round's requests to its branches, and sends each as soon as it may leave. A step of -1 binds no lines. */
 final class RoundRequests {
@@ -17,6 +18,9 @@ final class RoundRequests {
     private final RoundValues values;
     private final BooleanSupplier asksLast;
     private final LongSupplier oldestVoteUs;
+
+    /** What the shards have to check again before the commit. It is known once the early steps are bound. */
+    private List<Refutation> refutations = List.of();
 
     RoundRequests(
             HomeTransaction transaction,
@@ -31,6 +35,10 @@ final class RoundRequests {
         this.values = values;
         this.asksLast = asksLast;
         this.oldestVoteUs = oldestVoteUs;
+    }
+
+    void restOn(List<Refutation> failedRounds) {
+        refutations = failedRounds;
     }
 
     void ask(Share share, int step, Advance.Goal goal) {
@@ -94,9 +102,18 @@ final class RoundRequests {
         } else if (goal == Advance.Goal.VOTE && step >= script.early()) {
             request.setGoesOn(step < script.steps().size() - 1);
         }
+        if (!refutations.isEmpty()
+                && !share.rechecks
+                && !script.visits(share.building, step < 0 ? script.early() : step + 1)) {
+            share.rechecks = true;
+            FailedRounds failed = Refutation.in(share.building, refutations);
+            if (failed.getRoundsCount() > 0) {
+                request.setFailed(failed);
+            }
+        }
         if (step >= 0) {
             request.addAllBindings(values.toBindWith(goal))
-                    .setSkip(transaction.skip(step))
+                    .setSkip(transaction.backtracking.skip(step))
                     .addAllExact(script.exact())
                     .addAllSent(script.sent());
             request.setLines(share.isHome() ? "" : RuleText.print(lines(step)));

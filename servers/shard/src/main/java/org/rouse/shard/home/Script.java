@@ -153,6 +153,13 @@ record Script(
      * variables, and a {@code when} is never bound again to suit the actions.
      */
     List<Integer> helpersOf(int stuck) {
+        return linkedTo(stuck).stream()
+                .filter(index -> index < stuck && steps.get(index).hasChoice())
+                .toList();
+    }
+
+    /** This step, and before it all of its kind that such a chain joins to it. */
+    List<Integer> linkedTo(int stuck) {
         Map<String, List<Integer>> byName = new HashMap<>();
         for (int index = 0; index < steps.size(); index++) {
             for (String name : steps.get(index).names()) {
@@ -170,9 +177,7 @@ record Script(
             }
         }
         return linked.stream()
-                .filter(index -> index < stuck
-                        && steps.get(index).when == steps.get(stuck).when
-                        && steps.get(index).hasChoice())
+                .filter(index -> index <= stuck && steps.get(index).when == steps.get(stuck).when)
                 .toList();
     }
 

@@ -40,6 +40,9 @@ final class Share {
     /** Whether a sensor has vouched for a newer value since its lines were bound. */
     boolean outdated;
 
+    /** Whether it has been sent the failed rounds that this one rests on. */
+    boolean rechecks;
+
     private final Home home;
 
     /** The branches that its own was prepared on top of, and that are not known to have committed. */

@@ -190,13 +190,16 @@ final class Admission {
     private @Nullable String firstBagInDoubt(Binder.Bound bound) {
         for (Effect effect : bound.effects()) {
             for (BagClaim claim : claims.on(effect.bag())) {
-                if (claim.branch.end != null
-                        && (claim.precedes(effect) || bound.passed().contains(claim))) {
+                if (claim.branch.end != null && claim.precedes(effect)) {
                     return effect.bag();
                 }
             }
         }
-        return null;
+        return bound.passed().stream()
+                .filter(claim -> claim.branch.end != null)
+                .map(claim -> claim.bag)
+                .findFirst()
+                .orElse(null);
     }
 
     /**
@@ -252,6 +255,7 @@ final class Admission {
                 return false;
             }
             bound.effects().forEach(effect -> claims.add(branch, effect));
+            bound.deadEnds().forEach(end -> claims.hold(branch, end));
             branch.commands.bound(branch.unbound, branch.request.getSentList(), bound.bindings());
             branch.predecessors.addAll(predecessors);
             branch.restsOn.addAll(restsOn);

@@ -1,12 +1,19 @@
 package org.rouse.shard.participant;
 
 import java.util.List;
+import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
 import org.rouse.rules.RuleText;
 import org.rouse.shard.proto.Advance;
+import org.rouse.tuples.Relation;
+import org.rouse.tuples.Value;
 
 /** Reads the requests of other shards, which may come two at a time. */
 final class Advances {
+    /** A line that always holds. It takes a request that has only failed rounds to check through the same queues as one with lines. */
+    static final List<Line> NOTHING_TO_BIND = List.of(
+            new Line.If(new Expression.Literal(Value.of(0)), Relation.EQUAL, new Expression.Literal(Value.of(0))));
+
     private Advances() {}
 
     static List<Line> lines(Advance request) {

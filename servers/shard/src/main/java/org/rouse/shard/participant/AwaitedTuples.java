@@ -137,7 +137,7 @@ final class AwaitedTuples {
 
     private boolean wouldUse(Waiter waiter, Effect.Take take, Branch taker) {
         Rationed bags = new Rationed(claims.seenBy(taker), tenure.indexer(), MOST_TUPLES_TRIED);
-        return waiter.question.solve(bags) instanceof Matcher.Solution solution
+        return waiter.question.solve(bags, end -> {}) instanceof Matcher.Solution solution
                 && solution.effects().stream()
                         .anyMatch(effect -> (effect instanceof Effect.Take || effect instanceof Effect.Read)
                                 && effect.bag().equals(take.bag())

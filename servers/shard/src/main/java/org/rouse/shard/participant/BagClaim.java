@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.rules.Names;
+import org.rouse.rules.matching.DeadEnd;
 import org.rouse.rules.matching.Effect;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
@@ -17,6 +18,9 @@ final class BagClaim {
     final @Nullable DeviceSpec device;
 
     final List<Effect> effects = new ArrayList<>();
+
+    /** In a store bag. It may have these and no effects. */
+    final List<DeadEnd> deadEnds = new ArrayList<>(0);
 
     /** Readings that came after binding and still fit. The vote says which of them the device read. */
     final List<Entry> laterReadings = new ArrayList<>();
@@ -159,7 +163,7 @@ final class BagClaim {
                 return true;
             }
         }
-        return false;
+        return !deadEnds.isEmpty() && deadEnds.stream().anyMatch(end -> end.isOpenedBy(later));
     }
 
     /** Whether it puts the tuple that a later effect finds, or removes one that a later {@code none} would find. */

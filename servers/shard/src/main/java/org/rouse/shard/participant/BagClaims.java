@@ -11,6 +11,7 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.rules.matching.Bags;
+import org.rouse.rules.matching.DeadEnd;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.leading.Tenure;
@@ -83,6 +84,30 @@ final class BagClaims {
         }
     }
 
+    BagClaim hold(Branch branch, DeadEnd end) {
+        BagClaim claim = branch.claims.get(end.bag());
+        if (claim == null) {
+            claim = open(branch, end.bag());
+            toChange(end.bag()).ordered.add(claim);
+        }
+        claim.deadEnds.add(end);
+        return claim;
+    }
+
+    /** The undecided claims without which these might not be dead ends. */
+    List<BagClaim> closing(List<DeadEnd> ends, Branch branch) {
+        Set<Branch> notBefore = ends.isEmpty() ? Set.of() : branch.withAllAfterIt();
+        List<BagClaim> closing = new ArrayList<>(0);
+        for (DeadEnd end : ends) {
+            for (BagClaim claim : on(end.bag())) {
+                if (!notBefore.contains(claim.branch) && claim.effects.stream().anyMatch(end::isClosedBy)) {
+                    closing.add(claim);
+                }
+            }
+        }
+        return closing;
+    }
+
     NumberedPart newPart(DeviceSpec device, long number) {
         NumberedPart part = new NumberedPart(device, number);
         toChange(device.getName()).parts.add(part);
@@ -116,6 +141,7 @@ final class BagClaims {
                 }
             }
         }
+        prepared.getDeadEndsList().forEach(end -> hold(branch, DeadEnds.read(end)).sealed = true);
         branch.prepared = true;
         return branch;
     }
@@ -153,6 +179,15 @@ final class BagClaims {
 
     /** The bags as the branch finds them. */
     Bags seenBy(Branch branch) {
+        return seenBy(branch, Set.of());
+    }
+
+    /** The bags as they will be just before the branch commits. */
+    Bags seenBefore(Branch branch) {
+        return seenBy(branch, branch.withAllAfterIt());
+    }
+
+    private Bags seenBy(Branch branch, Set<Branch> unseen) {
         return new Bags() {
             @Override
             public Iterator<Entry> find(String bag, Pattern pattern) {
@@ -162,7 +197,7 @@ final class BagClaims {
                     return found;
                 }
                 List<Effect> effects = new ArrayList<>();
-                claims.forEach(claim -> effects.addAll(claim.effects));
+                claims.forEach(claim -> effects.addAll(unseen.contains(claim.branch) ? List.of() : claim.effects));
                 return Overlay.find(found, bag, pattern, effects);
             }
 
@@ -188,9 +223,7 @@ final class BagClaims {
         String bag = effect.bag();
         BagClaim claim = branch.claims.get(bag);
         if (claim == null) {
-            claim = new BagClaim(branch, bag, tenure.plan().devices().get(bag));
-            claim.boundWallUs = tenure.loop().wallUs();
-            branch.claims.put(bag, claim);
+            claim = open(branch, bag);
             claim.add(effect);
             Held held = toChange(bag);
             (claim.reader ? held.readers : held.ordered).add(claim);
@@ -202,6 +235,13 @@ final class BagClaims {
             held(bag).readers.remove(claim);
             held(bag).ordered.add(claim);
         }
+        return claim;
+    }
+
+    private BagClaim open(Branch branch, String bag) {
+        BagClaim claim = new BagClaim(branch, bag, tenure.plan().devices().get(bag));
+        claim.boundWallUs = tenure.loop().wallUs();
+        branch.claims.put(bag, claim);
         return claim;
     }
 

@@ -17,6 +17,7 @@ import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.RuleText;
+import org.rouse.rules.matching.DeadEnd;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.battery.Rations;
@@ -40,13 +41,15 @@ final class Binder {
     private final AwaitedTuples awaited;
     private final OwedRoom owedRoom;
     private final PassedTuples passedTuples;
+    private final Rechecks rechecks;
     private final Troubles troubles;
 
     /** What came of trying to bind. */
     sealed interface Result {}
 
-    /** {@code passed} has the claims whose takes it has passed over. */
-    record Bound(List<Effect> effects, Map<String, Value> bindings, Set<BagClaim> passed) implements Result {}
+    /** {@code passed} has the claims whose takes it has passed over, or that may have closed one of its dead ends. */
+    record Bound(List<Effect> effects, Map<String, Value> bindings, List<DeadEnd> deadEnds, Set<BagClaim> passed)
+            implements Result {}
 
     record Stopped(Progress progress) implements Result {}
 
@@ -68,6 +71,7 @@ final class Binder {
         this.backlogs = backlogs;
         this.promises = promises;
         owedRoom = new OwedRoom(tenure, claims);
+        rechecks = new Rechecks(tenure, claims);
         passedTuples = new PassedTuples(tenure, claims);
     }
 
@@ -100,13 +104,18 @@ final class Binder {
             return new Stopped(branch.stop(
                     Progress.Status.UNREADY, Reason.DEADLINE, kept, "a safety transaction waits for the same tuple"));
         }
+        DeadEnds met = ((Searches.Searched) finding).deadEnds();
         Progress stop = objection(branch, needed(solution.effects()));
-        return stop != null
-                ? new Stopped(stop)
-                : new Bound(
-                        needed(narrowed(branch, solution.effects())),
-                        solution.bindings(),
-                        passedTuples.holders(branch, solution.effects()));
+        stop = stop != null ? stop : rechecks.objection(branch, met);
+        if (stop != null) {
+            return new Stopped(stop);
+        }
+        // On a device every write is ordered after every claim already.
+        List<DeadEnd> deadEnds = met.all();
+        deadEnds.removeIf(end -> !tenure.plan().stores().contains(end.bag()));
+        Set<BagClaim> passed = passedTuples.holders(branch, solution.effects());
+        passed.addAll(claims.closing(deadEnds, branch));
+        return new Bound(needed(narrowed(branch, solution.effects())), solution.bindings(), deadEnds, passed);
     }
 
     /** A none that holds whatever its bag does names no point, and asks nothing of anybody. */

@@ -2,6 +2,7 @@ package org.rouse.shard.participant;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -53,6 +54,9 @@ final class Branch {
     Advance request = Advance.getDefaultInstance();
     /** The lines of the request, until they are bound. */
     List<Line> unbound = List.of();
+
+    /** The request has no lines of its own, and comes before the votes. */
+    boolean onlyRechecks;
 
     Map<String, Value> bindings = Map.of();
     /** The request that came with this one, and follows it. */
@@ -212,6 +216,19 @@ final class Branch {
         return false;
     }
 
+    /** This branch, and those that are chained after it, however indirectly. */
+    Set<Branch> withAllAfterIt() {
+        Set<Branch> all = new HashSet<>();
+        ArrayDeque<Branch> reached = new ArrayDeque<>(List.of(this));
+        while (!reached.isEmpty()) {
+            Branch each = reached.remove();
+            if (all.add(each)) {
+                reached.addAll(each.successors);
+            }
+        }
+        return all;
+    }
+
     boolean hasHeardAllDevices() {
         for (BagClaim claim : claims.values()) {
             if (claim.device != null && (claim.part == null || !claim.part.hasAnswered())) {
@@ -294,6 +311,9 @@ final class Branch {
 
     Set<String> unboundBags() {
         Set<String> bags = new LinkedHashSet<>();
+        if (!unbound.isEmpty()) {
+            bags.addAll(request.getFailed().getBagsList());
+        }
         for (Line line : unbound) {
             String bag = line.bag();
             if (bag != null) {
@@ -322,7 +342,7 @@ final class Branch {
         return ops;
     }
 
-    Prepared promise() {
+    Prepared promise(int clusterVersion) {
         return Prepared.newBuilder()
                 .setTxn(txn)
                 .setRound(round)
@@ -331,6 +351,11 @@ final class Branch {
                 .setUrgency(urgency)
                 .setStaged(request.getStaged())
                 .addAllOps(ops(UnaryOperator.identity()))
+                .addAllDeadEnds(claims.values().stream()
+                        .filter(claim -> clusterVersion >= 3)
+                        .flatMap(claim -> claim.deadEnds.stream())
+                        .map(DeadEnds::write)
+                        .toList())
                 .addAllAfter(predecessors.stream().map(earlier -> earlier.token).toList())
                 .build();
     }

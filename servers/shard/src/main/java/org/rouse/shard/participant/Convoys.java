@@ -71,7 +71,7 @@ final class Convoys {
 
     /** A convoy's time runs only while it keeps somebody waiting. */
     void bound(Branch branch, boolean passed) {
-        branch.boundLate = branch.wantsVotes();
+        branch.boundLate = branch.wantsVotes() && !branch.onlyRechecks;
         branch.convoySinceUs = tenure.steadyUs();
         if (passed) {
             branch.predecessors.forEach(

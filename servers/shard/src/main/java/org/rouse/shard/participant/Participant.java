@@ -188,13 +188,14 @@ public final class Participant {
             branch.requestedUs = tenure.steadyUs();
             branch.reachedGoal = false;
             branch.toldPins = false;
-            branch.unbound = lines;
-            if (lines.isEmpty() && request.getBindingsCount() > 0) {
-                revalue(branch);
-            } else if (lines.isEmpty()) {
-                pursueGoal(branch);
-            } else {
+            branch.onlyRechecks = lines.isEmpty() && request.hasFailed();
+            branch.unbound = branch.onlyRechecks ? Advances.NOTHING_TO_BIND : lines;
+            if (!branch.unbound.isEmpty()) {
                 admission.admit(branch);
+            } else if (request.getBindingsCount() > 0) {
+                revalue(branch);
+            } else {
+                pursueGoal(branch);
             }
         } else if (branch.reachedGoal && branch.unloggedFacts == 0) {
             reportDone(branch);
@@ -343,7 +344,7 @@ public final class Participant {
         if (branch.request.getGoal() == Advance.Goal.PREPARE && !branch.promised) {
             branch.prepared = true;
             branch.promised = true;
-            tenure.log().record(Fact.newBuilder().setPrepared(branch.promise()));
+            tenure.log().record(Fact.newBuilder().setPrepared(branch.promise(tenure.clusterVersion())));
             branch.awaitLog(tenure.log());
         }
         branch.reachedGoal = true;

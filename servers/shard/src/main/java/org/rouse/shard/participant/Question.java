@@ -2,8 +2,10 @@ package org.rouse.shard.participant;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.rouse.rules.Line;
 import org.rouse.rules.matching.Bags;
+import org.rouse.rules.matching.DeadEnd;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.tuples.Value;
@@ -18,7 +20,7 @@ record Question(List<Line> lines, Map<String, Value> given, int skip, long siteV
                 tenure.plan().source().getVersion());
     }
 
-    Matcher.Result solve(Bags bags) {
-        return Matcher.solve(lines, given, bags, skip);
+    Matcher.Result solve(Bags bags, Consumer<DeadEnd> deadEnds) {
+        return Matcher.solve(lines, given, bags, skip, deadEnds);
     }
 }

@@ -51,7 +51,7 @@ final class Searches {
     /** What came of asking for a search. */
     sealed interface Finding {}
 
-    record Searched(Matcher.Result result) implements Finding {}
+    record Searched(Matcher.Result result, DeadEnds deadEnds) implements Finding {}
 
     record PutOff(String bag, String why) implements Finding {}
 
@@ -140,7 +140,7 @@ final class Searches {
         if (before != null && news != null && !couldMeet(seeker.question, news)) {
             seeker.ruledOut = arrived;
             leaveLine(branch.txn, seeker);
-            return new Searched(before);
+            return new Searched(before, new DeadEnds());
         }
         if (!takesTurn(branch, seeker, news != null)) {
             return new PutOff(
@@ -158,9 +158,10 @@ final class Searches {
     }
 
     private Finding search(Question question, Rationed bags) {
-        Matcher.Result result = question.solve(bags);
+        DeadEnds deadEnds = new DeadEnds();
+        Matcher.Result result = question.solve(bags, deadEnds);
         return bags.unindexed == null
-                ? new Searched(result)
+                ? new Searched(result, deadEnds)
                 : new PutOff(bags.unindexed, "the bag is being indexed for this pattern");
     }
 

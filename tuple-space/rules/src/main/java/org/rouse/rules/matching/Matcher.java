@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
@@ -34,6 +35,7 @@ public final class Matcher {
 
     private final List<Line> lines;
     private final Bags bags;
+    private final Consumer<DeadEnd> deadEnds;
     private final Map<String, Value> bindings;
     private final List<Effect> effects = new ArrayList<>();
     private int skip;
@@ -42,7 +44,8 @@ public final class Matcher {
     private int furthest;
     private @Nullable String fault;
 
-    private Matcher(List<Line> lines, Map<String, Value> bound, Bags bags, int skip) {
+    private Matcher(List<Line> lines, Map<String, Value> bound, Bags bags, int skip, Consumer<DeadEnd> deadEnds) {
+        this.deadEnds = deadEnds;
         this.lines = lines;
         this.bags = bags;
         this.bindings = new LinkedHashMap<>(bound);
@@ -67,7 +70,13 @@ public final class Matcher {
 
     /** Passes over the first {@code skip} solutions. */
     public static Result solve(List<Line> lines, Map<String, Value> bound, Bags bags, int skip) {
-        Matcher search = new Matcher(lines, bound, bags, skip);
+        return solve(lines, bound, bags, skip, end -> {});
+    }
+
+    /** Also tells of each place at which it turns back. */
+    public static Result solve(
+            List<Line> lines, Map<String, Value> bound, Bags bags, int skip, Consumer<DeadEnd> deadEnds) {
+        Matcher search = new Matcher(lines, bound, bags, skip, deadEnds);
         if (search.run()) {
             return new Solution(search.effects, search.bindings);
         }
@@ -171,6 +180,8 @@ public final class Matcher {
         private boolean begun;
         private boolean spent;
         private boolean exact;
+        private boolean ranOut;
+        private boolean blocked;
         private Pattern pattern = NO_FIELDS;
         private Iterator<Entry> found = Collections.emptyIterator();
 
@@ -200,13 +211,26 @@ public final class Matcher {
                     return true;
                 }
                 begun = false;
+                if (lines.get(index) instanceof Line.Seek seek) {
+                    turnBack(seek);
+                }
             }
             return false;
+        }
+
+        private void turnBack(Line.Seek seek) {
+            if (ranOut && seek.verb() != Line.Verb.NONE) {
+                deadEnds.accept(new DeadEnd(seek.bag(), pattern, DeadEnd.Kind.RAN_OUT));
+            } else if (blocked) {
+                deadEnds.accept(new DeadEnd(seek.bag(), pattern, DeadEnd.Kind.BLOCKED));
+            }
         }
 
         private boolean begin(Line.Seek seek) {
             work += 1 + effects.size() / EFFECTS_A_UNIT;
             fresh.clear();
+            ranOut = false;
+            blocked = false;
             List<Condition> conditions = new ArrayList<>(seek.fields().size());
             exact = true;
             for (Line.Field field : seek.fields()) {
@@ -238,6 +262,7 @@ public final class Matcher {
                 }
                 unbind();
             }
+            ranOut = true;
             return findNothing(seek, pattern);
         }
 
@@ -247,6 +272,7 @@ public final class Matcher {
             }
             if (!seek.verb().binds()) {
                 spent = true;
+                blocked = true;
                 unbind();
                 return seek.verb() == Line.Verb.DROP && effects.add(new Effect.Take(seek.bag(), entry));
             }

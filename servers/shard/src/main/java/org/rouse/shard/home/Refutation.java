@@ -1,0 +1,128 @@
+package org.rouse.shard.home;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
+import org.rouse.rules.Line;
+import org.rouse.rules.RuleText;
+import org.rouse.shard.participant.Bindings;
+import org.rouse.shard.proto.FailedRound;
+import org.rouse.shard.proto.FailedRounds;
+import org.rouse.tuples.Value;
+
+/**
+ * A round that could not be met, kept because a later one is right only while it still cannot: one that takes a newer choice, or an
+ * {@code else}. It is cut up by building. Each is given the values that came from elsewhere, and must find those that went elsewhere.
+ */
+final class Refutation {
+    private final Map<String, Part> parts;
+
+    private record Search(List<Line> lines, int skip, boolean unmet) {}
+
+    private static final class Part {
+        final List<Search> searches = new ArrayList<>();
+        final Map<String, Value> given = new LinkedHashMap<>();
+        final Map<String, Value> found = new LinkedHashMap<>();
+    }
+
+    private Refutation(Map<String, Part> parts) {
+        this.parts = parts;
+    }
+
+    /**
+     * @param steps those of the actions that bear on the failure, in order; the last was unmet
+     * @param pinned the variables that had values before the round began
+     */
+    static Refutation of(
+            Script script, List<Integer> steps, IntUnaryOperator skips, Set<String> pinned, Map<String, Value> values) {
+        Set<String> matched = new HashSet<>(pinned);
+        List<Line> whenTakes = new ArrayList<>();
+        script.steps().stream()
+                .filter(Script.Step::when)
+                .flatMap(step -> step.lines().stream())
+                .forEach(line -> {
+                    matched.addAll(line.variables());
+                    if (line.is(Line.Verb.GET)) {
+                        whenTakes.add(line);
+                    }
+                });
+        Map<String, Part> parts = new LinkedHashMap<>();
+        Map<String, Part> binders = new HashMap<>();
+        for (int index : steps) {
+            Script.Step step = script.steps().get(index);
+            Part part = parts.computeIfAbsent(step.building(), any -> new Part());
+            Set<String> names = step.names();
+            List<Line> takes = whenTakes.stream()
+                    .filter(line -> names.contains(line.bag()))
+                    .toList();
+            whenTakes.removeAll(takes);
+            if (!takes.isEmpty()) {
+                part.searches.add(new Search(takes, 0, false));
+            }
+            part.searches.add(new Search(step.lines(), skips.applyAsInt(index), index == steps.get(steps.size() - 1)));
+            List<Line> lines = new ArrayList<>(takes);
+            lines.addAll(step.lines());
+            for (String variable : lines.stream()
+                    .flatMap(line -> line.variables().stream())
+                    .sorted()
+                    .toList()) {
+                Part binder = matched.contains(variable) ? null : binders.computeIfAbsent(variable, any -> part);
+                Value value = values.get(variable);
+                if (value != null && binder != part) {
+                    part.given.put(variable, value);
+                    if (binder != null) {
+                        binder.found.put(variable, value);
+                    }
+                }
+            }
+        }
+        return new Refutation(parts);
+    }
+
+    /** Of the text in its values. */
+    long chars() {
+        return parts.values().stream()
+                .flatMap(part -> Stream.concat(part.given.values().stream(), part.found.values().stream()))
+                .mapToLong(
+                        value -> value instanceof Value.Text text ? text.text().length() : 0)
+                .sum();
+    }
+
+    /** What the building has to check. */
+    static FailedRounds in(String building, List<Refutation> refutations) {
+        FailedRounds.Builder failed = FailedRounds.newBuilder();
+        List<List<Line>> texts = new ArrayList<>();
+        for (Refutation refutation : refutations) {
+            Part part = refutation.parts.get(building);
+            if (part != null) {
+                FailedRound.Builder round = failed.addRoundsBuilder()
+                        .addAllGiven(Bindings.write(part.given))
+                        .addAllFound(Bindings.write(part.found));
+                for (Search search : part.searches) {
+                    if (!texts.contains(search.lines)) {
+                        texts.add(search.lines);
+                    }
+                    round.addStepsBuilder()
+                            .setLines(texts.indexOf(search.lines))
+                            .setSkip(search.skip)
+                            .setUnmet(search.unmet);
+                }
+            }
+        }
+        return failed.addAllLines(texts.stream().map(RuleText::print).toList())
+                .addAllBags(texts.stream()
+                        .flatMap(List::stream)
+                        .map(Line::bag)
+                        .filter(Objects::nonNull)
+                        .distinct()
+                        .toList())
+                .build();
+    }
+}

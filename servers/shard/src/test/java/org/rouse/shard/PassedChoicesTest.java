@@ -1,0 +1,135 @@
+package org.rouse.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.messages.proto.Outcome.COMMITTED;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Urgency;
+
+/**
+ * A transaction has passed over a choice of tuples, or over all on its way to {@code else}. A rival then makes that choice good. If
+ * the rival commits first, the transaction has to take it.
+ */
+class PassedChoicesTest {
+    private static final String SIGN = "put a/lamp (\"v\", 1)";
+
+    /** The rival comes at each of these moments, which are before, between and after the rounds. */
+    private static final List<Long> MOMENTS_US =
+            List.of(0L, 300L, 600L, 900L, 1_200L, 1_800L, 2_400L, 3_000L, 4_500L, 6_000L, 9_000L, 50_000L);
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            put a/store (0) | rd a/store (?n); if ?n > 0 | put a/store (1)
+            put b/store (0) | rd b/store (?n); if ?n > 0 | put b/store (1)
+            put a/store (0) | get a/store (?n); if ?n > 0 | put a/store (1)
+            put a/store (0); put a/store (0) | get a/store (_); get a/store (?n); if ?n > 0 | put a/store (1)
+            put a/store (0) | rd a/fan ("v", ?f); rd a/store (?n); if ?n > ?f | put a/store (1)
+            put a/store (0); put b/store (0) | rd a/store (?m); rd b/store (?n); if ?m > ?n | put a/store (1)
+            put a/store (0); put b/store (0) | rd a/store (?m); rd b/store (?n); if ?m > ?n | put b/store (-1)
+            put a/store (0); put a/store (1); put a/tokens (1) | rd a/store (?n); none a/tokens (?n); if ?n > 0 | get a/tokens (1)
+            """)
+    void elseCommitsOnlyWhileNoChoiceMakesItsIfTrue(String start, String guard, String rival) {
+        for (long momentUs : MOMENTS_US) {
+            TestCampus campus = new TestCampus("rule r; when; get a/reader (\"v\", _); do; " + guard
+                    + "; put a/count (\"took\", 1); else; put a/count (\"took\", 2); " + SIGN + "; end");
+            fill(campus, start);
+            campus.gateway("a").sample("a/reader", 7);
+
+            assertSerial(campus, momentUs, rival);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            put a/tokens (2) | get a/store (?n); get a/tokens (?n) | put a/tokens (1)
+            put b/tokens (2) | get a/store (?n); get b/tokens (?n) | put b/tokens (1)
+            put b/tokens (2) | rd a/store (?n); rd b/tokens (?n) | put b/tokens (1)
+            put a/tokens (1) | get a/store (?n); none a/tokens (?n) | get a/tokens (1)
+            put b/tokens (1) | get a/store (?n); none b/tokens (?n) | get b/tokens (1)
+            put a/tokens (2) | get a/store (?n); rd a/tokens (?m); if ?m = ?n | put a/tokens (1)
+            put b/store (1, 5); put b/store (2, 6); put a/tokens (6) | get a/store (?n); rd b/store (?n, ?m); get a/tokens (?m) | put a/tokens (5)
+            """)
+    void aJoinTakesANewerTupleOnlyWhileTheOldestCannotMatch(String start, String join, String rival) {
+        for (long momentUs : MOMENTS_US) {
+            for (String sign : List.of("", "; " + SIGN)) {
+                TestCampus campus = new TestCampus();
+                fill(campus, "put a/store (1); put a/store (2); " + start);
+                campus.submit(join + "; put a/count (\"took\", ?n)" + sign);
+
+                assertSerial(campus, momentUs, rival);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a/tokens", "b/tokens"})
+    void soDoesOneThatPassesOverMany(String bag) {
+        for (long momentUs : List.of(3_000L, 30_000L, 90_000L)) {
+            TestCampus campus = new TestCampus();
+            fill(
+                    campus,
+                    IntStream.rangeClosed(0, 20)
+                                    .mapToObj(index -> "put a/store (" + (index == 0 ? 1 : 22 - index) + "); ")
+                                    .collect(Collectors.joining())
+                            + "put " + bag + " (2)");
+            campus.submit("get a/store (?n); get " + bag + " (?n); put a/count (\"took\", ?n)");
+
+            assertSerial(campus, momentUs, "put " + bag + " (1)");
+        }
+    }
+
+    @Test
+    void aNewLeaderKeepsWhatAPreparedBranchHasPassedOver() {
+        TestCampus campus = new TestCampus();
+        fill(campus, "put b/store (1); put b/store (2); put b/tokens (2)");
+        campus.gateway("a").mute.add("a/lamp");
+        campus.submit(SIGN + "; get b/store (?n); get b/tokens (?n)");
+        campus.pass(50);
+        campus.cutOff.add("a");
+        campus.log("b").electAnother();
+        campus.pass(50);
+        campus.submit("rival", "put b/tokens (1)", Urgency.NORMAL);
+        campus.submit("bystander", "put b/tokens (1, 1)", Urgency.NORMAL);
+        campus.pass(500);
+
+        assertThat(committed(campus))
+                .extracting(Decision::getKey)
+                .contains("bystander")
+                .doesNotContain("rival");
+    }
+
+    /** The transaction puts ("took", 1) for the choice that the rival makes good, and ("took", 2) for any other. */
+    private static void assertSerial(TestCampus campus, long momentUs, String rival) {
+        campus.gateway("a").mute.add("a/lamp");
+        campus.clock.advance(momentUs);
+        campus.submit("rival", rival + "; none a/count (\"took\", _)", Urgency.NORMAL);
+        campus.pass(100);
+        campus.gateway("a").mute.clear();
+        campus.gateway("a").restart();
+        campus.pass(6_000);
+
+        boolean rivalCameFirst =
+                committed(campus).stream().anyMatch(each -> each.getKey().equals("rival"));
+        assertThat(campus.tuples("a/count"))
+                .as("with the rival after %d us", momentUs)
+                .containsExactly("(\"n\", 0)", rivalCameFirst ? "(\"took\", 1)" : "(\"took\", 2)");
+    }
+
+    private static List<Decision> committed(TestCampus campus) {
+        return campus.decisions.stream()
+                .filter(decision -> decision.getOutcome() == COMMITTED)
+                .toList();
+    }
+
+    private static void fill(TestCampus campus, String lines) {
+        campus.submit(lines);
+        campus.pass(50);
+    }
+}
