@@ -13,6 +13,11 @@ It is not what stopped the cluster [at the peak](bug-gateway-overload.md).
 in each 300 to 1,000 ms from a gateway, but for `safety` rules' devices. That left 57 to 79 messages a second, in and out, and still no commit in any lap after the first slow one. What else took its time was not traced.
 It would also have made a dead gateway slower to notice, and was not kept.
 
+A second attempt traced it. Proposals take 30% of the tasks, since nearly each fact gets an entry to itself, and gateways that hear nothing for 500 ms double their heartbeats. More messages then come than the leader has tasks for.
+So a leader that was behind proposed every 200 ms, and its gateways sent all that they had every 600 ms. The expected failure then passed, with 535 to 771 commits in a lap. But it charges each task the same,
+so work that is batched costs it nothing. With each task charged its real processor time, at 150 cells and four times the leader's limit, the laps had 178 to 808 commits with the change, and 203 to 2,177 without.
+Those are single runs on a busy machine, each calibrated for itself, so they show only that it was no cure. It would also have aged votes and hidden dead gateways, and was not kept. A fix has to pass that measure too.
+
 **Cost.** Readings are up to 11 s late while that lasts.
 
 **Test.** `ShardBenchTest.aLeaderWithTwiceTheWorkThatItCanDoSpendsNoMoreOnACommit`.
