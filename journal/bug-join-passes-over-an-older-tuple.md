@@ -20,4 +20,5 @@ plays its last round twice. One whose first step reads a value that keeps changi
 A leader of 0.2.0 checks nothing, so the bug lasts until the upgrade is over.
 
 **Tests.** `PassedChoicesTest`, and `RacingJoinsTest`, which plays random overlapping joins and compares each commit with a serial replay. That found a slip in this fix, and
-[a bug of its own](bug-early-line-chooses-first.md). It then passed 6,000 seeds.
+[a bug of its own](bug-early-line-chooses-first.md). It then passed 6,000 seeds. Seed 396 of the soak found another slip: a failed round may not have had its event's values, or had another event's.
+So the failed rounds are played with the match of the round that commits.

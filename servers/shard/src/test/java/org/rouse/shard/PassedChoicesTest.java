@@ -86,6 +86,19 @@ class PassedChoicesTest {
     }
 
     @Test
+    void anElseCommitsThoughItsTrialFailedBeforeTheEventsValueCameHome() {
+        TestCampus campus =
+                new TestCampus("rule r; when; rd a/tokens (\"t\"); get b/reader (\"v\", ?id); do; rd b/store (?who);"
+                        + " if ?who = ?id; put b/fan (\"v\", ?who); else; put b/lamp (\"v\", ?id); end");
+        fill(campus, "put b/store (1)");
+        campus.gateway("b").sample("b/reader", 7);
+        campus.pass(1_000);
+
+        assertThat(campus.outcomes("r")).containsExactly(COMMITTED);
+        assertThat(campus.tuples("b/lamp")).containsExactly("(\"v\", 7)");
+    }
+
+    @Test
     void aNewLeaderKeepsWhatAPreparedBranchHasPassedOver() {
         TestCampus campus = new TestCampus();
         fill(campus, "put b/store (1); put b/store (2); put b/tokens (2)");

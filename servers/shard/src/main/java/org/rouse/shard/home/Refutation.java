@@ -30,6 +30,7 @@ final class Refutation {
         final List<Search> searches = new ArrayList<>();
         final Map<String, Value> given = new LinkedHashMap<>();
         final Map<String, Value> found = new LinkedHashMap<>();
+        final Set<String> matched = new HashSet<>();
     }
 
     private Refutation(Map<String, Part> parts) {
@@ -42,7 +43,7 @@ final class Refutation {
      */
     static Refutation of(
             Script script, List<Integer> steps, IntUnaryOperator skips, Set<String> pinned, Map<String, Value> values) {
-        Set<String> matched = new HashSet<>(pinned);
+        Set<String> matched = new HashSet<>();
         List<Line> whenTakes = new ArrayList<>();
         script.steps().stream()
                 .filter(Script.Step::when)
@@ -73,9 +74,13 @@ final class Refutation {
                     .flatMap(line -> line.variables().stream())
                     .sorted()
                     .toList()) {
-                Part binder = matched.contains(variable) ? null : binders.computeIfAbsent(variable, any -> part);
+                if (matched.contains(variable)) {
+                    part.matched.add(variable);
+                    continue;
+                }
+                Part binder = pinned.contains(variable) ? null : binders.computeIfAbsent(variable, any -> part);
                 Value value = values.get(variable);
-                if (value != null && binder != part) {
+                if (binder != part && value != null) {
                     part.given.put(variable, value);
                     if (binder != null) {
                         binder.found.put(variable, value);
@@ -95,13 +100,15 @@ final class Refutation {
                 .sum();
     }
 
-    /** What the building has to check. */
-    static FailedRounds in(String building, List<Refutation> refutations) {
+    /** What the building has to check. The match has the values of the present round, which may have bound another event. */
+    static FailedRounds in(String building, List<Refutation> refutations, Map<String, Value> values) {
         FailedRounds.Builder failed = FailedRounds.newBuilder();
         List<List<Line>> texts = new ArrayList<>();
+        Set<String> matched = new HashSet<>();
         for (Refutation refutation : refutations) {
             Part part = refutation.parts.get(building);
             if (part != null) {
+                matched.addAll(part.matched);
                 FailedRound.Builder round = failed.addRoundsBuilder()
                         .addAllGiven(Bindings.write(part.given))
                         .addAllFound(Bindings.write(part.found));
@@ -116,7 +123,10 @@ final class Refutation {
                 }
             }
         }
-        return failed.addAllLines(texts.stream().map(RuleText::print).toList())
+        Map<String, Value> match = new LinkedHashMap<>(values);
+        match.keySet().retainAll(matched);
+        return failed.addAllMatch(Bindings.write(match))
+                .addAllLines(texts.stream().map(RuleText::print).toList())
                 .addAllBags(texts.stream()
                         .flatMap(List::stream)
                         .map(Line::bag)

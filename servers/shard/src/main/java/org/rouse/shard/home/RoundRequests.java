@@ -5,6 +5,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.rouse.rules.Line;
 import org.rouse.rules.RuleText;
+import org.rouse.shard.participant.Bindings;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.FailedRounds;
 
@@ -106,7 +107,7 @@ final class RoundRequests {
                 && !share.rechecks
                 && !script.visits(share.building, step < 0 ? script.early() : step + 1)) {
             share.rechecks = true;
-            FailedRounds failed = Refutation.in(share.building, refutations);
+            FailedRounds failed = Refutation.in(share.building, refutations, Bindings.read(values.bound()));
             if (failed.getRoundsCount() > 0) {
                 request.setFailed(failed);
             }

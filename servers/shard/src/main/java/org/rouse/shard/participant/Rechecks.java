@@ -68,6 +68,7 @@ final class Rechecks {
     private static boolean goesAsItDid(
             Branch branch, FailedRound round, Map<Integer, List<Line>> parsed, Bags bags, DeadEnds deadEnds) {
         Map<String, Value> values = new LinkedHashMap<>(Bindings.read(round.getGivenList()));
+        Bindings.read(branch.request.getFailed().getMatchList()).forEach(values::putIfAbsent);
         List<Effect> effects = new ArrayList<>();
         for (FailedRound.Step step : round.getStepsList()) {
             List<Line> lines = parsed.computeIfAbsent(
