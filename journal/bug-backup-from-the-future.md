@@ -18,7 +18,10 @@ That also holds for good if the backup itself shows that its epoch was ahead of 
 
 **What has no fix.** A backup whose date was ahead too is restored before that date, and again after it. The second restore sees only the backup and a clock that is past all of it,
 exactly as for a cluster that had right clocks and was switched off for a while. That one must get the clock's epoch, or a later restore of an older backup would go below it. So this one gets it too, although the first restore had to
-go further. The same goes for a backup from before the clocks went wrong, and for one from an earlier release, which does not say how early it can be. Nothing that is left knows of the epoch in between.
+go further. The same goes for a backup from before the clocks went wrong, and for one from an earlier release, which does not say how early it can be. No coordinator that is left knows of the epoch in between.
+
+Two more ways were thought through, and not built. Dating the backup by the client's clock would show that its epoch was ahead; but a slow client would then put a right cluster's epoch ahead for good, and bring this bug
+about where there was none. And the devices still have the first restore's epoch in flash; but the new one is chosen before any of them is heard, so using that would take a change to the radio protocol.
 
 **Tests.** The cases on clocks in `BackupContentsTest`. Three replace one that demanded the refusal, and instead restore on clocks that are behind, and check that no nonce, id or term is repeated.
 `norOnceTheClocksHavePassedABackupsWrongDate` shows the case that is left, as an expected failure.
