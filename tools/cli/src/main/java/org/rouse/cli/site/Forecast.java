@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.rouse.messages.Figures.PART_UC;
 
 import java.net.HttpURLConnection;
+import java.time.Instant;
+import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.Together;
 import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
+import org.rouse.rules.ClockFace;
 import org.rouse.rules.Line;
+import org.rouse.rules.Names;
 import org.rouse.rules.Owners;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Matcher;
@@ -35,7 +39,7 @@ import org.rouse.tuples.Value;
  * What the new and changed rules of a site would do at once, by the bags as they are now.
  *
  * @param chargeUc what those firings are likely to cost, over all their devices
- * @param rules each rule that is new or changed, or reads a name that passes to another device
+ * @param rules each rule that is new or changed, or reads a name that passes to another device, or a clock that moves to another zone
  */
 record Forecast(long chargeUc, List<Prospect> rules) {
     private static final double SECONDS_A_DAY = 86_400;
@@ -57,15 +61,20 @@ record Forecast(long chargeUc, List<Prospect> rules) {
         static final Before NOTHING = new Before(List.of(), Map.of(), Set.of());
     }
 
-    static Forecast of(Site site, SiteDifference difference, Before before, Function<String, List<Tuple>> reader) {
+    static Forecast of(
+            Site site, SiteDifference difference, Before before, Instant when, Function<String, List<Tuple>> reader) {
         Set<Rule> old = new HashSet<>(before.rules);
         Predicate<Rule> keepsItsMatch = rule -> old.contains(rule) || old.contains(Owners.removedFrom(rule));
         Set<String> names = new HashSet<>(difference.rules().added());
         names.addAll(difference.rules().changed());
         Map<String, String> formerNames = new HashMap<>();
         before.renames.forEach((from, to) -> formerNames.put(to, from));
+        boolean movesClock = difference.timeZone() != null;
         List<Rule> rules = site.rules().stream()
-                .filter(rule -> names.contains(rule.name()) || watched(rule).anyMatch(formerNames::containsKey))
+                .filter(rule -> names.contains(rule.name())
+                        || watched(rule)
+                                .anyMatch(
+                                        bag -> formerNames.containsKey(bag) || (movesClock && bag.equals(Names.CLOCK))))
                 .toList();
         Set<String> added = new HashSet<>(difference.devices().added());
         before.renames.keySet().stream()
@@ -73,6 +82,9 @@ record Forecast(long chargeUc, List<Prospect> rules) {
                 .forEach(added::add);
         added.removeAll(formerNames.keySet());
         Map<String, List<Tuple>> fresh = firstTuples(site, difference, added);
+        if (movesClock) {
+            fresh.put(Names.CLOCK, ClockFace.at(LocalDateTime.ofInstant(when, site.timeZone())));
+        }
         List<String> asked = Stream.concat(
                         rules.stream()
                                 .flatMap(Forecast::watched)

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -67,7 +68,7 @@ public final class PlanCommand implements Callable<Integer> {
                 difference,
                 upheaval,
                 Commissioning.of(inForce, site, client),
-                Forecast.of(site, difference, before, bag -> Forecast.read(client, bag)),
+                Forecast.of(site, difference, before, Instant.now(), bag -> Forecast.read(client, bag)),
                 RadioOutlook.of(site, status, client),
                 HeartbeatCost.of(inForce, site));
         plan.radio.warnings().forEach(warning -> output.progress("warning: " + warning));

@@ -2,10 +2,14 @@ package org.rouse.cli.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
+import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.rouse.coordinator.plans.SiteChangePreview;
+import org.rouse.rules.ClockFace;
 import org.rouse.site.Site;
 import org.rouse.site.SiteDifference;
 import org.rouse.site.SiteFiles;
@@ -43,6 +47,38 @@ class ForecastTest {
         assertThat(type.otherPoints()).containsExactly("h/co2");
     }
 
+    @Test
+    void rulesOnTheClockAreJudgedByTheNewTimeZone() {
+        String kept = atHours("old-nine", "9") + atHours("all-morning", "in 0..11");
+        Site before = zoned("UTC", kept);
+        Site after = zoned("Asia/Tokyo", kept + atHours("new-midnight", "0") + atHours("new-nine", "9"));
+
+        Forecast forecast = Forecast.of(
+                after,
+                SiteDifference.of(before, after),
+                new Forecast.Before(before.rules(), Map.of(), Set.of()),
+                Instant.EPOCH,
+                bag -> ClockFace.at(LocalDateTime.of(1970, 1, 1, 0, 0)));
+
+        assertThat(forecast.rules())
+                .filteredOn(Forecast.Prospect::firesAtOnce)
+                .extracting(Forecast.Prospect::rule)
+                .containsExactlyInAnyOrder("old-nine", "new-nine");
+    }
+
+    private static String atHours(String rule, String hours) {
+        return "rule %s; when; rd clock (\"hour\", %s); do; put h/log (1); end\n".formatted(rule, hours);
+    }
+
+    private static Site zoned(String zone, String rules) {
+        return SiteLoader.load(SiteFiles.of(Map.of(
+                "site.yaml", "time_zone: " + zone + "\n",
+                "gateways.csv", "gateway\n",
+                "devices.csv", "device,gateway,wake_period_s,on_demand\n",
+                "points.csv", "device,point,role,type\n",
+                "rules/a.rules", "bag h/log\n" + rules)));
+    }
+
     private static Site wiredAndNot(String deadband, String type) {
         return SiteLoader.load(SiteFiles.of(Map.of(
                 "gateways.csv",
@@ -61,7 +97,12 @@ class ForecastTest {
         Map<String, List<Tuple>> bags = Map.of(
                 "h/a/co2", List.of(Tuple.point("ppm", Value.of(1500))),
                 "h/b/co2", List.of(Tuple.point("ppm", Value.of(500))));
-        return Forecast.of(after, SiteDifference.of(BEFORE, after), before, bag -> bags.getOrDefault(bag, List.of()))
+        return Forecast.of(
+                        after,
+                        SiteDifference.of(BEFORE, after),
+                        before,
+                        Instant.EPOCH,
+                        bag -> bags.getOrDefault(bag, List.of()))
                 .rules()
                 .stream()
                 .filter(Forecast.Prospect::firesAtOnce)
