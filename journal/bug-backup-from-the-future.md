@@ -21,7 +21,7 @@ exactly as for a cluster that had right clocks and was switched off for a while.
 go further. The same goes for a backup from before the clocks went wrong, and for one from an earlier release, which does not say how early it can be. No coordinator that is left knows of the epoch in between.
 
 Two more ways were thought through, and not built. Dating the backup by the client's clock would show that its epoch was ahead; but a slow client would then put a right cluster's epoch ahead for good, and bring this bug
-about where there was none. And the devices still have the first restore's epoch in flash; but the new one is chosen before any of them is heard, so using that would take a change to the radio protocol.
+about where there was none. And a device that has had power still knows the first restore's epoch; but only in RAM, and the new one is chosen before any device is heard.
 
 **Tests.** The cases on clocks in `BackupContentsTest`. Three replace one that demanded the refusal, and instead restore on clocks that are behind, and check that no nonce, id or term is repeated.
 `norOnceTheClocksHavePassedABackupsWrongDate` shows the case that is left, as an expected failure.
