@@ -1,5 +1,7 @@
 # Collisions collapsed a cell
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** Eighty `safety` rules fired at once in a cell of far links with hidden pairs. Locks lasted 44 to 63 s.
 
 **Cause.** Both ends saw congestion only as waiting, and frames that collide do not wait. A release is given up after its blind copies, and the device then asked about once in four seconds, in one copy.
@@ -11,15 +13,19 @@ and of the eighty rules 9 to 19 s.
 That was not enough six hops out. In a cell of 26 rooms with calls of 50 ms and six pairs in ten hidden, four runs of six had a lock of 46 to 71 s, and 145 of 330 firings went unserved.
 With [reservations](bug-jammed-far-cell-misses-firings.md) all six keep every promise that `rouse verify` checks, and one firing goes unserved. `WideRulesTest.locksEndInADeepCellWhereMostPairsAreHidden` guards that.
 
-**Still open.** Reservations order only what the gateway draws. When a whole deep cell joins at once, the devices' own joins and first reports jam it for over a minute. In one of six runs with bursts of loss and slow calls, a lock lasted 30.8 s.
-The long lock that was traced in that run had been taken during the joining. `WideRulesTest.andInOneWhoseLossesComeInBursts` is expected to fail.
+With bursts of loss and slow calls, two runs of twelve still had a lock of just over 30 s. The one that was traced was taken while the whole cell joined, which jams it for over a minute.
+A device was called twice for a "logged", heard that between the calls, and took the second for a prepare. It now ignores that call, as it does one that follows an outcome. Of 31 such runs none then broke a bound.
+`WideRulesTest.andInOneWhoseLossesComeInBursts` has the twelve.
+
+**Still open.** Such a cell carries under one firing a second, and past that it serves late. Of 18 runs with slow calls and six pairs in ten hidden, five left firings unserved, eight in all.
+Rough seed 7000086 has a fifth of its frames up to 5 s late, and leaves 15 of 167 unserved. Neither breaks a time bound. `JammedCellTest` has the second as an expected failure.
 
 **Cost.** In an outage each locked device sends about 20 more frames, once.
 
 **Test.** `WideRulesTest.eightyRulesWhoseFramesCollideKeepEveryBound`, `JammedCellTest`, and `ListeningTest.aDeviceAsksInSeveralCopiesOnlyWhileItsLockNearsItsBound`.
 
-Of 160 rough seeds from 7000001, four still fail. Seed 7000086 has hidden pairs, and a lock of 32 s. In 7000041 a read of 66 far sensors on a colliding channel never commits.
-Of 330 from 7000087, 18 fail:
+Before reservations, four of 160 rough seeds from 7000001 failed. Seed 7000086 has hidden pairs, and a lock of 32 s. In 7000041 a read of 66 far sensors on a colliding channel never commits.
+Of 330 from 7000087, 18 failed:
 
 | check | seeds | what they are |
 |---|---|---|

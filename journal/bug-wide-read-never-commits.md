@@ -1,13 +1,26 @@
 # A wide read was neither served nor refused
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A rule that read 90 far sensors ran to its deadline each time, and blamed a healthy one.
 
 **Cause.** The estimate for sensors' votes left out the slowest path, so the round seemed to fit its two seconds.
 
 **Fix.** `VotingTime` allows for the unluckiest device. The rule still cannot commit, and its result now names the cell and what to do.
 
+Unless it was a `safety` rule, only its aborts said so. Now its cell gets a `crowded` alarm with the same text, and `rouse plan` warns of any rule of 16 devices or more.
+
+**Tried, to make it commit.** Three hops at 20% loss pass half of the calls and half of the votes. In a trace of 90 sensors the wake channel was always busy, and about 70 votes came in a second. So the first are stale before the last have come.
+
+| | result |
+|---|---|
+| Two copies of each vote | With 75 sensors, 16 firings went unserved in six runs, and not 28. With 90, or 100 where frames collide, none committed. Not kept. |
+| [Reservations](bug-jammed-far-cell-misses-firings.md) for the 100 | None committed. |
+
+The test's case leaves next to no room for any protocol. Its 100 votes take about 195 frames, and each needs about 9 ms to itself: 1.75 s of the 1.9 s that a vote may age, before any call is lost or anything is asked.
+
 **Still open.** The rough seeds demand that such a rule is served, and fail. `WideRulesTest.aReadOfAHundredFarSensorsIsServed` is expected to fail.
 
 **Cost.** After one such round has run out of time, its like are turned away for 30 s.
 
-**Test.** `WideRulesTest.aReadOfTooManySensorsBlamesNoHealthyOne`, and `CrowdedCellTest.sensorsThatAreUnlikelyToFitTwoSecondsAreNamedAsTheCause`.
+**Test.** `WideRulesTest.aReadOfTooManySensorsBlamesNoHealthyOne`, and `CrowdedCellTest.sensorsThatAreUnlikelyToFitTwoSecondsAreNamedAsTheCause`. For the warnings, `CrowdedCellTest.aRoundThatIsTooWideForItsCellRaisesAnAlarmButNotOneWhoseDeadlineIsOnlyShort` and `DailyWorkTest`.

@@ -25,7 +25,6 @@ class AcknowledgementTest {
     }
 
     @Test
-    @KnownBug(name = "applied-shown-late", failsWith = "the longest time from acting to showing applied")
     void soDoThoseSixHopsOutWhereFramesCollide() {
         Settings.Radio colliding =
                 new Settings.Radio(Duration.ofMillis(50), Duration.ofMillis(50), 0.2, 0.02).contended(0.3);
@@ -33,6 +32,17 @@ class AcknowledgementTest {
                 new Conditions(false, colliding)
                         .imposeOn(new RoughRecipe(RoughWorkload.DEEP, 2, 46, 79, 0, 22).generate()),
                 100);
+    }
+
+    /** About every second seed fails, so a change in the random streams only moves the failure. */
+    @Test
+    @KnownBug(name = "applied-shown-late", failsWith = "the longest time from acting to showing applied")
+    void andThoseOfSuchACellThatIsNearlyFull() {
+        Conditions colliding = new Conditions(false, Settings.Radio.DEFAULT.contended(0.3));
+        for (long seed = 1; seed <= 20; seed++) {
+            assertShownInTime(
+                    colliding.imposeOn(new RoughRecipe(RoughWorkload.DEEP, 2, 48, 91, 0, seed).generate()), 100);
+        }
     }
 
     private static void assertShownInTime(Scenario scenario, int leastParts) {

@@ -2,9 +2,11 @@ package org.rouse.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.rouse.gateway.Protocol;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Settings;
 import org.rouse.scenario.generation.Conditions;
@@ -34,6 +36,19 @@ class JammedCellTest {
                             .count())
                     .as("the firings that were not served, with seed %d", seed)
                     .isZero();
+        }
+    }
+
+    @Test
+    @KnownBug(name = "collisions-collapse-a-cell", failsWith = "the firings that were not served")
+    void soAreThoseOfAFullerCellWhereAFifthOfTheFramesComeLate() {
+        Settings.Radio radio = new Settings.Radio(Duration.ZERO, Duration.ofMillis(12), 0, 0.2).contended(0.3);
+        for (long seed = 7_000_086; seed <= 7_000_095; seed++) {
+            Scenario scenario = new Conditions(false, radio)
+                    .imposeOn(new RoughRecipe(RoughWorkload.DEEP, 2, 52, 88, 0, seed).generate());
+            assertThat(new History(scenario, Simulation.run(scenario, Protocol.WAKE_AWARE)).expected())
+                    .as("the firings that were not served")
+                    .allMatch(firing -> firing.servedBy() != null);
         }
     }
 

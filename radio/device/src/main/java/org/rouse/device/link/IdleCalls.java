@@ -56,6 +56,11 @@ final class IdleCalls {
         ignoredUntilUs = 0;
     }
 
+    /** Whether the device is most likely awake for a call. */
+    boolean wasJustCalled() {
+        return board.uptimeUs() - calledUs < 2 * A_CALL_US;
+    }
+
     boolean areMasked() {
         return board.uptimeUs() < Math.max(maskedUntilUs, ignoredUntilUs);
     }

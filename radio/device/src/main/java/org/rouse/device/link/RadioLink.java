@@ -112,7 +112,7 @@ public final class RadioLink {
         if (joiner == null && patience.called()) {
             return;
         }
-        long ignoresUntilUs = readiness.lockedUs() + brief.callMs() * MS + Board.WAKING_US;
+        long ignoresUntilUs = readiness.servedUs() + brief.callMs() * MS + Board.WAKING_US;
         if (joiner == null && board.uptimeUs() < ignoresUntilUs) {
             idleCalls.ignoreUntil(ignoresUntilUs);
         } else if (joiner != null || !brief.answersCalls() || !spokesman.answerCall(brief, sampler.nowMs())) {
@@ -318,6 +318,9 @@ public final class RadioLink {
         if (sample > backlog.logged() && sample <= backlog.newest()) {
             journal.note(new Change.Logged(sample));
             patience.logged();
+            if (idleCalls.wasJustCalled()) {
+                readiness.served();
+            }
             if (sample > newestBeforeBoot) {
                 briefing.confirmGateway();
             }

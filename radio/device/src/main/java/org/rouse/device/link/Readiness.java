@@ -27,7 +27,7 @@ final class Readiness {
     private final Board board;
     private final Memory memory;
     private int point;
-    private long lockedUs = Long.MIN_VALUE / 2;
+    private long servedUs = Long.MIN_VALUE / 2;
 
     Readiness(Board board, Memory memory) {
         this.board = board;
@@ -45,13 +45,18 @@ final class Readiness {
     /** At the start of a turn. */
     void tick() {
         if (!memory.locks().isEmpty()) {
-            lockedUs = board.uptimeUs();
+            served();
         }
     }
 
-    /** When it last held a lock. A call that ends soon after that began before the outcome, and was for that lock. */
-    long lockedUs() {
-        return lockedUs;
+    /** It has been told what it was called for. */
+    void served() {
+        servedUs = board.uptimeUs();
+    }
+
+    /** When it last held a lock, or was served. A call that ends soon after that began before, and was for the same. */
+    long servedUs() {
+        return servedUs;
     }
 
     /** The ops to lock now, if any. A put among them only stands in for the one that is to come. */

@@ -226,6 +226,10 @@ final class Briefer {
 
     /** The poorer the path, the more polls must fit between a lost acknowledgement and the time by which its part is to show applied. */
     private int latestAckMs() {
+        if (channel.timing().isFragile()) {
+            // Polls are slow there, and few acknowledgements would find a ride.
+            return QUIET_ACK_MS;
+        }
         if (channel.timing().contention() > 0) {
             // Where frames can collide, one that need not have gone alone loses others.
             return LAZY_ACK_MS;
