@@ -6,7 +6,7 @@
 |---|---|
 | `fresh-votes` was off in any run with a fault. | It is always on. The record has a decision's time and not its proposal's, so the time counts only up to the start of a fault of coordinators that was in force at the decision. Faults of devices and gateways excuse nothing. `IsolationCheckTest` has both. |
 | One failed try of any kind excused a later stage for good. | Only a `nok` does, or a device that is out of charge. `ThenTest.theCheckFindsAStageThatCameEarlyTwiceOrNever` has a stage that is tried once. |
-| Nothing checks the 5 s for showing `applied`. | Still so in `rouse verify`. The check was written, and found [applied-shown-late](bug-applied-shown-late.md). It joins the others once that is mended. |
+| Nothing checks the 5 s for showing `applied`. | `shown-in-time` does, but for the cases of what it found: [applied-shown-late](bug-applied-shown-late.md). |
 
 The excuses in `pending-until-applied`, `once-a-match`, `no-match-forgotten`, `no-silent-miss` and `battery-bound` each hid one bug, and are in those bugs' files.
 

@@ -93,6 +93,18 @@ class BoundsTest {
     }
 
     @Test
+    void norLaterThanFiveSecondsAfterItsDeviceHasActedUnlessItWasOutOfReach() {
+        Story.Txn first =
+                story.txn(1000).put(FAN, story.fresh(tuple("speed", 1))).commit();
+        story.line(new RecordLine.ShownApplied(us(6000), first.id, FAN)).passes(Check.SHOWN_IN_TIME);
+        Story.Txn second =
+                story.txn(10_000).put(FAN, story.fresh(tuple("speed", 2))).commit();
+        story.breaks(Check.SHOWN_IN_TIME, FAN);
+        story.line(new RecordLine.ShownApplied(us(15_100), second.id, FAN)).breaks(Check.SHOWN_IN_TIME, FAN);
+        story.fault(11_000, 12_000, "jam", Target.DEVICE, FAN).passes(Check.SHOWN_IN_TIME);
+    }
+
+    @Test
     void aWipedDevicesPartMustNotShowAsAppliedBeforeItsSnapshot() {
         Story.Txn txn = story.txn(1000).put(FAN, story.fresh(tuple("speed", 1))).commit();
         wipeBeforeActing(story, 1)

@@ -25,8 +25,8 @@ import org.rouse.verification.history.History;
 /** Plays a seed's {@link Contention} once in peace, and then once for each {@link Ambush} that its messages allow. */
 public final class FaultSearch {
     /** These rest on the record's account of outages, which has no words for faults that are aimed at some messages alone. */
-    private static final Set<Check> NOT_JUDGED =
-            EnumSet.of(Check.ENOUGH_COMMITTED, Check.BATTERY_BOUND, Check.TRUE_HEALTH, Check.ACTION_BOUND);
+    private static final Set<Check> NOT_JUDGED = EnumSet.of(
+            Check.ENOUGH_COMMITTED, Check.BATTERY_BOUND, Check.TRUE_HEALTH, Check.ACTION_BOUND, Check.SHOWN_IN_TIME);
 
     private final long seed;
     private final Contention workload;

@@ -28,6 +28,7 @@ public enum Check {
     LOCK_BOUND(TimeBounds::locks),
     ACTION_BOUND(TimeBounds::actions),
     PENDING_UNTIL_APPLIED(TimeBounds::pendingUntilApplied),
+    SHOWN_IN_TIME(ShownInTime::check),
     ENOUGH_COMMITTED(EnoughCommitted::check),
     NO_BAG_BLOCKED(BlockedBags::check),
     BATTERY_BOUND(BatteryBound::check),
