@@ -13,6 +13,6 @@
 **Cost.** One logged field, which needs cluster version 3.
 
 **Not covered.** In the pause of a restore, an end that only another building's bag shows is not noted, since that building may not have been loaded yet. A rule does not see the readings that another, paused
-building hears.
+building hears, which is [open](bug-second-match-in-a-far-pause-never-fires.md).
 
 **Tests.** `PausedMatchTest`, and `RestoredRulesTest.norDoesItEndAMatchThatHadFired`.

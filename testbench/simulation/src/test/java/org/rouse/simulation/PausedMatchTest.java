@@ -11,6 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
@@ -106,6 +107,25 @@ class PausedMatchTest {
         resume(shop);
 
         assertThat(shop.tuples("b1/notes")).hasSize(2);
+    }
+
+    @Test
+    @KnownBug(name = "second-match-in-a-far-pause-never-fires", failsWith = "the other building's firings")
+    void soDoesOneOnThePausedBuildingsSensorInAnotherBuilding() throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.apply(
+                shop.edited(
+                        "rule purge\n",
+                        "rule far; when; rd b2/valve (\"open\", 0); rd b1/co2 (\"ppm\", > 1000); do; put b2/notes (1); end\nrule purge\n"));
+        shop.sample("b1/co2", "ppm", 1500);
+        shop.pass(10);
+        assertThat(shop.tuples("b2/notes")).hasSize(1);
+        pause(shop);
+        shop.sample("b1/co2", "ppm", 400);
+        shop.sample("b1/co2", "ppm", 1500);
+        resume(shop);
+
+        assertThat(shop.tuples("b2/notes")).as("the other building's firings").hasSize(2);
     }
 
     private Workshop firedAndPaused(String when) throws IOException {

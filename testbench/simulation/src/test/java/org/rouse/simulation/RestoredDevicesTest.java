@@ -130,6 +130,40 @@ class RestoredDevicesTest {
         assertThat(shop.tuples("b2/notes")).hasSize(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSafetyMatchThatWaitsForADevicesHealthCallsAPerson(boolean beginsInThePause) {
+        shop.apply(shop.edited(
+                "b2/shelf,b1/gw,5,yes\n", "b2/shelf,b1/gw,5,yes\nb1/slow,b1/gw,60,no\n",
+                "b1/fan,speed,", "b1/slow,v,sensor,number,,\nb1/fan,speed,",
+                "rule purge\nwhen\n", "rule purge\npriority safety\nwhen\nnone b1/health (_, \"fault\")\n"));
+        restoreWithoutHealth(shop.backUp());
+        if (beginsInThePause) {
+            shop.sample("b1/co2", "ppm", 1500);
+        }
+        shop.resume();
+        shop.sample("b1/co2", "ppm", 1600);
+        assertThat(shop.alarms("b1")).contains("blocked").doesNotContain("missed");
+
+        shop.sample("b1/co2", "ppm", 400);
+
+        assertThat(shop.alarms("b1")).contains("missed");
+        assertThat(shop.tuples("b1/purges")).isEmpty();
+    }
+
+    @Test
+    void oneThatWasNoMatchCallsNobody() {
+        shop.apply(
+                shop.edited("bag b1/purges\n", ON_HEALTH.replace("rule standby\n", "rule standby\npriority safety\n")));
+        restoreWithoutHealth(shop.backUp());
+        shop.pass(60);
+
+        shop.resume();
+
+        assertThat(shop.alarms("b1")).isEmpty();
+        assertThat(shop.alarms("b2")).isEmpty();
+    }
+
     private void restoreWithoutHealth(byte[] backup) {
         shop.loseCoordinators(Action.WIPE);
         shop.restore(withoutHealth(backup));

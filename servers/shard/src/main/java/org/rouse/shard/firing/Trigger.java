@@ -29,9 +29,7 @@ import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Disabled;
-import org.rouse.shard.proto.Mark;
 import org.rouse.shard.state.Shelves;
-import org.rouse.shard.state.Unjudged;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Value;
@@ -79,7 +77,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     final Hindsight hindsight;
     private @Nullable PausedMatch paused;
     private final List<String> bags;
-    private final List<Line> onHealth;
+    private final HealthWait healthWait;
     private final Spender spender;
 
     private final LoopSense loopSense;
@@ -105,9 +103,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
                 .toList();
         installedUs = firings.installedUs();
         hindsight = new Hindsight(tenure, firings.failures, id, rule, watched, installedUs);
-        onHealth = rule.when().stream()
-                .filter(line -> line instanceof Line.Seek seek && Names.isHealth(seek.bag()))
-                .toList();
+        healthWait = new HealthWait(this, tenure, rule.when());
         taken = bagsOf(rule, Line.Verb.GET);
         loopSense = new LoopSense(rule);
         noteGone(tenure.state().takenAbroad().by(rule.name()));
@@ -148,7 +144,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
             return;
         }
         gone.removeIf(take -> !isShown(take));
-        if (awaitsHealth()) {
+        if (healthWait.holdsBack()) {
             return;
         }
         if (tenure.isPaused()) {
@@ -166,25 +162,9 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         clockTurned = false;
     }
 
-    /** Where a restore has left a device's health unknown, the lack of its tuple neither begins a match nor ends one that has fired. */
-    private boolean awaitsHealth() {
-        List<Line> clouded = onHealth.isEmpty()
-                ? onHealth
-                : onHealth.stream()
-                        .filter(line -> Unjudged.clouds(tenure.state(), line))
-                        .toList();
-        if (clouded.isEmpty()) {
-            return false;
-        }
-        if (match(gone) != null) {
-            return clouded.stream().anyMatch(line -> line.is(Line.Verb.NONE));
-        }
-        Mark mark = tenure.state().mark(id);
-        return mark != null && mark.getFired() && !clouded.stream().allMatch(line -> line.is(Line.Verb.NONE));
-    }
-
     final void retire(String why) {
         retired = true;
+        healthWait.stop();
         hindsight.stop();
         cancel(why);
     }
