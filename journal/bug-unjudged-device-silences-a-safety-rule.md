@@ -8,6 +8,6 @@
 
 **Fix.** `HealthWait` owes one. A match that a change of another bag begins is `blocked` after a second, and one that was there from the start after 15 s more, since most of those turn out to be none. One that another bag ends is `missed`.
 
-**Cost.** The rule still does not act until the device is judged: that device may be the one whose fault is to stop it. The alarms may be for a match that would have proved to be none.
+**Cost.** The rule still does not act until the device is judged: that device may be the one whose fault is to stop it. A dead one with no wake-up receiver is judged by its heartbeat, and a line on `fault` alone gives it no short one. Calling it silent sooner was passed over, since a live one that is slow to join would then fire rules. The alarms may be for a match that would have proved to be none.
 
 **Tests.** `RestoredDevicesTest.aSafetyMatchThatWaitsForADevicesHealthCallsAPerson`.
