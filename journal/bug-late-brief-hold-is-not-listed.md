@@ -1,13 +1,13 @@
-# A brief hold that was delivered late left the lists while it drove its output
+# A brief hold that is delivered late leaves the lists while it drives its output (open)
 
 **Found by.** A tester of the core, on real processes.
 
 **Showed.** A hold of 30 s reached its fan 25 s after the commit. For its last 24 s `rouse holds` said "Nothing is held", and `rd` showed the base value.
 
-**Cause.** The device counts from when it gets the hold. The shard counted a brief one from the commit.
+**Cause.** The device counts from when it gets the hold. The shard counts a brief one from the commit.
 
-**Fix.** If the acknowledgement comes over half a second after the commit, the shard counts from then, as it does for long holds.
+**Tried, and undone.** The shard counted from a late acknowledgement. That brought [ended-brief-hold-is-listed-again](bug-ended-brief-hold-is-listed-again.md), which is worse.
 
-**Cost.** An acknowledgement says nothing of when the device acted. So if it is the acknowledgement that was held up, the hold is listed for that much too long.
+**What is left to try.** An acknowledgement (`over`) says nothing of when the device acted. A device could report a brief hold's end as it does a long one's, at the cost of a frame and new firmware.
 
-**Test.** `LateHoldTest`.
+**Test.** `LateHoldTest.itIsListedForAsLongAsItDrivesTheOutput` is the expected failure.

@@ -104,12 +104,19 @@ final class Choice {
      */
     boolean mayHideANewMatch(boolean hasFired) {
         List<Line.Seek> before = lastWords;
-        if (hasFired && hasAlternatives() && solve(Map.of(), this::isUnheard).isEmpty()) {
-            lastWords = before != null ? before : unheardThatFit();
-            return false;
+        // The other device's samples may come before it counts as heard again.
+        boolean anotherFits = hasFired
+                && before != null
+                && before.stream().allMatch(line -> isUnheard(line.bag()) || !fits(line))
+                && solve(Map.of(), bag -> before.stream()
+                                .anyMatch(line -> line.bag().equals(bag)))
+                        .isPresent();
+        if (!hasFired || !hasAlternatives() || solve(Map.of(), this::isUnheard).isPresent()) {
+            lastWords = null;
+        } else if (before == null || anotherFits) {
+            lastWords = unheardThatFit();
         }
-        lastWords = null;
-        return hasFired && before != null && before.stream().allMatch(line -> isUnheard(line.bag()) || !fits(line));
+        return anotherFits;
     }
 
     private List<Line.Seek> unheardThatFit() {

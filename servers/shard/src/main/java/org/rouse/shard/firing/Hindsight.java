@@ -57,6 +57,10 @@ final class Hindsight {
     private long turn;
     private boolean isMet;
     private long metSinceTurn;
+    /** The last in which the rule's timer had run out, or had to begin again. */
+    private long judgedTurn;
+    /** Whether the lines are met, by a match that the timer has yet to judge. */
+    private boolean isUnjudged;
     /** The line whose new step came late in this turn. */
     private @Nullable LinePast late;
 
@@ -89,6 +93,7 @@ final class Hindsight {
             }
             recordedUs.addAll(past.getRecordedSteadyUsList());
             metSinceTurn = turn;
+            judgedTurn = turn;
             isInherited = judgesOverlaps && turn > 0;
             isMet = meets(lines.stream().map(LinePast::last).toList());
         }
@@ -155,7 +160,7 @@ final class Hindsight {
             if (atUs < endUs && (steps == null || meets(steps))) {
                 sinceUs = sinceUs != null ? sinceUs : atUs;
             } else if (sinceUs != null && atUs - sinceUs >= dwellUs() && isUnrecorded(sinceUs, atUs)) {
-                noteRecorded(atUs - 1);
+                noteRecorded(sinceUs, atUs);
                 return true;
             } else {
                 sinceUs = null;
@@ -164,9 +169,14 @@ final class Hindsight {
         return false;
     }
 
+    /** The rule's timer has run out on the match that the bags show, or has had to begin again. */
+    void timerHasJudged() {
+        judgedTurn = turn;
+    }
+
     /** After the trigger has followed the change. */
     void conclude() {
-        if (late != null || settling != null || isInherited) {
+        if (late != null || settling != null || isInherited || isUnjudged) {
             recordUnshown(false);
         }
         isInherited = false;
@@ -192,34 +202,65 @@ final class Hindsight {
         }
     }
 
-    /** Records each match that has ended and that the bags never showed. */
+    /** Records each match that has ended and that the trigger never judged. An event that the rule takes is one match for as long as it waits. */
     private void recordUnshown(boolean isSettled) {
         stop();
         Long beganUs = null;
-        boolean shown = false;
+        boolean judged = false;
         boolean sure = false;
+        boolean met = false;
         for (long atUs : times()) {
             List<Step> steps = at(atUs, null, null);
-            if (steps != null && meets(steps)) {
-                shown = (beganUs != null && shown) || wasShown(steps);
+            met = steps != null && meets(steps);
+            if (steps != null && met) {
+                judged = (beganUs != null && judged) || wasJudged(steps);
                 sure = (beganUs != null && sure) || lines.stream().allMatch(line -> line.knownUntilUs() >= atUs);
                 beganUs = beganUs != null ? beganUs : atUs;
-                continue;
-            }
-            if (beganUs != null && steps != null && !shown && counts(beganUs, atUs)) {
-                if (sure || isSettled) {
-                    noteRecorded(atUs - 1);
-                    String bag = lines.get(0).line.bag();
-                    new OwedFiring(tenure, failures, rule).lapse(bag, "its match ended", false);
-                } else if (settling == null) {
-                    settling = tenure.agenda().after(SETTLED_AFTER_US, () -> {
-                        recordUnshown(true);
-                        logNews();
-                    });
+            } else if (steps == null || !hasAWaitingEvent(steps)) {
+                if (beganUs != null && steps != null && !judged) {
+                    record(beganUs, atUs, sure || isSettled);
                 }
+                beganUs = null;
             }
-            beganUs = null;
         }
+        if (beganUs != null && !judged && !met) {
+            record(beganUs, tenure.steadyUs(), sure || isSettled);
+        }
+        isUnjudged = beganUs != null && !judged && met;
+    }
+
+    private void record(long beganUs, long endUs, boolean isSure) {
+        if (!counts(beganUs, endUs)) {
+            return;
+        }
+        if (isSure) {
+            noteRecorded(beganUs, endUs);
+            new OwedFiring(tenure, failures, rule).lapse(lines.get(0).line.bag(), "its match ended", false);
+        } else if (settling == null) {
+            settling = tenure.agenda().after(SETTLED_AFTER_US, () -> {
+                recordUnshown(true);
+                logNews();
+            });
+        }
+    }
+
+    private boolean hasAWaitingEvent(List<Step> steps) {
+        return isOnEvents
+                && IntStream.range(0, lines.size()).anyMatch(index -> {
+                    LinePast past = lines.get(index);
+                    return past.line.is(Line.Verb.GET) && asksForAnEvent(past.line) && past.mayHold(steps.get(index));
+                });
+    }
+
+    /** A timer may have seen only a part of its match, too short to count. */
+    private boolean wasJudged(List<Step> steps) {
+        return wasShown(steps) && (dwellUs() == 0 || steps.stream().allMatch(step -> step.turn <= judgedTurn));
+    }
+
+    /** At both ends, since later news can move either. */
+    private void noteRecorded(long beganUs, long endUs) {
+        noteRecorded(beganUs);
+        noteRecorded(endUs - 1);
     }
 
     private void noteRecorded(long atUs) {

@@ -110,6 +110,7 @@ final class MatchTrigger extends Trigger {
         boolean hasFired =
                 mark != null && mark.getFired() && mark.getSignature().equals(signature);
         if (hasFired) {
+            hindsight.timerHasJudged();
             pace.cameToRest();
             return;
         }
@@ -119,6 +120,7 @@ final class MatchTrigger extends Trigger {
         }
         long sinceUs = mark != null ? mark.getSinceSteadyUs() : tenure.steadyUs();
         if (firing != null || tenure.steadyUs() - sinceUs >= dwellUs()) {
+            hindsight.timerHasJudged();
             owe(solution.effects());
         }
         if (firing == null) {
@@ -138,6 +140,7 @@ final class MatchTrigger extends Trigger {
             cancel("one of its devices has not been observing, so its time begins again");
         }
         mark(begun(matching(fromUs), fromUs));
+        hindsight.timerHasJudged();
         if (!isStillDue) {
             sinceWallUs = null;
             lapse();

@@ -47,7 +47,6 @@ import org.rouse.tuples.Value;
 /** Takes what devices say into the log: joins, samples in their order, and acknowledgements. */
 public final class Devices implements Cells.Listener {
     private static final int MOST_EARLY_SAMPLES = 256;
-    private static final long PROMPT_US = 500_000;
     private static final int JOINS_AT_ONCE = 8;
 
     private final Tenure tenure;
@@ -409,13 +408,6 @@ public final class Devices implements Cells.Listener {
         tenure.agenda().matchNow();
     }
 
-    /** A brief hold is dated by its commit, but its device counts from when it got it. */
-    private boolean cameLate(Holding hold) {
-        return ActuatorHolds.isBrief(hold)
-                && tenure.steadyUs() - hold.getSinceSteadyUs() > PROMPT_US
-                && tenure.clusterVersion() >= 3;
-    }
-
     private void applied(DeviceSpec device, @Nullable PendingPart part, long deliveredAfterUs) {
         if (part != null) {
             tenure.log()
@@ -424,7 +416,7 @@ public final class Devices implements Cells.Listener {
                                     .setDevice(device.getName())
                                     .setNumber(part.getNumber())));
             for (Holding hold : tenure.state().device(device.getName()).holds()) {
-                if (hold.getOp().getNumber() == part.getNumber() && (hold.getUndated() || cameLate(hold))) {
+                if (hold.getUndated() && hold.getOp().getNumber() == part.getNumber()) {
                     tenure.log().recordLazily(ActuatorHolds.start(hold, tenure.steadyUs()));
                 }
             }

@@ -31,6 +31,17 @@ class DeadDetectorTest {
     }
 
     @Test
+    void evenIfItsFireCameAndWentWithoutAGateway() {
+        assertWarned(
+                firstFire("when")
+                        .fault("at: 40s, do: kill, target: device a/smoke-1")
+                        .fault("at: 200s, do: kill, target: gateway a/gw, for: 100s")
+                        .sample(240_000, "a/smoke-2", 1, "")
+                        .sample(260_000, "a/smoke-2", 0, ""),
+                1);
+    }
+
+    @Test
     void evenThroughANewLeader() {
         assertWarned(secondFire("when").fault("at: 280s, do: kill, target: leader a, for: 5s"), 1);
     }

@@ -62,6 +62,32 @@ class LateReadingsTest {
         assertOutcome(call("get", 10), List.of("missed"), List.of("missed purge"));
     }
 
+    @Test
+    void soIsOneThatExpiredBeforeTheOtherLineEnded() {
+        Stage stage = call("get", 3).request(28_000, "disarm", 5_000, "get a/mode (\"armed\")");
+
+        assertOutcome(stage, List.of("missed"), List.of("missed purge"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anEventIsOneMatchHoweverOftenTheOtherLineCameAndWent(boolean holdsInTheEnd) {
+        Stage stage = call("get", 600);
+        for (int change = 0; change < (holdsInTheEnd ? 6 : 7); change++) {
+            stage.request(
+                    25_000 + change * 5_000L,
+                    "k" + change,
+                    5_000,
+                    (change % 2 == 0 ? "get" : "put") + " a/mode (\"armed\")");
+        }
+        CompletableFuture<List<String>> standing = stage.alarmsAt(240_000);
+        Played played = stage.play(250);
+
+        assertThat(played.attempts("purge")).hasSize(1);
+        assertThat(played.commits("purge")).hasSize(holdsInTheEnd ? 1 : 0);
+        assertThat(standing.join()).hasSize(holdsInTheEnd ? 0 : 1);
+    }
+
     private Stage call(String verb, int expiresS) {
         return new Stage(folder)
                 .eventLasting("a/button", expiresS)

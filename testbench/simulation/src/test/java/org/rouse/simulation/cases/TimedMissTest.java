@@ -70,6 +70,20 @@ class TimedMissTest {
         assertOutcome(stage, missed);
     }
 
+    @ParameterizedTest
+    @CsvSource({"a/smoke, a/hood, 25, 1", "a/hood, a/smoke, 25, 1", "a/smoke, a/hood, 31, 0", "a/hood, a/smoke, 31, 0"})
+    void aMatchThatPassesFromOneDetectorToTheNextIsTimedWhole(String first, String second, int secondAtS, int missed) {
+        Stage stage = rule(SMOKE + "; or a/hood (\"v\", 1)")
+                .fault("at: 10s, do: jam, target: device a/smoke, for: 45s")
+                .fault("at: 10s, do: jam, target: device a/hood, for: 85s")
+                .sample(20_000, first, 1, "")
+                .sample(28_000, first, 0, "")
+                .sample(secondAtS * 1000L, second, 1, "")
+                .sample(secondAtS * 1000L + 8_000, second, 0, "");
+
+        assertOutcome(stage, missed);
+    }
+
     @Test
     void aLullThatBeginsWithAnEventsEndIsTimedFromThere() {
         Stage stage = rule("none a/pir (\"v\", _)")
