@@ -8,8 +8,11 @@
 
 **Fix.** The rehearsal takes in the late lines. Clients that repeat a request on the same bags, which had no such rehearsal at all, have it too.
 
-**Cost.** After a meeting, one more request for each late step.
+**Cost.** After a meeting, one more request for each late step, or one more round that holds its tuples for a moment.
 
-**Not covered.** A line that must see what an earlier step of the same transaction did to its bag cannot be rehearsed, and nor can those after it.
+**Two more cases.** A line that must see what an earlier step did to its bag cannot be rehearsed, and such a rule spent 0.65 of a day in ten minutes. It now has a *dry* round, which binds every line, meets nobody, and lets go.
+A `none` on a broken sensor was put to the vote each time, which cost the sensor and the valve 0.7 of a day each. The shard now refuses it as the sensor would.
+
+**Found on the way.** From its second round on, a rule that sends a reading to an actuator rehearsed such lines too, found them unmet, and waited for its next attempt. It no longer rehearses them. `WastedVotesTest` has that case.
 
 **Test.** `VainMeetingsTest`.

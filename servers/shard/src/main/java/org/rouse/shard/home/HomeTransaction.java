@@ -65,6 +65,7 @@ public final class HomeTransaction {
     private boolean reachedDevices;
     private boolean wasMeeting;
     private boolean met;
+    private boolean passedDryRound;
     private boolean ended;
     private boolean worthRecording;
     private Progress obstacle = Progress.newBuilder()
@@ -308,6 +309,11 @@ public final class HomeTransaction {
         }
     }
 
+    void passedDryRound() {
+        passedDryRound = true;
+        repeatRound();
+    }
+
     private void turnTo(Program other) {
         backtracking.reset();
         nextCourse = other;
@@ -389,8 +395,10 @@ public final class HomeTransaction {
             if (script.bagsOutOfOrder().stream().anyMatch(home.participant::isCrossed)) {
                 script = script.inOrderOfNames();
             }
-            Round started = new Round(
-                    home, this, caution.bindsAllEarly() || course.trial ? script.allEarly() : script, ++rounds);
+            boolean dry = !passedDryRound && home.meetings.needsDryRound(work, script);
+            boolean allEarly = dry || caution.bindsAllEarly() || course.trial;
+            passedDryRound = false;
+            Round started = new Round(home, this, allEarly ? script.allEarly() : script, ++rounds, dry);
             round = started;
             started.proceed();
         }

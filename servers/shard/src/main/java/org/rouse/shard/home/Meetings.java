@@ -27,6 +27,11 @@ final class Meetings {
         }
     }
 
+    /** A step that must see what an earlier one did cannot be rehearsed. Only a round that binds them both, and lets go, can tell. */
+    boolean needsDryRound(Work work, Script script) {
+        return wasInVain(work) && script.scoutable() < script.steps().size();
+    }
+
     boolean wasInVain(Work work) {
         return !unused.isEmpty() && unused.contains(work.causeOfAllCourses());
     }

@@ -48,6 +48,10 @@ final class Round {
     private final Runnable resume;
     private final int rehearsalsEnd;
     private final int scoutedEnd;
+
+    /** It only finds out, by binding them, whether lines that cannot be rehearsed could be met. It meets and asks no device. */
+    private final boolean dry;
+
     private int nextScouted;
     private int nextStep;
     private int nextRehearsal;
@@ -56,7 +60,8 @@ final class Round {
     private int nextTrial;
     private boolean sensed;
 
-    Round(Home home, HomeTransaction transaction, Script script, int number) {
+    Round(Home home, HomeTransaction transaction, Script script, int number, boolean dry) {
+        this.dry = dry;
         this.home = home;
         this.tenure = home.tenure;
         this.transaction = transaction;
@@ -124,6 +129,10 @@ final class Round {
                     -1);
         } else if (nextScouted < scoutedEnd) {
             requests.scout(shares.open(script.steps().get(nextScouted).building()), nextScouted++);
+        } else if (dry && nextStep < steps) {
+            requests.bindDry(shares.open(script.steps().get(nextStep).building()), nextStep++);
+        } else if (dry) {
+            transaction.passedDryRound();
         } else if (sensesFirst()) {
             return;
         } else if (nextStep < script.early()) {
@@ -278,7 +287,7 @@ final class Round {
         }
         List<Share> pinning = shares.all().stream().filter(share -> share.pins).toList();
         nextTrial = Math.max(nextTrial, nextStep);
-        if (!pinning.isEmpty() && nextTrial < script.early()) {
+        if (!pinning.isEmpty() && nextTrial < Math.min(script.early(), script.scoutable())) {
             bind(nextTrial++, Advance.Goal.REHEARSE);
             return true;
         }

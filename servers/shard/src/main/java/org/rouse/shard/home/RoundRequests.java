@@ -54,6 +54,12 @@ final class RoundRequests {
         sendIfItMay(share, step);
     }
 
+    /** Binds a step without meeting any device for it. */
+    void bindDry(Share share, int step) {
+        share.ask(advance(share, step, Advance.Goal.BIND).setMeetsNobody(true).build(), step, lines(step));
+        sendIfItMay(share, step);
+    }
+
     void askTwo(Share share, int firstStep, Advance.Goal firstGoal, int step, Advance.Goal goal) {
         Advance first = advance(share, firstStep, firstGoal).build();
         share.firstStep = firstStep;

@@ -23,6 +23,7 @@ import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.battery.Rations;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Progress;
+import org.rouse.shard.state.DeviceState;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Tuple;
@@ -185,8 +186,9 @@ final class Binder {
                             Reason.NOK, effect.bag(), "the device is installed with other points than the site's");
                 }
                 // It would refuse a read too, and waking it for that would count against its ration.
-                if (tenure.state().device(effect.bag()).unfit() && reach.seek(branch, List.of(device)) == null) {
-                    return branch.failed(Reason.NOK, effect.bag(), "the device is faulty or in manual override");
+                String fault = fault(device, effect);
+                if (fault != null && reach.seek(branch, List.of(device)) == null) {
+                    return branch.failed(Reason.NOK, effect.bag(), fault);
                 }
                 Progress rationed = rationed(branch, device);
                 if (rationed != null) {
@@ -258,6 +260,18 @@ final class Binder {
         return flaw != null
                 ? branch.failed(Reason.INVALID, claim.bag(), flaw)
                 : refusal(branch, device, claim.entry().tuple());
+    }
+
+    private @Nullable String fault(DeviceSpec device, Effect effect) {
+        DeviceState state = tenure.state().device(device.getName());
+        if (state.unfit()) {
+            return "the device is faulty or in manual override";
+        }
+        boolean blind = effect instanceof Effect.Absent
+                && state.unreadable(device)
+                        .contains(device.getPoints(DeviceLines.point(device, effect))
+                                .getName());
+        return blind ? "the sensor gives no valid value, so it cannot vouch for a none" : null;
     }
 
     /** What an earlier commit has promised is never refused or held back. */

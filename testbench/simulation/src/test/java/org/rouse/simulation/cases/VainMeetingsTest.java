@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.Energy;
 
 /** A device without a wake-up receiver is not kept awake for a transaction that cannot commit. */
@@ -34,6 +35,38 @@ class VainMeetingsTest {
     }
 
     @Test
+    void soDoesOneWhoseFailingLineMustSeeWhatAnEarlierStepDid() {
+        stage.rules("""
+                bag a/mode holds (0)
+                bag b/offset holds (1)
+                """ + WHEN + """
+                 get a/mode (?m)
+                 put a/mode (?m + 1)
+                 rd b/offset (?o)
+                 if ?m + ?o > 0
+                 rd a/mode (?n > 1)
+                 if ?n + ?o > 0
+                 put a/valve ("v", 1)
+                end
+                """);
+        Played played = stage.request(600_000, "auto", 5_000, "get a/mode (0); put a/mode (1)")
+                .play(615);
+
+        assertThat(spentDays(played)).isLessThan(0.1);
+        assertThat(played.moves("a/valve")).containsExactly(1L);
+    }
+
+    @Test
+    void aBrokenSensorIsNotDrainedByARuleThatWantsNoReadingOfIt() {
+        stage.device("a/probe", "sensor", "0").shows(5_000, "a/probe", "NaN");
+        stage.rules(WHEN + " none a/probe (\"v\", > 5)\n put a/valve (\"v\", 1)\nend");
+        Played played = stage.sample(600_000, "a/probe", 1, "").play(615);
+
+        assertThat(spentDays(played)).isLessThan(0.1);
+        assertThat(played.moves("a/valve")).containsExactly(1L);
+    }
+
+    @Test
     void soDoClientsThatKeepAskingForOne() {
         stage.rules("bag a/mode");
         for (long atMs = 10_000; atMs < 600_000; atMs += 10_000) {
@@ -41,6 +74,18 @@ class VainMeetingsTest {
         }
 
         assertThat(spentDays(stage.play(610))).isLessThan(0.1);
+    }
+
+    @Test
+    @KnownBug(name = "meetings-are-not-rationed", failsWith = "battery-bound")
+    void soDoesARuleWhoseMatchKeepsEndingBeforeTheMeeting() {
+        stage.rules("bag a/log\n" + WHEN + " put a/valve (\"v\", 1)\nend")
+                .request(1_000, "other", 5_000, "put a/log (1)");
+        for (long atMs = 10_000; atMs < 600_000; atMs += 20_000) {
+            stage.sample(atMs, "a/smoke", 1, "").sample(atMs + 300, "a/smoke", 0, "");
+        }
+
+        assertThat(stage.play(610).attempts("open")).isNotEmpty();
     }
 
     @ParameterizedTest

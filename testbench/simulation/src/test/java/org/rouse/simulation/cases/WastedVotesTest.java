@@ -127,6 +127,27 @@ class WastedVotesTest {
         assertThat(daysSpent(played, "a/damper")).isLessThan(0.1);
     }
 
+    @Test
+    void aRoundWhoseSensorVotesFirstRehearsesNoLineThatNeedsAnEarlierOne() {
+        stage.device("a/temp", "sensor", "0").actuators("a/valve", "b/spare");
+        stage.rules("""
+                bag a/notes
+                bag b/mode
+                rule follow
+                when
+                  rd a/temp ("v", ?x > 0)
+                do
+                  put a/notes (1)
+                  get b/mode (1)
+                  get a/notes (1)
+                  put a/valve ("v", ?x)
+                end
+                """);
+        stage.sample(1_000, "a/temp", 5, "").request(2_000, "mode", 5_000, "put b/mode (1)");
+
+        assertThat(stage.play(4).commits("follow")).anyMatch(commit -> commit.decidedUs() < 3_000_000);
+    }
+
     private void turnstile(String counter, String arm, String moreLines) {
         stage.allowanceUa(100)
                 .device("a/stile", "event", "")
