@@ -21,6 +21,14 @@ last part alone. Three of the parts that it had left cost 5,600 to 9,200 µC eac
 **A third cause.** At a round trip of 900 ms the sensor still spent 180,119 µC of 129,600 in five minutes. A pinned sensor that holds readings back listens for nearly all of its lock: one of 2.3 s cost 13,500 µC and was booked at 6,900.
 It is now booked so, with the time for which its release waits for the log. And a round whose reader had moved to a new part was not seen to have failed of a restless reading, so it was not held back early. It now is. That run spends 71,018 µC.
 
-**What is left.** At 720 ms the sensor spends 141,604 µC in half an hour. With no round at all it is charged about 12,000 µC in each ten minutes, in which it has about 250 wake calls.
+**A fourth cause.** At 720 ms the sensor spent 141,604 µC in half an hour. Once its reports are a day ahead it sleeps after each, and is called for its "logged". The firmware put those calls on the account
+of transactions, about 12,000 µC in each ten minutes with no round at all. One call after each such report now counts with the reports, as the listening that it replaces does. That saves no charge, but no longer raises the
+device's level. The hour at 720 ms now has 87,547 µC of waste, and those at 640, 680, 800, 860 and 900 ms keep to the table too, the worst with 126,165.
 
-**Tests.** Those in `PacingLimitsTest` with a restless sensor. The one of a whole hour is expected to fail.
+**What is left.** Two of eight hours still broke the table.
+
+- At 940 ms the sensor took 44 locks unasked in four minutes, for 257,837 µC. The shard declined them all, and the gateway booked none as an offer. They seem to be votes at the calls that bring "logged".
+  To stop those would also change how crowds vote when a log is slow, and was not tried.
+- At 530 ms the rule commits now and then, and each commit clears its failures. The sensor spent 1,190,406 µC, where a rule on readings and its waste may take 1,166,400.
+
+**Tests.** Those in `PacingLimitsTest` with a restless sensor. The hour at 940 ms is expected to fail.

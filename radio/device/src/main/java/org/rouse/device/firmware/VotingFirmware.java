@@ -89,7 +89,7 @@ public final class VotingFirmware implements Firmware {
 
     @Override
     public void wakeCall() {
-        turn(true, link::wakeCall);
+        turn(!link.awaitsCallForReport(), link::wakeCall);
     }
 
     @Override

@@ -88,6 +88,7 @@ final class Patience {
 
     private long restsAfterUs;
     private long spokeUs = Long.MIN_VALUE / 2;
+    private long calledUs = Long.MIN_VALUE / 2;
 
     /** The next frame is the first of its business, so nothing can come for a while after it. */
     private boolean naps;
@@ -183,9 +184,15 @@ final class Patience {
         }
     }
 
+    /** Whether a call now is most likely the one that brings "logged". Each report that it has slept on accounts for one. */
+    boolean awaitsCallForReport() {
+        return state == State.QUIET && hasSamples() && !hasLocks() && calledUs < spokeUs;
+    }
+
     /** True if the call was about its unfinished business. */
     boolean called() {
         long nowUs = board.uptimeUs();
+        calledUs = nowUs;
         if (state == State.REPORTING && memory.hasOffer()) {
             boolean follows = nowUs - firstSpokeUs > (brief().callMs() + brief().napMs() / 2) * MS - MS;
             if (follows && memory.locks().stream().noneMatch(Lock::withdrawn)) {

@@ -59,6 +59,9 @@ public final class RadioLink {
     /** Whether the battery account pays for the time until the next turn. */
     private boolean onTransactions;
 
+    /** It listens after a call that it takes for the answer to its own report, and no frame has come yet. */
+    private boolean calledForReport;
+
     private boolean answering;
     private boolean listening;
     private boolean hearsCalls = true;
@@ -108,6 +111,8 @@ public final class RadioLink {
 
     public void wakeCall() {
         idleCalls.called();
+        boolean forReport = awaitsCallForReport();
+        calledForReport = false;
         Brief brief = briefing.brief();
         if (joiner == null && patience.called()) {
             return;
@@ -116,8 +121,14 @@ public final class RadioLink {
         if (joiner == null && board.uptimeUs() < ignoresUntilUs) {
             idleCalls.ignoreUntil(ignoresUntilUs);
         } else if (joiner != null || !brief.answersCalls() || !spokesman.answerCall(brief, sampler.nowMs())) {
+            calledForReport = forReport;
             attention.expect(AFTER_CALL_US);
         }
+    }
+
+    /** A report costs the same whether the device listens for its "logged" or is called for it, so neither is on the account. */
+    public boolean awaitsCallForReport() {
+        return joiner == null && patience.awaitsCallForReport();
     }
 
     public void sent(Frame frame, boolean left) {
@@ -131,7 +142,9 @@ public final class RadioLink {
 
     /** Whether a timer that has just woken the board did so for something that the gateway asked for. */
     public boolean isDueForTransactions() {
-        return attention.listens() || patience.listensForOutcome() || (outbox.isDue() && joiner == null);
+        return (attention.listens() && !calledForReport)
+                || patience.listensForOutcome()
+                || (outbox.isDue() && joiner == null);
     }
 
     public void turnBegins() {
@@ -178,7 +191,7 @@ public final class RadioLink {
                 // It could not fall asleep and wake again in time.
                 || ownUs - board.uptimeUs() <= Board.WAKING_US;
         nextUs = Math.min(nextUs, listens || ownUs == Long.MAX_VALUE ? ownUs : ownUs - Board.WAKING_US);
-        onTransactions = asked || answering;
+        onTransactions = (asked && !calledForReport) || answering;
         if (listens != listening) {
             listening = listens;
             if (listens) {
@@ -198,6 +211,7 @@ public final class RadioLink {
     }
 
     private void take(DeviceLink.Received frame) {
+        calledForReport = false;
         if (frame.proven()) {
             if (frame.epoch() != epoch) {
                 epoch = frame.epoch();

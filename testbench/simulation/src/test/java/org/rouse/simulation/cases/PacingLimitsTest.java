@@ -137,9 +137,14 @@ class PacingLimitsTest {
     }
 
     @Test
-    @KnownBug(name = "sensor-offers-are-not-paced", failsWith = "battery-bound")
     void soDoesOneForAWholeHour() {
         followARestlessSensor(360, 3_600);
+    }
+
+    @Test
+    @KnownBug(name = "sensor-offers-are-not-paced", failsWith = "battery-bound")
+    void soDoesOneForAWholeHourAtARoundTripOfNearlyASecond() {
+        followARestlessSensor(470, 3_600);
     }
 
     @ParameterizedTest
