@@ -53,6 +53,7 @@ public final class FollowUps {
     }
 
     private static final class Tries {
+        boolean goesAlone;
         int failures;
         long notBeforeUs = Long.MIN_VALUE;
     }
@@ -115,7 +116,7 @@ public final class FollowUps {
                     || course.of(part).notBeforeUs > tenure.steadyUs()) {
                 continue;
             }
-            if (course.of(part).failures > 0) {
+            if (course.of(part).goesAlone) {
                 begin(course, List.of(part), Limits.DEADLINE);
             } else {
                 (tenure.plan().devices().containsKey(part.getBag()) ? devices : stores).add(part);
@@ -151,8 +152,9 @@ public final class FollowUps {
                 }
                 for (StagedPart part : parts) {
                     Tries tries = course.of(part);
-                    tries.notBeforeUs =
-                            tenure.steadyUs() + (FIRST_PAUSE_US << Math.min(tries.failures++, MOST_DOUBLINGS));
+                    int doublings = transaction.onlyWaited() ? 0 : Math.min(tries.failures++, MOST_DOUBLINGS);
+                    tries.goesAlone = true;
+                    tries.notBeforeUs = tenure.steadyUs() + (FIRST_PAUSE_US << doublings);
                 }
             }
         };

@@ -128,7 +128,8 @@ public final class HoldEndings {
         @Override
         public void ended(HomeTransaction transaction, @Nullable Decision decision) {
             running = false;
-            notBeforeUs = tenure.steadyUs() + (LOOK_EVERY_US << Math.min(failures++, MOST_DOUBLINGS));
+            int doublings = transaction.onlyWaited() ? 0 : Math.min(failures++, MOST_DOUBLINGS);
+            notBeforeUs = tenure.steadyUs() + (LOOK_EVERY_US << doublings);
         }
     }
 }

@@ -107,6 +107,11 @@ public final class HomeTransaction {
         return reachedDevices;
     }
 
+    /** Whether it has waited out its deadline and woken nobody. That was as good as a pause, and cost no battery anything. */
+    boolean onlyWaited() {
+        return !reachedDevices && leftUs() == 0;
+    }
+
     /** What it waits for while it holds nothing, in words. Null during a round, or a meeting with devices that is in time. */
     public @Nullable String holdup() {
         return round != null || obstacle.getPatienceMs() > 0
