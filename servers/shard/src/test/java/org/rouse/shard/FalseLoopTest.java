@@ -2,6 +2,7 @@ package org.rouse.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,5 +61,18 @@ class FalseLoopTest {
         campus.pass(10_000);
 
         assertThat(campus.alarms("a")).containsExactly("throttled r");
+    }
+
+    @Test
+    void soAreTwoOfWhichOneHasAVariableTwiceInALine() {
+        // The count ends it, so that the test ends if nothing slows it.
+        TestCampus campus = new TestCampus(
+                "rule part; when; rd a/store (\"pair\", ?n, ?n); do; set a/store (\"pair\", 1, 2); end",
+                "rule join; when; rd a/store (\"pair\", 1, 2); do; get a/count (\"n\", ?c < 500);"
+                        + " put a/count (\"n\", ?c + 1); set a/store (\"pair\", 1, 1); end");
+        campus.submit("put a/store (\"pair\", 1, 1)");
+        campus.pass(10_000);
+
+        assertThat(campus.outcomes("part")).hasSizeBetween(17, 40);
     }
 }

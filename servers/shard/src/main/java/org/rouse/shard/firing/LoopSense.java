@@ -59,13 +59,17 @@ final class LoopSense {
         return switch (seek.verb()) {
             case GET -> gains;
             case NONE -> loses && (!gains || !seek.variables().isEmpty());
-            default -> gains && (!loses || passesOnAValue(seek));
+            default -> gains && (!loses || tellsTuplesApart(seek));
         };
     }
 
-    /** If not, one tuple that fits is as good to it as another. */
-    private boolean passesOnAValue(Line.Seek seek) {
-        return rule.lines().stream()
-                .anyMatch(other -> other != seek && other.variables().stream().anyMatch(seek.variables()::contains));
+    /** Unless one of its variables occurs again, in it or in another line, one tuple that fits is as good to it as another. */
+    private boolean tellsTuplesApart(Line.Seek seek) {
+        long mentions =
+                seek.fields().stream().filter(field -> field.variable() != null).count();
+        return mentions > seek.variables().size()
+                || rule.lines().stream()
+                        .anyMatch(other ->
+                                other != seek && other.variables().stream().anyMatch(seek.variables()::contains));
     }
 }
