@@ -59,7 +59,10 @@ Now a node's heartbeat says how long its tasks waited if it was starved within 1
 On the virtual clock, with whoever leads starved, a building changed leader 40 times in 100 s. It now does so at most five times among three nodes and seven among five, and then stays. The run of 150 cells was not repeated.
 A machine that lacks the cores for its load still serves late, which no choice of leader can mend.
 
-The price is that a node which is really slow keeps its buildings for up to five minutes after such a round, unless it is four times as slow as the others were. `SharedStarvationTest` has the round, and two cases that must still hand over.
+The price is that a node which is really slow keeps its buildings for up to five minutes after such a round, unless it is four times as slow as the others were. `SharedStarvationTest` has the round, and three cases that must still hand over.
+
+The first version counted cold starts too. In a run of the independent check on three crowded cores (seed 32101), a leader that was slowed 36 s after all had been starved at once took 9.5 s to hand over, and 98 of 113 presses were in time.
+The rule is the likely cause, though the logs do not prove it. So a process's first 30 s no longer count, and 15 s of leading well clear a node's record.
 
 ## Cost and tests of the gateway's fixes
 

@@ -16,6 +16,7 @@ class SharedStarvationTest {
     @ValueSource(ints = {3, 5})
     void theBuildingStopsGoingRoundOnceTheOthersHaveDoneNoBetter(int nodes) {
         TestCluster cluster = started(nodes);
+        cluster.clock.advance(30 * SECOND_US);
 
         assertThat(starveWhoeverLeads(cluster, nodes, 100))
                 .as("changes of leader at first")
@@ -28,6 +29,7 @@ class SharedStarvationTest {
     @Test
     void aLeaderThatIsThenFarWorseThanTheyWereStillHandsOver() {
         TestCluster cluster = started(3);
+        cluster.clock.advance(30 * SECOND_US);
         starveWhoeverLeads(cluster, 3, 100);
         int stayed = leader(cluster);
 
@@ -44,6 +46,19 @@ class SharedStarvationTest {
             cluster.runUntil(() -> leader(cluster) != starved, 2);
             starve(cluster, starved, 0);
         }
+    }
+
+    @Test
+    void aRoundJustAfterAllHaveStartedKeepsNoSlowLeaderLater() {
+        TestCluster cluster = started(3);
+        starveWhoeverLeads(cluster, 3, 20);
+        for (int node = 1; node <= 3; node++) {
+            starve(cluster, node, 0);
+        }
+        int slow = steadyLeader(cluster);
+
+        starve(cluster, slow, LAG_US);
+        cluster.runUntil(() -> leader(cluster) != slow, 2);
     }
 
     private static int starveWhoeverLeads(TestCluster cluster, int nodes, int seconds) {

@@ -78,6 +78,7 @@ final class LeadingFitness {
     }
 
     void start(long nowUs) {
+        handovers.start(nowUs);
         nearUs = nowUs;
         measuredUs = nowUs;
         measuredMachineUs = machineUs.getAsLong();

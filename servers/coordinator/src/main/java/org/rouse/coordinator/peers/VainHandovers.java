@@ -16,6 +16,10 @@ final class VainHandovers {
     /** Waits swing widely on a full machine. A node that is this much worse has trouble of its own. */
     private static final int TIMES_WORSE = 4;
 
+    /** A process that has just started is slow at any take-over, which says nothing of how it will lead. */
+    private static final long WARM_AFTER_US = 30_000_000;
+
+    private long warmUs;
     private int leads;
     private long tookOverUs = Long.MIN_VALUE / 2;
     private long handedOverUs = Long.MIN_VALUE / 2;
@@ -23,20 +27,28 @@ final class VainHandovers {
     private long waitUs;
     private long worstWaitUs;
 
+    void start(long nowUs) {
+        warmUs = nowUs + WARM_AFTER_US;
+    }
+
     /** {@code starvedWaitUs} is how long its tasks mostly wait, or zero unless it is starved. */
     void note(int leadsNow, long starvedWaitUs, long nowUs) {
         tookOverUs = leadsNow > leads ? nowUs : tookOverUs;
         leads = leadsNow;
         waitUs = starvedWaitUs;
-        worstWaitUs = nowUs - starvedUs < REMEMBERED_US ? worstWaitUs : 0;
-        if (leads > 0 && waitUs > 0 && nowUs - Math.max(tookOverUs, starvedUs) < SOON_AFTER_US) {
+        boolean onTrial = nowUs - Math.max(tookOverUs, starvedUs) < SOON_AFTER_US;
+        boolean hasLedWell = leads > 0 && !onTrial;
+        if (hasLedWell || nowUs - starvedUs >= REMEMBERED_US) {
+            worstWaitUs = 0;
+        }
+        if (leads > 0 && waitUs > 0 && onTrial && nowUs >= warmUs) {
             starvedUs = nowUs;
             worstWaitUs = Math.max(worstWaitUs, waitUs);
         }
     }
 
     void beginsRest(long nowUs) {
-        handedOverUs = leads > 0 ? nowUs : handedOverUs;
+        handedOverUs = leads > 0 && nowUs >= warmUs ? nowUs : handedOverUs;
     }
 
     /** For this node's heartbeat. */
