@@ -8,37 +8,42 @@ import org.rouse.replication.disk.Disk;
 
 /** A disk that can tell when it has stopped finishing its changes. Such a disk reports no failure, and its node goes on answering. */
 final class WatchedDisk implements Disk {
+    private static final long PATIENCE_US = 5_000_000;
+
+    /** One change may be a whole snapshot. This allows a second for each megabyte. */
+    private static final long PATIENCE_US_A_BYTE = 1;
+
+    private static final long MOST_PATIENCE_US = 60_000_000;
+
     private final Disk disk;
     private final LongSupplier nowUs;
-    private final Backlog log = new Backlog(5_000_000);
-    /** One change there may be a whole snapshot. */
-    private final Backlog bulk = new Backlog(60_000_000);
+    private final Backlog log = new Backlog();
+    private final Backlog bulk = new Backlog();
 
     private final class Backlog {
-        private final long patienceUs;
         private int changes;
+        private long waitingBytes;
         private long movedUs;
 
-        Backlog(long patienceUs) {
-            this.patienceUs = patienceUs;
-        }
-
-        synchronized Done add(Done done) {
+        synchronized Done add(long bytes, Done done) {
+            waitingBytes += bytes;
             if (changes++ == 0) {
                 movedUs = nowUs.getAsLong();
             }
             return failure -> {
-                remove();
+                remove(bytes);
                 done.finished(failure);
             };
         }
 
-        private synchronized void remove() {
+        private synchronized void remove(long bytes) {
+            waitingBytes -= bytes;
             changes--;
             movedUs = nowUs.getAsLong();
         }
 
         synchronized boolean isStuck() {
+            long patienceUs = Math.min(PATIENCE_US + PATIENCE_US_A_BYTE * waitingBytes, MOST_PATIENCE_US);
             return changes > 0 && nowUs.getAsLong() - movedUs > patienceUs;
         }
     }
@@ -70,7 +75,8 @@ final class WatchedDisk implements Disk {
 
     @Override
     public void append(Lane lane, String file, List<ByteBuffer> bytes, Done done) {
-        disk.append(lane, file, bytes, backlog(lane).add(done));
+        long size = bytes.stream().mapToLong(ByteBuffer::remaining).sum();
+        disk.append(lane, file, bytes, backlog(lane).add(size, done));
     }
 
     @Override
@@ -80,7 +86,7 @@ final class WatchedDisk implements Disk {
 
     @Override
     public void delete(Lane lane, String file, Done done) {
-        disk.delete(lane, file, backlog(lane).add(done));
+        disk.delete(lane, file, backlog(lane).add(0, done));
     }
 
     private Backlog backlog(Lane lane) {

@@ -59,6 +59,19 @@ class HungDiskTest {
     }
 
     @Test
+    void aNewBuildingStartsWithoutAFounderThatHadNothingToWriteUntilThen() {
+        TestOperator four = new TestOperator(4, 3, 1);
+        four.waitS(10);
+        four.cluster.disk(4).setSyncUs(AN_HOUR_US);
+        four.waitS(10);
+
+        var unused = four.cluster.node(1).apply(Sites.of(2, ""), "ann", "a new building");
+        four.waitS(20);
+
+        four.commit(1, "b2", "first");
+    }
+
+    @Test
     void itCountsAgainOnceItsDiskWrites() {
         site.cluster.disk(3).setSyncUs(20_000_000);
         site.waitS(10);

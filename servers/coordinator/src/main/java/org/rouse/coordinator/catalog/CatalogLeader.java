@@ -388,7 +388,8 @@ final class CatalogLeader {
             }
         }
         if (proposed == null && queue.isEmpty()) {
-            Directory tidy = Lineage.withFoundings(isMoving() ? tidied(state.directory()) : state.directory(), host);
+            Directory tidy =
+                    Lineage.withFoundings(isMoving() ? tidied(state.directory()) : state.directory(), host, this::isUp);
             if (!tidy.equals(state.directory())) {
                 change(0, directory -> tidy, null, result -> {});
             }

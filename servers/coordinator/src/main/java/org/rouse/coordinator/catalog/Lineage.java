@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.plans.CompiledSite;
@@ -72,7 +73,7 @@ final class Lineage {
     }
 
     /** Notes which shards have had a leader, and leaves those that cannot begin to their living founders. */
-    static Directory withFoundings(Directory directory, CatalogHost host) {
+    static Directory withFoundings(Directory directory, CatalogHost host, Predicate<String> isUp) {
         if (ClusterVersions.of(directory) < ClusterVersions.LINEAGE) {
             return directory;
         }
@@ -80,9 +81,9 @@ final class Lineage {
         for (int i = 0; i < directory.getShardsCount(); i++) {
             Placement shard = directory.getShards(i);
             if (!shard.getFounded()) {
-                Placement noted = host.leaderTerm(shard.getGroup()) > 0 || wasLeftHalfFounded(shard, host)
+                Placement noted = host.leaderTerm(shard.getGroup()) > 0 || wasLeftHalfFounded(shard, host, isUp)
                         ? shard.toBuilder().setFounded(true).build()
-                        : withoutDeadFounders(shard, host);
+                        : withoutDeadFounders(shard, host, isUp);
                 next = next.toBuilder().setShards(i, noted).build();
             }
         }
@@ -93,8 +94,8 @@ final class Lineage {
      * A first commit is on the disks of a recovery quorum, which shares two members with a majority. So a majority with empty logs
      * shows that there has been none. Nor can one follow under the former founders without their terms and logs showing it.
      */
-    private static Placement withoutDeadFounders(Placement shard, CatalogHost host) {
-        Placement fewer = Directories.foundedByTheLiving(shard, node -> host.heartbeat(node) != null);
+    private static Placement withoutDeadFounders(Placement shard, CatalogHost host, Predicate<String> isUp) {
+        Placement fewer = Directories.foundedByTheLiving(shard, isUp);
         boolean isAsPlaced = shard.getDepartedCount() == 0 && shard.getFoundersCount() >= shard.getWantedCount();
         return isAsPlaced && fewer.getFoundersList().stream().allMatch(node -> logEnd(host.heartbeat(node), shard) == 0)
                 ? fewer
@@ -102,8 +103,9 @@ final class Lineage {
     }
 
     /** One of three has died after electing a leader that has yet to serve. The other two can go on once that founding stands. */
-    private static boolean wasLeftHalfFounded(Placement shard, CatalogHost host) {
+    private static boolean wasLeftHalfFounded(Placement shard, CatalogHost host, Predicate<String> isUp) {
         List<Heartbeat> living = shard.getFoundersList().stream()
+                .filter(isUp)
                 .map(host::heartbeat)
                 .filter(Objects::nonNull)
                 .toList();
