@@ -10,6 +10,6 @@
 
 **Not taken.** Ending the hold without the disk would make a write that no file explains, which a restart takes for an override.
 
-**Cost.** The hold still lasts until the disk returns. The radio may stand still for 3 s, once.
+**Cost.** The hold still lasts until the disk returns. The radio may stand still for 3 s at an edit.
 
-**Tests.** `WiredFanTest.aHoldThatAHungDiskKeepsFromEndingRaisesAnAlarm`, `RealWiringTest.aDiskThatHangsIsWaitedForOnceAndUsedAgainWhenItReturns`.
+**Tests.** `WiredFanTest.aHoldThatAHungDiskKeepsFromEndingRaisesAnAlarm`, `RealWiringTest.aSlowDiskIsWaitedForOnceAndWhatItOpensLateIsUsed`.

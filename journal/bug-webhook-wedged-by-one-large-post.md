@@ -6,7 +6,7 @@
 
 **Cause.** Each post had all that was owed.
 
-**Fix.** A post has at most 100 alarms, open ones first, and half as many after a failure. One that fails alone waits until nothing else is due.
+**Fix.** A post has at most 100 alarms, open ones first, and half as many after a failure. One that fails alone [takes turns](bug-webhook-starves-an-alarm-that-failed-once.md) with the rest.
 
 **Cost.** A burst takes several posts.
 

@@ -184,6 +184,7 @@ final class Driver {
         bus.write(register.spec().getTable(), register.address(), register.encode(write.value), reply -> {
             if (reply instanceof Bus.Unanswered) {
                 write.unanswered = true;
+                write.ignored++;
                 endRound(new RegisterPoll.Result(reply, List.of()));
                 return;
             }
@@ -211,6 +212,7 @@ final class Driver {
         if (result.last() instanceof Bus.Unanswered unanswered) {
             outputs.sendAllAgain();
             if (++failures == FAILURES_FOR_SILENCE) {
+                outputs.fellSilent();
                 LOG.warn("{} does not answer: {}", name, unanswered.why());
             }
         } else if (result.last() instanceof Bus.Refused refused) {

@@ -144,12 +144,9 @@ public final class EquipmentHost implements Session.Wired {
 
     /** A device starts only from a fresh roster. Asking for one disturbs the cell, so the disk is tried first. */
     private boolean reopensFor(Session session, DeviceSpec spec) {
-        try {
-            // An edit may have given it to another building's session, whose files must stay.
-            if (!hosted.containsKey(spec.getAddress())) {
-                wiring.open(spec, Equipment.of(spec).layout()).close();
-            }
-        } catch (UncheckedIOException still) {
+        // An edit may have given it to another building's session, whose files must stay.
+        if (!hosted.containsKey(spec.getAddress())
+                && !wiring.isReady(spec, Equipment.of(spec).layout())) {
             return false;
         }
         session.reopen();

@@ -21,6 +21,9 @@ final class Outputs {
     /** A controller may show a write only after its next scan. */
     private static final long READ_BACK_PATIENCE_US = 2_000_000;
 
+    /** Equipment that answers every survey and no write is slow, not away, and each further try might undo a stop at its panel. */
+    private static final int MOST_IGNORED_TRIES = 3;
+
     private final Equipment equipment;
     private final List<Integer> actuators;
     private final EquipmentStore store;
@@ -182,6 +185,10 @@ final class Outputs {
         owed.sendAllAgain();
     }
 
+    void fellSilent() {
+        owed.all().forEach(write -> write.ignored = 0);
+    }
+
     /** For a new join, whose snapshot says what is owed. What is known of the registers stays true. */
     void forgetWhatIsOwed() {
         for (int point : actuators) {
@@ -253,7 +260,9 @@ final class Outputs {
             boolean stands = shows(write.point, words.get(write.point), write.value);
             boolean wasUndone = write.stood && !stands && !afterGap;
             write.stood = stands && write.inDoubt;
-            if (write.sentUs == OwedWrites.UNSENT && write.unanswered && stands && isInTurn) {
+            if (write.sentUs == OwedWrites.UNSENT
+                    && isInTurn
+                    && ((write.unanswered && stands) || write.ignored >= MOST_IGNORED_TRIES)) {
                 write.sentUs = nowUs;
                 write.refused = false;
             }

@@ -17,6 +17,7 @@ import org.rouse.tuples.Value;
  * unsent --accepted--> sent --a survey shows it--> seen
  * sent or seen --a request goes unanswered--> unsent, since the equipment may have restarted
  * unsent --a survey shows it, after a try with no answer and with all before it seen--> seen
+ * unsent --three tries with no answer, from equipment that answers surveys--> sent
  * </pre>
  */
 final class OwedWrites {
@@ -49,6 +50,9 @@ final class OwedWrites {
 
         /** Whether a try of it got no answer. */
         boolean unanswered;
+
+        /** How many such tries the equipment has followed at once with an answer to a survey, since it was last silent. */
+        int ignored;
 
         boolean endsHold;
         long sentUs = UNSENT;

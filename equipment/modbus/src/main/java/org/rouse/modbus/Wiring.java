@@ -14,4 +14,7 @@ public interface Wiring {
      *     those stay that say where their registers are
      */
     EquipmentStore open(DeviceSpec device, long layout);
+
+    /** Whether {@link #open} would now succeed at once. It does not wait, but sets about making that so. */
+    boolean isReady(DeviceSpec device, long layout);
 }

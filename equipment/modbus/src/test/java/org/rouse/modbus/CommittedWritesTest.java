@@ -199,6 +199,18 @@ class CommittedWritesTest {
     }
 
     @Test
+    void oneThatNeverShowsIsGivenUpAsAnOverride() {
+        rig.storesSlowly = true;
+        rig.ceiling = 45;
+        long part = rig.perform(put(SPEED, 50));
+        rig.pass(30_000);
+
+        assertThat(rig.writes).hasSize(3);
+        assertThat(rig.member.getOverridden()).isTrue();
+        assertThat(rig.isApplied(part)).isFalse();
+    }
+
+    @Test
     void aBusyDriveIsAskedAgain() {
         rig.busyFor = 3;
         long part = rig.prepare(put(SPEED, 80));

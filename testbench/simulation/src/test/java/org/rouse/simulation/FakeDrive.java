@@ -64,6 +64,11 @@ final class FakeDrive {
             }
 
             @Override
+            public boolean isReady(DeviceSpec device, long layout) {
+                return !diskIsFull;
+            }
+
+            @Override
             public EquipmentStore open(DeviceSpec device, long layout) {
                 if (diskIsFull) {
                     throw new UncheckedIOException(new IOException("no space left on device"));

@@ -9,6 +9,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -33,7 +35,10 @@ public final class RealWiring implements Wiring {
     private final Executor disk;
     private final Consumer<String> fatal;
     private @Nullable FileChannel lock;
-    private CompletableFuture<?> opening = CompletableFuture.allOf();
+    /** By address, until {@link #open} has handed them over. */
+    private final Map<Integer, Opening> openings = new HashMap<>();
+
+    private record Opening(long layout, CompletableFuture<EquipmentStore> files) {}
 
     /**
      * @param disk one thread
@@ -53,24 +58,37 @@ public final class RealWiring implements Wiring {
 
     @Override
     public EquipmentStore open(DeviceSpec device, long layout) {
-        if (!opening.isDone()) {
-            throw hung();
-        }
-        CompletableFuture<EquipmentStore> files =
-                CompletableFuture.supplyAsync(() -> openFiles(device.getAddress() + "-", layout), disk);
-        opening = files;
+        boolean isBehind = openings.values().stream().anyMatch(earlier -> !earlier.files.isDone());
+        CompletableFuture<EquipmentStore> files = opening(device, layout);
         try {
-            return files.copy().orTimeout(PATIENCE_S, TimeUnit.SECONDS).join();
+            EquipmentStore store = files.copy()
+                    .orTimeout(isBehind ? 0 : PATIENCE_S, TimeUnit.SECONDS)
+                    .join();
+            openings.remove(device.getAddress());
+            return store;
         } catch (CompletionException failure) {
             if (failure.getCause() instanceof TimeoutException) {
-                throw hung();
+                throw new UncheckedIOException(new IOException("the disk of " + folder + " does not answer yet"));
             }
             throw failure.getCause() instanceof UncheckedIOException cause ? cause : failure;
         }
     }
 
-    private UncheckedIOException hung() {
-        return new UncheckedIOException(new IOException("the disk of " + folder + " does not answer"));
+    @Override
+    public boolean isReady(DeviceSpec device, long layout) {
+        CompletableFuture<EquipmentStore> files = opening(device, layout);
+        return files.isDone() && !files.isCompletedExceptionally();
+    }
+
+    /** Files that open too late for their caller are kept for the next, since a slow disk may always be too late. */
+    private CompletableFuture<EquipmentStore> opening(DeviceSpec device, long layout) {
+        Opening last = openings.get(device.getAddress());
+        if (last == null || last.layout != layout || last.files.isCompletedExceptionally()) {
+            last = new Opening(
+                    layout, CompletableFuture.supplyAsync(() -> openFiles(device.getAddress() + "-", layout), disk));
+            openings.put(device.getAddress(), last);
+        }
+        return last.files;
     }
 
     private EquipmentStore openFiles(String prefix, long layout) {

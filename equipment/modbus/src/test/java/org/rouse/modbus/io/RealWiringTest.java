@@ -11,8 +11,6 @@ import java.net.SocketException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -48,25 +46,18 @@ class RealWiringTest {
     }
 
     @Test
-    void aDiskThatHangsIsWaitedForOnceAndUsedAgainWhenItReturns(@TempDir Path folder) {
+    void aSlowDiskIsWaitedForOnceAndWhatItOpensLateIsUsed(@TempDir Path folder) {
         List<Runnable> waiting = new ArrayList<>();
-        AtomicBoolean hangs = new AtomicBoolean(true);
-        Executor disk = task -> {
-            if (hangs.get()) {
-                waiting.add(task);
-            } else {
-                task.run();
-            }
-        };
-        RealWiring wiring = new RealWiring(folder, loop, disk, Assertions::fail);
+        RealWiring wiring = new RealWiring(folder, loop, waiting::add, Assertions::fail);
         DeviceSpec fan = DeviceSpec.newBuilder().setAddress(7).build();
         for (int tries = 0; tries < 2; tries++) {
             assertThatThrownBy(() -> wiring.open(fan, 1)).hasMessageContaining("does not answer");
         }
         assertThat(waiting).hasSize(1);
 
-        hangs.set(false);
-        waiting.forEach(Runnable::run);
+        assertThat(wiring.isReady(fan, 1)).isFalse();
+        waiting.get(0).run();
+        assertThat(wiring.isReady(fan, 1)).isTrue();
         assertThat(wiring.open(fan, 1).readOutputs().getByPointMap()).isEmpty();
     }
 

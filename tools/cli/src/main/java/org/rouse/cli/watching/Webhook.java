@@ -40,8 +40,11 @@ final class Webhook {
     private final Map<String, OpenAlarm> told = new LinkedHashMap<>();
     private int most = MOST_IN_A_POST;
 
-    /** Those whose post of their own has failed. They take turns once nothing else is due. */
+    /** Those whose post of their own has failed. Every other post is for one of them, in turn. */
     private final Set<String> failedAlone = new LinkedHashSet<>();
+
+    /** Whether the latest post was such. */
+    private boolean isRepeat;
 
     /** Those that a post without an answer said had cleared. It may have arrived all the same. */
     private final Set<String> mayThinkCleared = new HashSet<>();
@@ -98,7 +101,8 @@ final class Webhook {
         if (due.isEmpty()) {
             return null;
         }
-        Set<String> chosen = due.size() == failedAlone.size()
+        isRepeat = !failedAlone.isEmpty() && (!isRepeat || due.size() == failedAlone.size());
+        Set<String> chosen = isRepeat
                 ? Set.of(failedAlone.iterator().next())
                 : due.stream()
                         .filter(key -> !failedAlone.contains(key))
@@ -112,7 +116,9 @@ final class Webhook {
 
     /** The post may have been too large or slow for the receiver, or had one alarm that it never takes. Neither may stop the others. */
     private synchronized void failed(News news) {
-        most = Math.max(1, news.keys.size() / 2);
+        if (!isRepeat) {
+            most = Math.max(1, news.keys.size() / 2);
+        }
         if (news.keys.size() == 1) {
             failedAlone.removeAll(news.keys);
             failedAlone.addAll(news.keys);
@@ -121,7 +127,7 @@ final class Webhook {
 
     private synchronized void accepted(News news) {
         most = Math.min(MOST_IN_A_POST, 2 * most);
-        if (failedAlone.containsAll(news.keys)) {
+        if (isRepeat) {
             failedAlone.clear();
         }
         mayThinkCleared.removeAll(news.keys);

@@ -138,6 +138,24 @@ class WebhookTest {
     }
 
     @Test
+    void anAlarmWhosePostFailedIsNotKeptBackByOthersThatKeepComing() throws Exception {
+        refuses = body -> true;
+        assertThatThrownBy(() -> tell(SILENT)).hasMessageContaining("413");
+        refuses = body -> false;
+        Map<String, OpenAlarm> open = new TreeMap<>(SILENT);
+        whileAnswering = () -> {
+            open.put(
+                    "b1:1",
+                    new OpenAlarm("b1:1", "b1", "raised", "door", "open", null, Math.min(9, 2 + bodies.size())));
+            webhook.saw(new TreeMap<>(open));
+        };
+        open.put("b1:1", new OpenAlarm("b1:1", "b1", "raised", "door", "open", null, 1));
+        tell(new TreeMap<>(open));
+
+        assertThat(bodies.subList(0, 2)).anyMatch(body -> body.contains("b1/fan"));
+    }
+
+    @Test
     void anotherAlarmUnderTheSameIdIsPosted() throws Exception {
         for (String text : List.of("staff call", "gas leak")) {
             tell(Map.of("b1:1", new OpenAlarm("b1:1", "b1", "raised", "call", text, null, 1)));
