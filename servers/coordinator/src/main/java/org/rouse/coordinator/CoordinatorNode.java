@@ -232,6 +232,9 @@ public final class CoordinatorNode implements Coordinator {
         if (!apart.isEmpty()) {
             throw new UnavailableException(apart);
         }
+        if (hosting.isStuckBehind()) {
+            throw new UnavailableException("this node's disk hangs, so it lacks the latest changes; ask another");
+        }
         String hash = TokenGrant.hash(secret);
         StoredToken known = hosting.token(hash);
         if (known == null) {

@@ -206,6 +206,15 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
 
     /** Whether this node hears neither a majority of the coordinators nor any shard's leader, as when it has been removed. */
     boolean isCutOff() {
+        return isStuckBehind() || isOutOfTouch();
+    }
+
+    /** Whether its disk keeps it from using a newer directory, for which nobody waits any more. */
+    boolean isStuckBehind() {
+        return disk.hangs() && mayBeBehind();
+    }
+
+    private boolean isOutOfTouch() {
         List<Seat> seats = directory.getCoordinatorsList();
         List<Heartbeat> heard = seats.stream()
                 .map(Seat::getNode)

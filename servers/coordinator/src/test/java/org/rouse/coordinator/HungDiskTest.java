@@ -1,6 +1,7 @@
 package org.rouse.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,19 @@ class HungDiskTest {
         four.waitS(20);
 
         four.commit(1, "b2", "first");
+    }
+
+    @Test
+    void itAnswersNobodyFromADirectoryThatItCouldNotReplace() {
+        site.cluster.disk(3).setSyncUs(AN_HOUR_US);
+        site.waitS(10);
+        assertThat(site.cluster.node(3).isCutOff()).as("while it is not behind").isFalse();
+
+        site.apply(1, Sites.of(2, ""));
+        site.waitS(1);
+
+        assertThat(site.cluster.node(3).isCutOff()).isTrue();
+        assertThatThrownBy(() -> site.cluster.node(3).token("any")).hasMessageContaining("disk");
     }
 
     @Test

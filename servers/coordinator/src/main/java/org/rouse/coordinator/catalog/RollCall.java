@@ -81,7 +81,8 @@ final class RollCall {
             Heartbeat beat = host.heartbeat(seat.getNode());
             boolean mayLeadUnaware = !isLogged(directory)
                     && !Certificates.standing(directory, seat.getNode()).getRevoked();
-            if (beat == null ? mayLeadUnaware : beat.getDirectoryVersion() < version) {
+            boolean isBehind = beat == null || beat.getDirectoryVersion() < version;
+            if (isBehind && (mayLeadUnaware || (beat != null && !beat.getDiskHangs()))) {
                 unreached.add(seat.getNode());
             }
         }
