@@ -63,6 +63,7 @@ The price is that a node which is really slow keeps its buildings for up to five
 
 The first version counted cold starts too. In a run of the independent check on three crowded cores (seed 32101), a leader that was slowed 36 s after all had been starved at once took 9.5 s to hand over, and 98 of 113 presses were in time.
 The rule is the likely cause, though the logs do not prove it. So a process's first 30 s no longer count, and 15 s of leading well clear a node's record.
+The same seed then passed 44 of 44, on a less busy machine, and the slowed leader handed over in 1 s. That run restarts its nodes often and still had 24 rests, so the end of the rounds has been shown on the virtual clock only.
 
 ## Cost and tests of the gateway's fixes
 
