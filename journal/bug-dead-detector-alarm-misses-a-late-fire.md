@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `DeadDetectorTest.evenIfItsFireCameAndWentWithoutAGateway`, which was not run without the fix.
+**Test.** `DeadDetectorTest.evenIfItsFireCameAndWentWithoutAGateway`.

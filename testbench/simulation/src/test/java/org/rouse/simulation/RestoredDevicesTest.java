@@ -152,6 +152,25 @@ class RestoredDevicesTest {
     }
 
     @Test
+    void soDoesATimedOneThatCameAndWentWithoutAGateway() {
+        shop.apply(shop.edited(
+                "b2/shelf,b1/gw,5,yes\n", "b2/shelf,b1/gw,5,yes\nb1/slow,b1/gw,60,no\n",
+                "b1/fan,speed,", "b1/slow,v,sensor,number,,\nb1/fan,speed,",
+                "rule purge\nwhen\n", "rule purge\npriority safety\nwhen for 5s\nnone b1/health (_, \"fault\")\n"));
+        restoreWithoutHealth(shop.backUp());
+        shop.resume();
+
+        shop.withoutGateways(() -> {
+            shop.sample("b1/co2", "ppm", 1600);
+            shop.pass(6);
+            shop.sample("b1/co2", "ppm", 400);
+        });
+
+        assertThat(shop.alarms("b1")).contains("missed");
+        assertThat(shop.tuples("b1/purges")).isEmpty();
+    }
+
+    @Test
     void oneThatWasNoMatchCallsNobody() {
         shop.apply(
                 shop.edited("bag b1/purges\n", ON_HEALTH.replace("rule standby\n", "rule standby\npriority safety\n")));

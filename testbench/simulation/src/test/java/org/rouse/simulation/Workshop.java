@@ -353,6 +353,13 @@ final class Workshop {
     }
 
     /** The gateways restart too, so nothing but the devices remembers the past. */
+    void withoutGateways(Runnable meanwhile) {
+        GATEWAYS.forEach(name -> campus.fault(Target.GATEWAY, name, Action.KILL, true));
+        meanwhile.run();
+        GATEWAYS.forEach(name -> campus.fault(Target.GATEWAY, name, Action.KILL, false));
+        pass(20);
+    }
+
     void loseCoordinators(Action how) {
         COORDINATORS.forEach(name -> campus.fault(Target.COORDINATOR, name, how, true));
         GATEWAYS.forEach(name -> campus.fault(Target.GATEWAY, name, Action.KILL, true));

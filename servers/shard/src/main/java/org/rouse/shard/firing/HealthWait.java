@@ -25,6 +25,8 @@ final class HealthWait {
     private @Nullable OwedFiring held;
     private Loop.@Nullable Timer patience;
     private boolean isWatched;
+    /** When the held match has lasted its time in the room, if its beginning is known. */
+    private long dueUs;
 
     HealthWait(Trigger trigger, Tenure tenure, List<Line> when) {
         this.trigger = trigger;
@@ -63,7 +65,7 @@ final class HealthWait {
         if (held != null
                 && solution == null
                 && isNews
-                && (isWatched || trigger.rule.dwell().isZero())) {
+                && (isWatched || trigger.rule.dwell().isZero() || trigger.happenedUs() >= dueUs)) {
             held.lapse(trigger.changed, WHY + ", and its match ended", false);
         }
         stop();
@@ -90,6 +92,7 @@ final class HealthWait {
             owed.watch(() -> WHY);
         };
         long dwellUs = trigger.rule.dwell().toNanos() / 1000;
+        dueUs = isNews ? trigger.happenedUs() + dwellUs : Long.MAX_VALUE;
         if (isNews || !tenure.isPaused()) {
             patience = tenure.agenda().after(isNews ? dwellUs : dwellUs + MOST_DEVICES_JOIN_WITHIN_US, watch);
         }

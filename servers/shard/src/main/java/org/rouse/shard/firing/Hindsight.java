@@ -16,11 +16,13 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Bags;
+import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.firing.LinePast.Step;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.RulePast;
+import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Value;
 
 /**
@@ -169,6 +171,16 @@ final class Hindsight {
         return false;
     }
 
+    /** Whether a reading that has just come late shows that the lines have been met without a break since this time. */
+    boolean bridges(long sinceUs) {
+        if (late == null) {
+            return false;
+        }
+        NavigableSet<Long> times = times().tailSet(sinceUs, true);
+        times.add(sinceUs);
+        return times.stream().map(atUs -> at(atUs, null, null)).allMatch(steps -> steps != null && meets(steps));
+    }
+
     /** The rule's timer has run out on the match that the bags show, or has had to begin again. */
     void timerHasJudged() {
         judgedTurn = turn;
@@ -209,14 +221,17 @@ final class Hindsight {
         boolean judged = false;
         boolean sure = false;
         boolean met = false;
+        List<Effect.Take> events = List.of();
         for (long atUs : times()) {
             List<Step> steps = at(atUs, null, null);
-            met = steps != null && meets(steps);
-            if (steps != null && met) {
+            Matcher.Solution match = steps == null ? null : match(steps);
+            met = match != null;
+            if (steps != null && match != null) {
+                events = eventsTaken(match);
                 judged = (beganUs != null && judged) || wasJudged(steps);
                 sure = (beganUs != null && sure) || lines.stream().allMatch(line -> line.knownUntilUs() >= atUs);
                 beganUs = beganUs != null ? beganUs : atUs;
-            } else if (steps == null || !hasAWaitingEvent(steps)) {
+            } else if (steps == null || events.stream().noneMatch(event -> isWaiting(event, steps))) {
                 if (beganUs != null && steps != null && !judged) {
                     record(beganUs, atUs, sure || isSettled);
                 }
@@ -244,12 +259,18 @@ final class Hindsight {
         }
     }
 
-    private boolean hasAWaitingEvent(List<Step> steps) {
-        return isOnEvents
-                && IntStream.range(0, lines.size()).anyMatch(index -> {
-                    LinePast past = lines.get(index);
-                    return past.line.is(Line.Verb.GET) && asksForAnEvent(past.line) && past.mayHold(steps.get(index));
-                });
+    private List<Effect.Take> eventsTaken(Matcher.Solution match) {
+        return match.effects().stream()
+                .filter(Effect.Take.class::isInstance)
+                .map(Effect.Take.class::cast)
+                .filter(take -> DeviceTupleIds.isSampled(take.entry().id()))
+                .toList();
+    }
+
+    private boolean isWaiting(Effect.Take event, List<Step> steps) {
+        return IntStream.range(0, lines.size())
+                .anyMatch(index -> lines.get(index).line.bag().equals(event.bag())
+                        && requireNonNull(steps.get(index).tuples).contains(event.entry()));
     }
 
     /** A timer may have seen only a part of its match, too short to count. */
@@ -341,8 +362,12 @@ final class Hindsight {
     }
 
     private boolean meets(List<Step> steps) {
+        return match(steps) != null;
+    }
+
+    private Matcher.@Nullable Solution match(List<Step> steps) {
         if (steps.stream().anyMatch(step -> step.tuples == null)) {
-            return false;
+            return null;
         }
         Bags then = (bag, pattern) -> IntStream.range(0, lines.size())
                 .filter(index -> lines.get(index).line.bag().equals(bag))
@@ -351,7 +376,7 @@ final class Hindsight {
                 .filter(entry -> pattern.fits(entry.tuple()))
                 .distinct()
                 .iterator();
-        return Matcher.solve(rule.when(), Map.of(), then) instanceof Matcher.Solution;
+        return Matcher.solve(rule.when(), Map.of(), then) instanceof Matcher.Solution solution ? solution : null;
     }
 
     /** Whether the shard's bags held all of these at once. */

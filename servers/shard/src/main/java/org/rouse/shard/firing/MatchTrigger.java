@@ -50,6 +50,10 @@ final class MatchTrigger extends Trigger {
     private boolean dating;
     private boolean served;
     private int restarts;
+    /** The mark of the last match, if that had fired. A late reading may yet show that it never ended. */
+    private @Nullable Mark lastFired;
+
+    private long lastFiredEndedUs;
 
     MatchTrigger(Firings firings, long id, Rule rule) {
         super(firings, id, rule);
@@ -90,6 +94,11 @@ final class MatchTrigger extends Trigger {
                 repeats.followOtherLines();
             }
             return;
+        }
+        if (mark == null && owed == null && lastFired != null && hindsight.bridges(lastFiredEndedUs)) {
+            mark = lastFired;
+            mark(mark.toBuilder());
+            served = true;
         }
         boolean begins = mark == null && owed == null;
         if (begins && repeats.holdsBack(solution, clockTurned)) {
@@ -174,6 +183,8 @@ final class MatchTrigger extends Trigger {
     private void endMatch(@Nullable Mark mark) {
         if (mark != null) {
             mark(Mark.newBuilder());
+            lastFired = mark.getFired() && !mark.getEndedInPause() && taken.isEmpty() ? mark : null;
+            lastFiredEndedUs = happenedUs();
         }
         sinceWallUs = null;
         cancel(MATCH_ENDED);
@@ -277,11 +288,6 @@ final class MatchTrigger extends Trigger {
         return used.stream()
                 .allMatch(variable ->
                         Objects.equals(values.get(variable), pinned.get(variable)) || underWay.outlasts(variable));
-    }
-
-    /** The time, in the room, of the change that is being followed. */
-    private long happenedUs() {
-        return changedUs != null ? changedUs : tenure.steadyUs();
     }
 
     private Mark.Builder begun(Mark.Builder mark, long beganUs) {

@@ -162,6 +162,11 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         clockTurned = false;
     }
 
+    /** The time, in the room, of the change that is being followed. */
+    final long happenedUs() {
+        return changedUs != null ? changedUs : tenure.steadyUs();
+    }
+
     final void retire(String why) {
         retired = true;
         healthWait.stop();

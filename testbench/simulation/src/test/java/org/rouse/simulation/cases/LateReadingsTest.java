@@ -3,6 +3,8 @@ package org.rouse.simulation.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -10,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.Attempt;
 
 /** A rule on several sensors whose readings reach the shard in another order than they were taken in. */
@@ -86,6 +89,61 @@ class LateReadingsTest {
         assertThat(played.attempts("purge")).hasSize(1);
         assertThat(played.commits("purge")).hasSize(holdsInTheEnd ? 1 : 0);
         assertThat(standing.join()).hasSize(holdsInTheEnd ? 0 : 1);
+    }
+
+    @Test
+    void anEventThatNeverMatchedHidesNoOther() {
+        Stage stage = new Stage(folder)
+                .eventLasting("a/reader", 600)
+                .actuators("a/fan")
+                .rules("bag a/allowed holds (3)")
+                .rules(
+                        "rule purge; priority safety; when; get a/reader (\"v\", ?id); rd a/allowed (?id); do; put a/fan (\"v\", 1); end")
+                .sample(2_000, "a/reader", 9, "")
+                .sample(4_000, "a/reader", 3, "")
+                .fault("at: 10s, do: kill, target: gateway a/gw, for: 75s")
+                .request(15_000, "allow", 5_000, "put a/allowed (2)")
+                .sample(20_000, "a/reader", 2, "")
+                .request(28_000, "forbid", 5_000, "get a/allowed (2)");
+
+        assertOutcome(stage, Arrays.asList(null, "missed"), List.of("missed purge"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"when, 40, 0, 1", "when, 40, 70, 1", "when for 4s, 40, 70, 1", "when, 55, 0, 2"})
+    void aMatchThatPassesToADetectorWhichIsHeardLateFiresOnce(String when, int fromS, int untilS, int matches) {
+        Stage stage = new Stage(folder)
+                .device("a/smoke-1", "sensor", "0")
+                .device("a/smoke-2", "sensor", "0")
+                .actuators("a/fan")
+                .rules("rule purge; priority safety; " + when
+                        + "; rd any a/smoke-* (\"v\", 1); do; put a/fan (\"v\", 1); end")
+                .sample(10_000, "a/smoke-1", 1, "")
+                .fault("at: 30s, do: jam, target: device a/smoke-2, for: 55s")
+                .sample(fromS * 1000L, "a/smoke-2", 1, "")
+                .sample(50_000, "a/smoke-1", 0, "");
+        if (untilS > 0) {
+            stage.sample(untilS * 1000L, "a/smoke-2", 0, "");
+        }
+
+        assertOutcome(stage, Collections.nCopies(matches, null), List.of());
+    }
+
+    @Test
+    @KnownBug(name = "late-handover-splits-a-match", failsWith = "commits for one match")
+    void evenForANewLeader() {
+        Stage stage = new Stage(folder)
+                .device("a/smoke-1", "sensor", "0")
+                .device("a/smoke-2", "sensor", "0")
+                .actuators("a/fan")
+                .rules("rule purge; when; rd any a/smoke-* (\"v\", 1); do; put a/fan (\"v\", 1); end")
+                .sample(10_000, "a/smoke-1", 1, "")
+                .fault("at: 30s, do: jam, target: device a/smoke-2, for: 55s")
+                .sample(40_000, "a/smoke-2", 1, "")
+                .sample(50_000, "a/smoke-1", 0, "")
+                .fault("at: 60s, do: kill, target: leader a, for: 5s");
+
+        assertThat(stage.play(250).commits("purge")).as("commits for one match").hasSize(1);
     }
 
     private Stage call(String verb, int expiresS) {
