@@ -8,6 +8,6 @@
 
 **Fix.** After three unanswered tries with no silence between them, a write counts as taken. If it does not show, that is an `override`.
 
-**Cost.** A link that loses just those three requests makes an override too. A stop at the panel during the three is written over.
+**Cost.** It brought [modbus-three-lost-writes-keep-a-hold](bug-modbus-three-lost-writes-keep-a-hold.md). A stop at the panel during the three is written over.
 
 **Test.** `CommittedWritesTest.oneThatNeverShowsIsGivenUpAsAnOverride`.

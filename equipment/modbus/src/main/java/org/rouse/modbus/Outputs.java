@@ -260,9 +260,14 @@ final class Outputs {
             boolean stands = shows(write.point, words.get(write.point), write.value);
             boolean wasUndone = write.stood && !stands && !afterGap;
             write.stood = stands && write.inDoubt;
-            if (write.sentUs == OwedWrites.UNSENT
-                    && isInTurn
-                    && ((write.unanswered && stands) || write.ignored >= MOST_IGNORED_TRIES)) {
+            if (write.ignored == 0 || write.before.isEmpty()) {
+                write.before = words.get(write.point);
+            }
+            // While the register stays as it was, the tries have been lost, and there is nothing that another could
+            // undo.
+            boolean isNotKept = write.ignored >= MOST_IGNORED_TRIES
+                    && !words.get(write.point).equals(write.before);
+            if (write.sentUs == OwedWrites.UNSENT && isInTurn && ((write.unanswered && stands) || isNotKept)) {
                 write.sentUs = nowUs;
                 write.refused = false;
             }

@@ -54,6 +54,9 @@ final class OwedWrites {
         /** How many such tries the equipment has followed at once with an answer to a survey, since it was last silent. */
         int ignored;
 
+        /** What the register showed before the first of those. */
+        List<Integer> before = List.of();
+
         boolean endsHold;
         long sentUs = UNSENT;
         boolean seen;

@@ -211,6 +211,19 @@ class CommittedWritesTest {
     }
 
     @Test
+    void oneThatIsLostAgainAndAgainIsMadeWhenTheDriveTakesWrites() {
+        rig.losesWrites = true;
+        long part = rig.perform(put(SPEED, 50));
+        rig.pass(20_000);
+        rig.losesWrites = false;
+        rig.pass(5_000);
+
+        assertThat(rig.writes).containsExactly("speed 50");
+        assertThat(rig.member.getOverridden()).isFalse();
+        assertThat(rig.isApplied(part)).isTrue();
+    }
+
+    @Test
     void aBusyDriveIsAskedAgain() {
         rig.busyFor = 3;
         long part = rig.prepare(put(SPEED, 80));

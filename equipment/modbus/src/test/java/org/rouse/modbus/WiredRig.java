@@ -54,6 +54,9 @@ final class WiredRig {
     /** Whether it carries out a write, and answers too late. */
     boolean storesSlowly;
 
+    /** Whether it neither carries out a write nor answers it. */
+    boolean losesWrites;
+
     int busyFor;
     int ceiling = Integer.MAX_VALUE;
     int requests;
@@ -312,6 +315,9 @@ final class WiredRig {
             serve(then, () -> {
                 if (refusesWrites || (fixedWhileRunning && address == SPEED && registers[RUN] != 0)) {
                     return new Refused("exception 4");
+                }
+                if (losesWrites) {
+                    return new Unanswered("timed out");
                 }
                 writes.add(nameOf(address) + " " + words.get(0));
                 registers[address] = Math.min(ceiling, words.get(0));
