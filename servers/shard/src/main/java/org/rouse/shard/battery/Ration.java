@@ -310,6 +310,11 @@ final class Ration {
         return waste <= WASTE_ON_HASTE || cause == null || cause.wasteAt(settledUs) == 0 || goesAtOnce(spender, cause);
     }
 
+    boolean affordsExcuse(Spender spender) {
+        Cause cause = causes.get(spender.cause());
+        return cause == null || cause.wasteAt(settledUs) + cause.lastWasted <= WASTE;
+    }
+
     boolean isWastedOn() {
         return waste > WASTE;
     }

@@ -147,6 +147,12 @@ public final class Rations {
         return ration == null || ration.affordsHaste(spender);
     }
 
+    /** Whether the cause has wasted so little on it that a failure which another shard excuses may be excused here too. */
+    public boolean affordsExcuse(DeviceSpec device, Spender spender) {
+        Ration ration = find(device);
+        return ration == null || ration.affordsExcuse(spender);
+    }
+
     /** Whether all causes together have wasted as much on it as may be wasted at once. */
     public boolean isWastedOn(DeviceSpec device) {
         Ration ration = find(device);

@@ -66,13 +66,17 @@ final class Shares {
                         .build();
     }
 
+    /** The home's own branch ends first, since the others are told what it made of the failure. */
     void abort() {
+        Conclusion.Builder conclusion = Conclusion.newBuilder().setTxn(txn).setRound(round);
+        Share own = get(home.tenure.building());
+        if (own != null) {
+            home.participant.conclude(conclusion.build());
+            conclusion.setExcused(home.participant.hasExcused(own.request.getCause(), txn, round));
+        }
+        Conclusion abort = conclusion.build();
         for (Share share : all()) {
-            Conclusion abort =
-                    Conclusion.newBuilder().setTxn(txn).setRound(round).build();
-            if (share.isHome()) {
-                home.participant.conclude(abort);
-            } else {
+            if (!share.isHome()) {
                 home.tenure
                         .log()
                         .afterCommit(() -> home.peers.send(

@@ -100,6 +100,9 @@ final class Branch {
     @Nullable
     String gaveWayIn;
 
+    /** Its home has let it go, and does not hold that against its rule. */
+    boolean excused;
+
     WideRounds.@Nullable Doubt doubt;
 
     long heardUs;

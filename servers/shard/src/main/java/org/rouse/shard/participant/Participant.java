@@ -251,6 +251,11 @@ public final class Participant {
         awaited.forget(txn);
     }
 
+    /** Whether this shard's own branch of the round has failed of a trouble that is not held against its rule. */
+    public boolean hasExcused(int cause, TxnId txn, int round) {
+        return troubles.hasExcused(cause, txn, round);
+    }
+
     public boolean hasForeignBranches() {
         return branches.keySet().stream().anyMatch(this::isForeign);
     }
@@ -271,6 +276,7 @@ public final class Participant {
             awaited.forget(conclusion.getTxn());
             reportSettled(conclusion.getTxn());
         } else if (branch != null && (named || (conclusion.getToken() == 0 && branch.round == conclusion.getRound()))) {
+            branch.excused = conclusion.getExcused();
             endings.abort(branch);
         }
     }

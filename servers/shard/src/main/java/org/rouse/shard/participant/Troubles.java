@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.cells.Cells;
@@ -106,6 +107,12 @@ final class Troubles {
         List<String> woken = List.of();
 
         int width;
+
+        /** The transaction of its last failed round, unless it was wrong to try that. */
+        @Nullable
+        TxnId excused;
+
+        int lastRound;
 
         @Nullable
         Tuple reading;
@@ -204,7 +211,7 @@ final class Troubles {
             forget(cause);
         }
         Blame blame = commit ? null : blame(branch);
-        boolean counts = !branch.request.getHasty();
+        boolean counts = !branch.request.getHasty() && !isExcusedByItsHome(branch);
         if (blame == null) {
             charge.book(counts);
             return;
@@ -228,7 +235,10 @@ final class Troubles {
                 .toList();
         trouble.width = branch.request.getWidth();
         trouble.failures++;
-        trouble.waste = trouble.wasteAt(nowUs) + charge.book(counts && wasDear && !isNewKind);
+        boolean wrongToTry = wasDear && !isNewKind;
+        trouble.excused = wrongToTry ? null : branch.txn;
+        trouble.lastRound = branch.round;
+        trouble.waste = trouble.wasteAt(nowUs) + charge.book(counts && wrongToTry);
         trouble.failedUs = nowUs;
         trouble.wantedUs = nowUs;
         trouble.seenUs = nowUs;
@@ -237,6 +247,12 @@ final class Troubles {
         makeRoom(nowUs);
         byCause.put(cause, trouble);
         byBag.computeIfAbsent(blame.bag, any -> new ArrayList<>(1)).add(trouble);
+    }
+
+    /** Whether this round has just failed of a trouble here, and is not held against its rule. */
+    boolean hasExcused(int cause, TxnId txn, int round) {
+        Trouble trouble = byCause.get(cause);
+        return trouble != null && txn.equals(trouble.excused) && trouble.lastRound == round;
     }
 
     /** A sensor is restless while its reading moves in and out of what was wanted, or moves at all if that was the very value. */
@@ -256,6 +272,14 @@ final class Troubles {
                 trouble.readingFits = fits;
             }
         }
+    }
+
+    /** The home knows nothing of what this shard's devices can afford. */
+    private boolean isExcusedByItsHome(Branch branch) {
+        return branch.excused
+                && branch.claims.values().stream()
+                        .allMatch(claim ->
+                                claim.device == null || tenure.rations().affordsExcuse(claim.device, branch.spender()));
     }
 
     /** What it wasted under earlier leaders counts, or each of them would allow it as much again. */
