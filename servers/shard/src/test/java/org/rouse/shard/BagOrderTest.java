@@ -95,6 +95,19 @@ class BagOrderTest {
         assertThat(campus.tuples("a/store")).containsExactly("(4)");
     }
 
+    @Test
+    void soDoesItIfTheLowerReadsASlot() {
+        fill("put a/tokens (4); put a/tokens (3)");
+        for (int value : new int[] {4, 5}) {
+            campus.submit("put a/slot (\"v\", " + value + ")");
+            campus.pass(500);
+        }
+        campus.submit("rd a/tokens (?x > 0); rd a/slot (\"v\", ?y); if ?y > ?x; put a/fan (\"v\", ?y)");
+        campus.pass(500);
+
+        assertThat(campus.tuples("a/fan")).containsExactly("(\"v\", 5)");
+    }
+
     private void fill(String lines) {
         campus.submit(lines);
         campus.pass(10);

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Urgency;
 
@@ -98,6 +99,71 @@ class PassedChoicesTest {
         assertThat(campus.tuples("b/lamp")).containsExactly("(\"v\", 7)");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ("recount") | ("recount")
+            ("recount", _) | ("recount", 1)
+            (!= "count", _) | ("recount", 1)
+            """)
+    void elseCommitsOnlyWhileANoneBelowAGetIsMet(String pattern, String tuple) {
+        assertElseWaitsForItsNone(pattern, tuple);
+    }
+
+    @Test
+    @KnownBug(name = "else-ignores-a-none-below-a-get", failsWith = "the rival and the else")
+    void evenOneThatTheTakenTupleFits() {
+        assertElseWaitsForItsNone("(\"count\", _)", "(\"count\", 200)");
+    }
+
+    @Test
+    @KnownBug(name = "else-ignores-a-none-below-a-get", failsWith = "the rival and the else")
+    void andOnlyWhileASecondGetHasATupleOfItsOwn() {
+        assertOneOfTwoCommits(
+                "put a/store (\"count\", 100); put a/store (\"spare\", 1)",
+                "get a/store (_, _)",
+                "get a/store (\"spare\", 1)");
+    }
+
+    @Test
+    @KnownBug(name = "far-else-starves-on-a-busy-bag", failsWith = "while the loads change")
+    void anElseAcrossBuildingsCommitsThoughItsFirstBagKeepsChanging() {
+        TestCampus campus = new TestCampus(
+                "rule r; when; get a/tokens (\"ask\"); do; rd a/store (?room, ?load);"
+                        + " rd b/store (?most); if ?load < ?most; put a/count (\"took\", 1); else; put a/count (\"took\", 2); end");
+        campus.betweenShardsUs = 2_000;
+        fill(campus, "put b/store (100)");
+        IntStream.range(0, 50).forEach(room -> fill(campus, "put a/store (" + room + ", 200)"));
+        campus.submit("put a/tokens (\"ask\")");
+        campus.pass(2_000);
+        assertThat(campus.outcomes("r")).as("while the bag is quiet").containsExactly(COMMITTED);
+
+        campus.submit("put a/tokens (\"ask\")");
+        for (int change = 0; change < 240; change++) {
+            fill(campus, "set a/store (" + change * 7 % 50 + ", " + (201 + change) + ")");
+        }
+
+        assertThat(campus.outcomes("r"))
+                .filteredOn(COMMITTED::equals)
+                .as("while the loads change")
+                .hasSize(2);
+    }
+
+    @Test
+    void anElseAcrossBuildingsCommitsAtOnceIfItsBusyBagComesLast() {
+        TestCampus campus = new TestCampus(
+                "rule r; when; get a/tokens (\"ask\"); do; rd b/store (?most);"
+                        + " rd a/store (?room, ?load); if ?load < ?most; put a/count (\"took\", 1); else; put a/count (\"took\", 2); end");
+        campus.betweenShardsUs = 2_000;
+        fill(campus, "put b/store (100)");
+        IntStream.range(0, 50).forEach(room -> fill(campus, "put a/store (" + room + ", 200)"));
+        campus.submit("put a/tokens (\"ask\")");
+        for (int change = 0; change < 20; change++) {
+            fill(campus, "set a/store (" + change * 7 % 50 + ", " + (201 + change) + ")");
+        }
+
+        assertThat(campus.outcomes("r")).containsExactly(COMMITTED);
+    }
+
     @Test
     void aNewLeaderKeepsWhatAPreparedBranchHasPassedOver() {
         TestCampus campus = new TestCampus();
@@ -133,6 +199,35 @@ class PassedChoicesTest {
         assertThat(campus.tuples("a/count"))
                 .as("with the rival after %d us", momentUs)
                 .containsExactly("(\"n\", 0)", rivalCameFirst ? "(\"took\", 1)" : "(\"took\", 2)");
+    }
+
+    private static void assertElseWaitsForItsNone(String pattern, String tuple) {
+        assertOneOfTwoCommits("put a/store (\"count\", 100)", "none a/store " + pattern, "put a/store " + tuple);
+    }
+
+    /** The rival leaves the guard's second line unmet, and commits only if it comes before the {@code else}. */
+    private static void assertOneOfTwoCommits(String start, String second, String rival) {
+        for (long momentUs : MOMENTS_US) {
+            TestCampus campus =
+                    new TestCampus("rule r; when; get a/reader (\"v\", _); do; get a/store (\"count\", ?n); " + second
+                            + "; if ?n < 100; put a/count (\"took\", 1); else; put a/count (\"took\", 2); " + SIGN
+                            + "; end");
+            fill(campus, start);
+            campus.gateway("a").mute.add("a/lamp");
+            campus.gateway("a").sample("a/reader", 7);
+            campus.clock.advance(momentUs);
+            campus.submit("rival", rival + "; none a/count (\"took\", _)", Urgency.NORMAL);
+            campus.pass(100);
+            campus.gateway("a").mute.clear();
+            campus.gateway("a").restart();
+            campus.pass(6_000);
+
+            assertThat(committed(campus))
+                    .filteredOn(each ->
+                            each.getKey().equals("rival") || each.getRule().equals("r"))
+                    .as("the rival and the else, %d us apart", momentUs)
+                    .hasSize(1);
+        }
     }
 
     private static List<Decision> committed(TestCampus campus) {

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.rouse.tuples.Condition;
+import org.rouse.tuples.Value;
 
 /**
  * One expanded rule.
@@ -84,21 +84,41 @@ public record Rule(
 
     /**
      * The course of {@code else} for one of the {@link #guards}. What the guard would have taken stays in its bag, so a
-     * {@code none} below that is left out.
+     * {@code none} below that is left out if that tuple might fit it.
      */
     public List<Line> otherwiseAfter(List<Line> guard) {
         List<Line> course = new ArrayList<>();
-        Set<String> takenFrom = new HashSet<>();
+        List<Line.Seek> takes = new ArrayList<>();
         for (Line line : failed(guard)) {
             if (line instanceof Line.Seek seek && seek.verb() == Line.Verb.GET) {
-                takenFrom.add(seek.bag());
+                takes.add(seek);
                 course.add(seek.as(Line.Verb.RD));
-            } else if (!line.is(Line.Verb.NONE) || !takenFrom.contains(line.bag())) {
+            } else if (!line.is(Line.Verb.NONE)
+                    || takes.stream().noneMatch(take -> mayShareATuple(take, (Line.Seek) line))) {
                 course.add(line);
             }
         }
         course.addAll(requireNonNull(otherwise));
         return course;
+    }
+
+    private static boolean mayShareATuple(Line.Seek one, Line.Seek other) {
+        if (!one.bag().equals(other.bag())
+                || one.fields().size() != other.fields().size()) {
+            return false;
+        }
+        for (int index = 0; index < one.fields().size(); index++) {
+            Condition first = one.fields().get(index).condition();
+            Condition second = other.fields().get(index).condition();
+            if (rulesOut(first, second.only()) || rulesOut(second, first.only())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean rulesOut(Condition condition, @Nullable Value value) {
+        return value != null && !condition.accepts(value);
     }
 
     /** The building of its first bag that belongs to one. The parser accepts no rule without one. */

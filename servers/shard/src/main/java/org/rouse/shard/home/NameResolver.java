@@ -105,6 +105,7 @@ public final class NameResolver {
     private Result write(Program program, Map<String, Meaning> meanings, long version) {
         List<Line> actions = new ArrayList<>();
         Map<String, Integer> deviceLines = new HashMap<>();
+        Map<String, List<String>> queues = new HashMap<>();
         Invalid tooLarge = tooLarge(program, meanings);
         if (tooLarge != null) {
             return tooLarge;
@@ -117,6 +118,7 @@ public final class NameResolver {
             }
             for (String device : meaning.getDevicesList()) {
                 actions.add(line.on(device));
+                queues.put(device, meaning.getQueuesList());
                 if (deviceLines.merge(device, 1, Integer::sum) > Limits.DEVICE_LINES) {
                     return new Invalid(device, "at most " + Limits.DEVICE_LINES + " lines may name one device");
                 }
@@ -128,7 +130,8 @@ public final class NameResolver {
                 actions,
                 bag -> deviceLines.containsKey(bag)
                         || !requireNonNull(meanings.get(bag)).getStore(),
-                bag -> requireNonNull(meanings.get(bag)).getSensorsList());
+                bag -> requireNonNull(meanings.get(bag)).getSensorsList(),
+                bag -> queues.getOrDefault(bag, List.of()));
         program.script = script;
         program.siteVersion = version;
         return new Known(script);
@@ -185,6 +188,12 @@ public final class NameResolver {
         } else if (!meaning.getStore()) {
             meaning.setNearest(plan.suggestion(name));
         }
+        meaning.addAllQueues(meaning.getDevicesList().stream()
+                .flatMap(device -> requireNonNull(plan.devices().get(device)).getPointsList().stream())
+                .filter(point -> point.getRole() == PointSpec.Role.SLOT || point.getRole() == PointSpec.Role.EVENT)
+                .map(PointSpec::getName)
+                .distinct()
+                .toList());
         return meaning.build();
     }
 

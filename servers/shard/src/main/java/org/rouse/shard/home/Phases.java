@@ -10,19 +10,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.rouse.rules.Line;
+import org.rouse.tuples.Value;
 
 /** Sorts a transaction's actions into those bound before the devices are asked and those bound after they have voted. */
 final class Phases {
     private final List<Line> actions;
+    private final Function<String, List<String>> queuesOf;
     private final List<Line> early = new ArrayList<>();
     private final List<Line> late = new ArrayList<>();
     private final Set<String> earlyBags = new HashSet<>();
     private final Set<String> earlyVariables = new HashSet<>();
 
-    Phases(List<Line> when, List<Line> actions, Set<String> devices) {
+    /** {@code queuesOf} gives the points of a device that can hold several tuples. */
+    Phases(List<Line> when, List<Line> actions, Set<String> devices, Function<String, List<String>> queuesOf) {
         this.actions = actions;
+        this.queuesOf = queuesOf;
         earlyBags.addAll(devices);
         for (Line line : when) {
             earlyBags.add(line.bag());
@@ -96,7 +101,7 @@ final class Phases {
             if (actions.get(index) instanceof Line.Seek seek
                     && isEarly(seek)
                     && !matched.containsAll(seek.variables())
-                    && (seek.verb() == Line.Verb.GET || !devices.contains(seek.bag()))) {
+                    && (seek.verb() == Line.Verb.GET || !devices.contains(seek.bag()) || readsAQueue(seek))) {
                 tied.add(seek.bag());
                 lastEarlyChoice = index;
             }
@@ -109,6 +114,13 @@ final class Phases {
             }
         }
         return overtaken;
+    }
+
+    private boolean readsAQueue(Line.Seek seek) {
+        return seek.verb() == Line.Verb.RD
+                && !seek.fields().isEmpty()
+                && queuesOf.apply(seek.bag()).stream()
+                        .anyMatch(point -> seek.fields().get(0).condition().accepts(Value.of(point)));
     }
 
     /** A tuple that is taken and not put back could be gone by the time the devices have voted. */

@@ -70,7 +70,8 @@ record Script(
             List<Line> when,
             List<Line> actions,
             Predicate<String> isDevice,
-            Function<String, List<String>> sensorsOf) {
+            Function<String, List<String>> sensorsOf,
+            Function<String, List<String>> queuesOf) {
         List<Line> lines = new ArrayList<>(when);
         lines.addAll(actions);
         Set<String> bags = new HashSet<>();
@@ -101,7 +102,7 @@ record Script(
                 otherBuildings.add(building);
             }
         }
-        Phases phases = new Phases(when, actions, devices);
+        Phases phases = new Phases(when, actions, devices, queuesOf);
 
         List<Step> steps = new ArrayList<>();
         cut(home, when, true, steps);
