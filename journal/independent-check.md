@@ -232,6 +232,40 @@ Runs of the fixes' authors are in each bug's file.
 | `true-history`, `locks-end` | Probably the same, as that rule began to commit again in the run's last 15 s. The first commits that the history lacks were decided just after its reading began, and the three locks were taken 7 s before the record ends, during the restore. |
 | `rejoins-in-time` | [rejoin-by-snapshots-is-slow](bug-rejoin-by-snapshots-is-slow.md), four times. |
 
+### By new testers, at 24821e2e
+
+A tester who wrote no product code made these runs on six cores.
+
+| options | result |
+|---|---|
+| `--seed 41001 --every-fault --clocks --drills` | 81 passed, 1 failed: `once-a-day` |
+| `--seed 41002 --coordinators 5 --long --every-fault --cells 6 --firings 10 --clients 16` | 42 passed, 2 failed: `no-match-forgotten`, `recovers` |
+| `--seed 41003 --upgrade-from 0.2.0/rouse --mixed --seconds 50 --cells 6 --firings 10 --clients 16` | 42 passed, 2 failed: `action-bound`, `keeps-serving` |
+| the same again | 43 passed, 1 failed: `keeps-serving` |
+| the same with `--seed 41004`, and without `--mixed` | 44 passed |
+
+| failure | cause |
+|---|---|
+| `once-a-day` | [daily-rule-fires-twice-after-a-fast-clock](bug-daily-rule-fires-twice-after-a-fast-clock.md) |
+| `no-match-forgotten`, `recovers` | [else-locks-its-rule-out](bug-else-locks-its-rule-out.md) |
+| With seed 41003 | The check's own fault, traced in the first run. It restarted devices on new firmware under a gateway of 0.2.0, which the upgrade's steps forbid. They now get it after the last gateway. A second reader found every verdict as strict, but `--mixed` no longer has new firmware during its brief faults. |
+
+Loads and checkers of the testers' own passed too: four runs of matches and requests under kills, pauses and blackouts, two random runs on wired equipment (2,900 transactions), two under changes of members and disk errors (4,267 commits),
+63 backups under load, and six forced recoveries. No run judged P13, P50, P57, P58, P86, P95, P96 or P101 to P104 against a record of its own. Scripts of single cases broke promises 33 times, and each has its file here.
+
+### After those finds were mended
+
+| product | options | cores | result |
+|---|---|---|---|
+| 279ee4d1 | seed 32002, as above | 3 | 44 passed |
+| 9ed8f613 | seed 41003, as above | 8, shared | 44 passed |
+| 9ed8f613 | `--seed 9103 --coordinators 5 --long --every-fault` | 4, shared | 42 passed, 2 failed: `rules-resume`, `recovers` |
+| before 02252ff4 | a small run with seed 32101 | 3, crowded | 42 passed, 2 failed: `rejoins-in-time`, `keeps-serving` |
+| with 02252ff4 | the same | 3 | 44 passed |
+| 930cd4c3 | `--peak --blackouts --seed 9201` | 32, six of them shared | 44 passed, at 1,983 firings a second |
+
+The long run's failures are [far-device-locks-its-rule-out](bug-far-device-locks-its-rule-out.md). For those of seed 32101, see [gateway-overload](bug-gateway-overload.md).
+
 ## The last runs for 0.2.0
 
 One run a row, on 32 virtual cores. Except in the last two rows, a soak and simulations ran beside them. No run was repeated on one commit.
