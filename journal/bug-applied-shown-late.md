@@ -38,3 +38,5 @@ That was not traced or mended, and radios with bursts are left out too. So are r
 **Left to try.** Let a crowd's members repeat their acknowledgements until a floor confirms them.
 
 **Tests.** `AcknowledgementTest`: two that pass, and one that is expected to fail. `BoundsTest` has the check's own.
+
+**After faults.** The check `shown-in-time` also fails seeds 9102823, 9104490 and 9104652, by 10 to 27 s. They were not traced, so the check may be wrong there. `FailingSeedsTest` has the last as an expected failure.
