@@ -71,3 +71,7 @@ The same seed then passed 44 of 44, on a less busy machine, and the slowed leade
 After an abort a busy rule needs eleven commits to be back at twelve firings. Devices with old commits are called at a change of gateway, though some only lacked their acknowledgement.
 
 **Tests.** `StrainTest`, `ThreadLoopTest.aLoopReadsAllThatHasGatheredInALongTurnBeforeItsNext`, `BrokenChainTest`, `RosterTest` and `CrowdedCellTest`. Each fix has a planted bug.
+
+## Still open
+
+At 930cd4c3 the peak passed all 44 checks on 32 cores. On 16 cores of an otherwise overloaded machine it fell to 591 firings a second, missed the time bounds and never settled ([the run](independent-check.md#after-those-finds-were-mended)). It has not been run on 16 cores of an idle machine.

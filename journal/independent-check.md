@@ -263,8 +263,14 @@ Loads and checkers of the testers' own passed too: four runs of matches and requ
 | before 02252ff4 | a small run with seed 32101 | 3, crowded | 42 passed, 2 failed: `rejoins-in-time`, `keeps-serving` |
 | with 02252ff4 | the same | 3 | 44 passed |
 | 930cd4c3 | `--peak --blackouts --seed 9201` | 32, six of them shared | 44 passed, at 1,983 firings a second |
+| 930cd4c3 | `--peak --blackouts --seed 9202` | 16, with the other 16 overloaded | 34 passed, 10 failed, at 591 firings a second: `explicit-result`, `exactly-its-part`, `action-bound`, `locks-end`, `no-match-forgotten`, `then-order`, `true-history`, `keeps-serving`, `enough-commits`, `recovers` |
+| 6e74580d | `--seed 9103 --coordinators 5 --long --every-fault` | 6, shared | 42 passed, 2 failed: `keeps-serving`, `rules-resume` |
 
-The long run's failures are [far-device-locks-its-rule-out](bug-far-device-locks-its-rule-out.md). For those of seed 32101, see [gateway-overload](bug-gateway-overload.md).
+The run on 16 cores is [gateway-overload](bug-gateway-overload.md). Its samples were 426 ms late at p99, and it never settled. The cases of `exactly-its-part` and `then-order` that were read are commits of its last seconds, and `true-history` was read while they went on. The rest were not read.
+
+In the second long run the cluster settled. It served 345 of 410 presses in time on far links, and 81 of 92 after `no-coordinators`, and three rules took over 15 s after starved gateways. Those were not traced.
+
+The first long run's failures are [far-device-locks-its-rule-out](bug-far-device-locks-its-rule-out.md). For those of seed 32101, see [gateway-overload](bug-gateway-overload.md).
 
 ## The last runs for 0.2.0
 
