@@ -39,4 +39,4 @@ That was not traced or mended, and radios with bursts are left out too. So are r
 
 **Tests.** `AcknowledgementTest`: two that pass, and one that is expected to fail. `BoundsTest` has the check's own.
 
-**After faults.** The check `shown-in-time` also fails seeds 9102823, 9104490 and 9104652, by 10 to 27 s. They were not traced, so the check may be wrong there. `FailingSeedsTest` has the last as an expected failure.
+**A fault of the check.** `shown-in-time` called a dropped part late, in seeds 9102823, 9104490 and 9104652 and in the script of [momentary-dropped](bug-momentary-dropped.md). It now leaves such parts out. `FailingSeedsTest` keeps the last seed.

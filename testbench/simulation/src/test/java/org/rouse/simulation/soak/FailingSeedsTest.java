@@ -7,7 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.rouse.knownbugs.KnownBug;
 
-/** Seeds of a sweep that fail, and have yet to be cut down to small scenarios. */
+/** Seeds that a sweep failed, and that have yet to be cut down to small scenarios. */
 class FailingSeedsTest {
     @Test
     @KnownBug(name = "refitted-device-stays-refused", failsWith = "no probe of b1/d1 committed")
@@ -34,8 +34,7 @@ class FailingSeedsTest {
     }
 
     @Test
-    @KnownBug(name = "applied-shown-late", failsWith = "still showed as pending")
-    void aPartShowsAppliedInTimeAfterFaults() {
+    void aPartThatIsDroppedIsNotCalledLate() {
         assertHolds(9_104_652);
     }
 

@@ -46,7 +46,7 @@ final class ShownInTime {
             }
             Spans excused = failovers.union(history.outages().of(device));
             for (CommittedPart part : device.parts()) {
-                if (!part.writes() || !part.applied()) {
+                if (!part.writes() || !part.applied() || part.lost()) {
                     continue;
                 }
                 long lagUs = excused.longestGapUs(part.appliedUs(), shownUs.getOrDefault(part, history.endUs()));
