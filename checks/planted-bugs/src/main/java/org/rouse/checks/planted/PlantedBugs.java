@@ -31,8 +31,12 @@ public final class PlantedBugs {
             System.err.println("no bug in " + FOLDER + " has a name that starts with " + List.of(prefixes));
             System.exit(2);
         }
-        Collection<List<TestName>> controls =
-                byModule(bugs.stream().flatMap(bug -> bug.catchers().stream()).distinct());
+        // One class a run: a whole module's tests outlast the time that a run is given.
+        Collection<List<TestName>> controls = bugs.stream()
+                .flatMap(bug -> bug.catchers().stream())
+                .distinct()
+                .collect(groupingBy(TestName::owner, LinkedHashMap::new, toList()))
+                .values();
         if (successes(controls.stream().map(PlantedBugs::control).toList()) < controls.size()) {
             System.exit(1);
         }
