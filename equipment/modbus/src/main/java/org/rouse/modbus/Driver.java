@@ -34,6 +34,9 @@ final class Driver {
     private final Bus bus;
     private final List<Register> registers;
     private final RegisterPoll survey;
+    /** Of the actuators alone. Null unless it has both those and sensors. */
+    private final @Nullable RegisterPoll shortSurvey;
+
     private final Outputs outputs;
     private final WriteLease lease;
     private final Runnable onRound;
@@ -43,9 +46,10 @@ final class Driver {
     private List<List<Integer>> words = List.of();
     private BoardCondition fitness = BoardCondition.OK;
     private int failures;
-    /** Whether the last round ended with a whole survey. */
+    /** Whether the last round read all the actuators. */
     private boolean watched;
 
+    private long watchedUs;
     private long readUs;
     private long answeredUs;
     /** What this round's answers took, up to the limit for each. */
@@ -64,7 +68,7 @@ final class Driver {
             String name,
             Loop loop,
             Bus bus,
-            List<Register> registers,
+            Equipment equipment,
             Outputs outputs,
             WriteLease lease,
             Supplier<Outputs.Open> open,
@@ -72,8 +76,13 @@ final class Driver {
         this.name = name;
         this.loop = loop;
         this.bus = new PatientBus(bus, loop);
-        this.registers = registers;
-        this.survey = new RegisterPoll(registers, this::answered);
+        registers = equipment.registers();
+        List<Register> actuators =
+                equipment.actuators().stream().map(registers::get).toList();
+        survey = new RegisterPoll(registers, registers, this::answered);
+        shortSurvey = actuators.isEmpty() || actuators.size() == registers.size()
+                ? null
+                : new RegisterPoll(registers, actuators, this::answered);
         this.outputs = outputs;
         this.lease = lease;
         this.open = open;
@@ -169,23 +178,24 @@ final class Driver {
         if (write != null && watched && write.afterRound <= roundsEnded && lease.permits(open.get())) {
             outputs.begin(write, () -> send(write));
         } else {
-            survey.take(bus, this::endRound);
+            survey();
         }
     }
 
     private void send(Write write) {
         if (write != outputs.next() || !lease.permits(open.get())) {
-            survey.take(bus, this::endRound);
+            survey();
             return;
         }
         Register register = registers.get(write.point);
         boolean wasInDoubt = write.inDoubt;
         write.inDoubt = true;
+        write.triedIn = roundsBegun;
         bus.write(register.spec().getTable(), register.address(), register.encode(write.value), reply -> {
             if (reply instanceof Bus.Unanswered) {
-                write.unanswered = true;
+                write.unanswered++;
                 write.ignored++;
-                endRound(new RegisterPoll.Result(reply, List.of()));
+                endRound(new RegisterPoll.Result(reply, List.of()), null);
                 return;
             }
             write.refused = reply instanceof Bus.Refused;
@@ -197,18 +207,30 @@ final class Driver {
                 write.sentUs = loop.nowUs();
                 writeRefusal = outputs.isRefused() ? writeRefusal : null;
             }
-            survey.take(bus, this::endRound);
+            survey();
         });
     }
 
-    private void endRound(RegisterPoll.Result result) {
+    /** A sensor that cannot be read must not keep a hold from ending, or a commit from its outputs. */
+    private void survey() {
+        survey.take(bus, whole -> {
+            if (shortSurvey != null && whole.last() instanceof Bus.Refused refused) {
+                shortSurvey.take(bus, actuators -> endRound(actuators, refused));
+            } else {
+                endRound(whole, null);
+            }
+        });
+    }
+
+    /** If the sensors are {@code unread}, the result has only the actuators. */
+    private void endRound(RegisterPoll.Result result, Bus.@Nullable Refused unread) {
         if (stopped) {
             return;
         }
         roundsEnded++;
         boolean afterGap = !watched;
         watched = result.last() instanceof Bus.Done;
-        endedBlindTime = watched && !words.isEmpty() && unreadUs() > LONGEST_UNREAD_US;
+        endedBlindTime = watched && unread == null && !words.isEmpty() && isLongAgo(readUs);
         if (result.last() instanceof Bus.Unanswered unanswered) {
             outputs.sendAllAgain();
             if (++failures == FAILURES_FOR_SILENCE) {
@@ -220,19 +242,22 @@ final class Driver {
             become(BoardCondition.FAULT, "it refuses to be read: " + refused.why());
         } else {
             failures = 0;
-            words = result.words();
-            readUs = loop.nowUs();
-            judge(outputs.surveyed(words, loop.nowUs(), afterGap, open.get()));
+            if (unread == null) {
+                words = result.words();
+                readUs = loop.nowUs();
+            }
+            judge(result.words(), outputs.surveyed(result.words(), loop.nowUs(), afterGap, open.get()), unread);
             boolean needsLeaseToRetry = writeRefusal != null && !outputs.owesOnlyEndsOfHolds();
-            lease.surveyed(!needsLeaseToRetry && !outputs.isOverridden(), endedBlindTime);
+            lease.surveyed(!needsLeaseToRetry && !outputs.isOverridden(), isLongAgo(watchedUs));
+            watchedUs = loop.nowUs();
         }
         onRound.run();
         schedule();
     }
 
     /** A slow bus is watched all the same, so the time that this round's answers took does not count. */
-    private long unreadUs() {
-        return loop.nowUs() - readUs - askingUs;
+    private boolean isLongAgo(long thenUs) {
+        return loop.nowUs() - thenUs - askingUs > LONGEST_UNREAD_US;
     }
 
     private void answered() {
@@ -240,18 +265,20 @@ final class Driver {
         answeredUs = loop.nowUs();
     }
 
-    private void judge(List<Integer> changed) {
+    private void judge(List<List<Integer>> shown, List<Integer> changed, Bus.@Nullable Refused unread) {
         if (!outputs.isRefused() || outputs.isOverridden()) {
             writeRefusal = null;
         }
-        if (writeRefusal != null) {
+        if (unread != null) {
+            become(BoardCondition.FAULT, "it refuses to be read: " + unread.why());
+        } else if (writeRefusal != null) {
             become(BoardCondition.FAULT, writeRefusal);
         } else if (!changed.isEmpty()) {
             int point = changed.get(0);
             Register register = registers.get(point);
             become(
                     BoardCondition.OVERRIDE,
-                    register.spec().getPoint() + " is " + register.decode(words.get(point))
+                    register.spec().getPoint() + " is " + register.decode(shown.get(point))
                             + ", and was last commanded to " + outputs.at(point).orElseThrow());
         } else {
             become(BoardCondition.OK, "it holds what it was commanded");

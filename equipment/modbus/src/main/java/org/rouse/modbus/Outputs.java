@@ -142,9 +142,11 @@ final class Outputs {
     }
 
     /** Whether the point has its value, while the rest of what is owed may never follow. */
-    boolean standsAheadOfARefusal(int point) {
-        return owed.isRefused()
-                && owed.lastAt(point).filter(write -> write.seen).isPresent();
+    boolean standsAheadOfAStuckWrite(int point) {
+        return owed.isStuck()
+                && owed.lastAt(point)
+                        .filter(write -> write.seen || (write.stood && !write.isStuck()))
+                        .isPresent();
     }
 
     boolean owes(int point) {
@@ -165,9 +167,10 @@ final class Outputs {
                 && written.getByPointMap().values().stream().allMatch(Output::getConfirmed);
     }
 
+    /** A point that changed unseen may have been set at the panel, and only a commit is written over that. */
     @Nullable
     Write next() {
-        return isOverridden() ? null : owed.next();
+        return isOverridden() ? null : owed.next(point -> !forgotten.containsKey(point));
     }
 
     /** Calls back once the disk says that the write may be sent. */
@@ -256,6 +259,7 @@ final class Outputs {
 
     private void readBack(List<List<Integer>> words, long nowUs, boolean afterGap) {
         boolean isInTurn = true;
+        boolean isStuck = owed.isStuck();
         for (Write write : List.copyOf(owed.all())) {
             boolean stands = shows(write.point, words.get(write.point), write.value);
             boolean wasUndone = write.stood && !stands && !afterGap;
@@ -267,7 +271,8 @@ final class Outputs {
             // undo.
             boolean isNotKept = write.ignored >= MOST_IGNORED_TRIES
                     && !words.get(write.point).equals(write.before);
-            if (write.sentUs == OwedWrites.UNSENT && isInTurn && ((write.unanswered && stands) || isNotKept)) {
+            boolean mayCount = isInTurn || (write.endsHold && isStuck);
+            if (write.sentUs == OwedWrites.UNSENT && mayCount && ((write.unanswered > 0 && stands) || isNotKept)) {
                 write.sentUs = nowUs;
                 write.refused = false;
             }
@@ -279,7 +284,7 @@ final class Outputs {
                 }
             } else if (stands) {
                 write.seen = true;
-                if (write.endsHold && owed.isRefused()) {
+                if (write.endsHold && owed.isStuck()) {
                     owed.remove(write);
                     put(write.point, unconfirmed(write.value));
                 }

@@ -2,10 +2,12 @@ package org.rouse.modbus;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.tuples.Value;
@@ -22,6 +24,9 @@ import org.rouse.tuples.Value;
  */
 final class OwedWrites {
     static final long UNSENT = Long.MAX_VALUE;
+
+    /** Each try follows a survey that was answered, so after this many it is the write that is at fault, not the link. */
+    private static final int STUCK_AFTER_TRIES = 3;
 
     private final List<Write> writes = new ArrayList<>();
 
@@ -48,8 +53,11 @@ final class OwedWrites {
         /** Whether the equipment answered its last try with an exception. */
         boolean refused;
 
-        /** Whether a try of it got no answer. */
-        boolean unanswered;
+        /** How many tries of it got no answer. */
+        int unanswered;
+
+        /** The round of its last try. */
+        long triedIn;
 
         /** How many such tries the equipment has followed at once with an answer to a survey, since it was last silent. */
         int ignored;
@@ -65,6 +73,11 @@ final class OwedWrites {
             this.point = point;
             this.value = value;
             this.afterRound = afterRound;
+        }
+
+        /** Whether it may never be made. */
+        boolean isStuck() {
+            return refused || (unanswered >= STUCK_AFTER_TRIES && sentUs == UNSENT);
         }
     }
 
@@ -113,14 +126,21 @@ final class OwedWrites {
         return writes.stream().anyMatch(write -> write.refused);
     }
 
-    /** The one to send now, or null if there is none or the last that was sent has yet to be seen. Only a hold's end passes a refused one. */
+    boolean isStuck() {
+        return writes.stream().anyMatch(Write::isStuck);
+    }
+
+    /**
+     * The one to send now, or null if there is none or the last that was sent has yet to be seen. Only a hold's end passes one that is
+     * stuck. If it is stuck too, they take turns.
+     */
     @Nullable
-    Write next() {
-        boolean passes =
-                isRefused() && writes.stream().anyMatch(write -> write.endsHold && !write.refused && !write.seen);
-        return writes.stream()
-                .filter(write -> !write.seen && (!passes || (write.endsHold && !write.refused)))
-                .findFirst()
+    Write next(IntPredicate mayPassAt) {
+        List<Write> unseen = writes.stream().filter(write -> !write.seen).toList();
+        boolean passes = isStuck();
+        return unseen.stream()
+                .filter(write -> write == unseen.get(0) || (passes && write.endsHold && mayPassAt.test(write.point)))
+                .min(Comparator.comparingLong(write -> write.endsHold && !write.isStuck() ? -1 : write.triedIn))
                 .filter(write -> write.sentUs == UNSENT)
                 .orElse(null);
     }

@@ -6,9 +6,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.rouse.messages.proto.RegisterSpec.Table;
 
-/** Reads all the points of a piece of equipment, with one request for each run of neighbouring registers. */
+/** Reads points of a piece of equipment, with one request for each run of neighbouring registers. */
 final class RegisterPoll {
     private final List<Register> registers;
+    private final List<Register> wanted;
     private final Runnable onAnswer;
     private final List<Run> runs = new ArrayList<>();
 
@@ -19,13 +20,14 @@ final class RegisterPoll {
         }
     }
 
-    /** The words of each point, or the reply that ended the survey. */
+    /** The words of each point, which are none if it is not wanted, or the reply that ended the survey. */
     record Result(Bus.Reply last, List<List<Integer>> words) {}
 
-    RegisterPoll(List<Register> registers, Runnable onAnswer) {
+    RegisterPoll(List<Register> registers, List<Register> wanted, Runnable onAnswer) {
         this.onAnswer = onAnswer;
         this.registers = registers;
-        registers.stream()
+        this.wanted = wanted;
+        wanted.stream()
                 .sorted(Comparator.comparing(
                                 (Register register) -> register.spec().getTable())
                         .thenComparing(Register::address))
@@ -61,7 +63,8 @@ final class RegisterPoll {
                 then.accept(new Result(
                         reply,
                         registers.stream()
-                                .map(register -> wordsOf(register, read))
+                                .map(register ->
+                                        wanted.contains(register) ? wordsOf(register, read) : List.<Integer>of())
                                 .toList()));
             }
         });

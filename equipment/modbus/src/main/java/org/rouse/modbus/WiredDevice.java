@@ -102,7 +102,7 @@ final class WiredDevice {
                 equipment.provisioning().name(),
                 loop,
                 bus,
-                equipment.registers(),
+                equipment,
                 outputs,
                 lease,
                 this::open,
@@ -392,7 +392,7 @@ final class WiredDevice {
         Map<Integer, Stored> held = new HashMap<>();
         memory.holds().all().forEach(hold -> held.computeIfAbsent(hold.op().point(), memory::output));
         holdTimers.tick(hold -> awaitsWrites(hold.id())
-                && !outputs.standsAheadOfARefusal(hold.op().point()));
+                && !outputs.standsAheadOfAStuckWrite(hold.op().point()));
         held.forEach((point, before) -> {
             Stored now = memory.output(point);
             if (now != null && !now.equals(before) && !awaitsWrites(now.id())) {

@@ -38,6 +38,7 @@ import org.rouse.tuples.Value;
 final class WiredRig {
     static final int RUN = 0;
     static final int SPEED = 1;
+    static final int PROBE = 2;
 
     private static final long STEP_US = 5_000;
 
@@ -56,6 +57,15 @@ final class WiredRig {
 
     /** Whether it neither carries out a write nor answers it. */
     boolean losesWrites;
+
+    /** The point whose writes it loses, while it takes the others. */
+    int deafAt = -1;
+
+    /** Whether it has a sensor, in the register after the actuators. */
+    boolean hasProbe;
+
+    /** Whether it refuses any request that covers that register. */
+    boolean probeIsBroken;
 
     int busyFor;
     int ceiling = Integer.MAX_VALUE;
@@ -258,6 +268,14 @@ final class WiredRig {
                     .setAddress(point)
                     .setScale(Protos.data(Value.of(point == SPEED ? scale : 1)));
         }
+        if (hasProbe) {
+            spec.addPointsBuilder().setName("probe").setRole(PointSpec.Role.SENSOR);
+            spec.getModbusBuilder()
+                    .addRegistersBuilder()
+                    .setPoint("probe")
+                    .setAddress(PROBE)
+                    .setScale(Protos.data(Value.of(1)));
+        }
         return spec.build();
     }
 
@@ -305,9 +323,11 @@ final class WiredRig {
         public void read(RegisterSpec.Table table, int address, int count, Consumer<Reply> then) {
             serve(
                     then,
-                    () -> new Done(Arrays.stream(registers, address, address + count)
-                            .boxed()
-                            .toList()));
+                    () -> probeIsBroken && address + count > PROBE
+                            ? new Refused("exception 4")
+                            : new Done(Arrays.stream(Arrays.copyOfRange(registers, address, address + count))
+                                    .boxed()
+                                    .toList()));
         }
 
         @Override
@@ -316,7 +336,7 @@ final class WiredRig {
                 if (refusesWrites || (fixedWhileRunning && address == SPEED && registers[RUN] != 0)) {
                     return new Refused("exception 4");
                 }
-                if (losesWrites) {
+                if (losesWrites || address == deafAt) {
                     return new Unanswered("timed out");
                 }
                 writes.add(nameOf(address) + " " + words.get(0));
