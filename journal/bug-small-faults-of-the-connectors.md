@@ -10,7 +10,7 @@
 | A reading stayed old on MQTT if it was logged late, just before the leader's date jumped ahead. | Its change was timed by the date. | It is timed by the steady clock. | `InspectionTest` |
 | An order on MQTT with an empty key, or one of over 200 characters, got no answer. | The client library does not match an empty level with `+`, and the bridge dropped a long key. | Both are answered `invalid`. | `test_mqtt.py` |
 | A reading that the broker refused, as for a quota, stayed old until it changed. | It counted as published. | It is published again every 10 s. | `UnconfirmedEventsTest` |
-| A bridge that started before the first site did not say that it may have missed outcomes. | It noted the buildings once, at its start. | It notes them when its stream begins. | `test_mqtt.py` has only the usual start |
+| A bridge that started before the first site did not say that it may have missed outcomes. | It noted the buildings once, at its start. | It notes them when its stream begins. | `test_mqtt.py` |
 
 **Cost.** None was seen.
 

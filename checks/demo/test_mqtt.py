@@ -8,7 +8,8 @@ import shutil
 import signal
 import subprocess
 
-from campus import MOSQUITTO, DemoCase, Program
+from by_hand import ClusterCase
+from campus import MOSQUITTO, ROOT, DemoCase, Program
 from ports import free_port
 
 FAN = "b01/c01/lab-2/fan"
@@ -162,3 +163,22 @@ class BridgeTest(DemoCase):
             bridge = self.start_bridge("viewer", **options)
             bridge.printed(f"^rouse: the broker: .*{why}")
             self.assertEqual(bridge.process.wait(), 2)
+
+
+class NewClusterTest(ClusterCase):
+    def test_a_bridge_that_starts_before_the_first_site_owns_up_to_a_gap_and_then_follows_it(self):
+        port = str(free_port())
+        shutil.copytree(ROOT / "examples/wired-fan/site", self.folder / "site")
+        self.write_site({"rules/log.rules": "bag h/log\n"})
+        self.issue(1)
+        self.start_coordinator(1)
+        self.rouse("token", "create", "first", "--role", "viewer")
+        self.start("broker", MOSQUITTO, "-p", port).printed("running")
+        heard = self.start("heard", "mosquitto_sub", "-h", "127.0.0.1", "-p", port, "-q", "1", "-v", "-t", "rouse/#")
+        self.start("bridge", self.launcher, "mqtt", f"mqtt://127.0.0.1:{port}")
+        heard.printed("^rouse/status online$")
+
+        self.rouse("apply", "site")
+        heard.printed(r'^rouse/missed/h {"missed":0,"uncounted":true}$')
+        self.rouse("put", "h/log", "(1)", "--key", "afterwards")
+        heard.printed('^rouse/outcomes/h .*"afterwards"')

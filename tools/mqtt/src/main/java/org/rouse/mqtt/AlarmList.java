@@ -23,9 +23,15 @@ final class AlarmList {
     private final AtomicInteger breaks = new AtomicInteger();
     private final AtomicLong brokenConnection = new AtomicLong();
     private volatile long cutNs;
-    private @Nullable Map<String, Shown> shown;
+    private volatile @Nullable Map<String, Shown> shown;
     private int shownMost;
     private volatile int most = MOST;
+
+    /** Whether the broker has refused a list since it last took one. */
+    private volatile boolean refused;
+
+    /** Whether the whole list is being tried once more, since a broker also refuses for a while whatever the size. */
+    private volatile boolean rechecks;
 
     private record Shown(String subject, String text, long count) {}
 
@@ -63,11 +69,25 @@ final class AlarmList {
                     && payload.length > LARGE_BYTES
                     && brokenConnection.getAndSet(connection) != connection;
             if (fate == Broker.Fate.TAKEN) {
-                breaks.set(0);
+                taken();
+            } else if (fate == Broker.Fate.REFUSED && listed.isEmpty()) {
+                rechecks = false;
+                shown = null;
+                most = MOST;
             } else if (fate == Broker.Fate.REFUSED || (broke && breaks.incrementAndGet() >= Broker.MOST_BREAKS)) {
+                refused = fate == Broker.Fate.REFUSED;
                 cutNs = System.nanoTime();
                 most = listed.size() / 2;
             }
         });
+    }
+
+    private void taken() {
+        breaks.set(0);
+        rechecks = refused && !rechecks;
+        refused = false;
+        if (rechecks) {
+            most = MOST;
+        }
     }
 }

@@ -20,6 +20,7 @@ import org.rouse.client.OpenAlarm;
 import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Status;
+import org.rouse.mqtt.UnconfirmedEvents.Gap;
 
 /**
  * Readings and alarms are state: the bridge looks once a second, publishes what differs, and publishes all of it again on
@@ -101,7 +102,7 @@ public final class Bridge implements RouseClient.Watcher {
 
     @Override
     public boolean missed(String building, long count) {
-        return publishEvent(() -> outbox.missed(building, Map.of("missed", count)));
+        return publishEvent(() -> outbox.missed(building, new Gap(count, false)));
     }
 
     @Override
@@ -167,6 +168,4 @@ public final class Bridge implements RouseClient.Watcher {
         publish.run();
         return true;
     }
-
-    private record Gap(long missed, boolean uncounted) {}
 }

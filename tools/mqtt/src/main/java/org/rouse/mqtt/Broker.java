@@ -136,7 +136,7 @@ final class Broker {
             var unused = connecting.thenCompose(late -> client.disconnect());
             throw failed;
         }
-        List.copyOf(deleting.keySet()).forEach(this::delete);
+        repeatDeletions();
     }
 
     void disconnect() throws IOException, InterruptedException {
@@ -191,6 +191,7 @@ final class Broker {
                 publish(topic, state.payload, true);
             }
         });
+        repeatDeletions();
     }
 
     /** The same, and tells what became of it, on a thread that may not wait. */
@@ -198,12 +199,15 @@ final class Broker {
         Mqtt5Publish message = message(topic, payload, retained);
         room.acquireUninterruptibly();
         var unused = client.publish(message).whenComplete((result, failure) -> {
-            room.release();
             Throwable error = failure != null ? failure : result.getError().orElse(null);
             boolean broke = error instanceof MqttSessionExpiredException
                     || error instanceof MqttClientStateException
                     || error instanceof ConnectionClosedException;
-            then.accept(error == null ? Fate.TAKEN : broke ? Fate.LOST : Fate.REFUSED);
+            try {
+                then.accept(error == null ? Fate.TAKEN : broke ? Fate.LOST : Fate.REFUSED);
+            } finally {
+                room.release();
+            }
             if (error != null && Long.bitCount(lost.incrementAndGet()) == 1) {
                 log.accept("Messages that the broker has not taken: " + lost + ", the last on " + prefix + topic + " ("
                         + error.getMessage() + ").");
@@ -211,16 +215,26 @@ final class Broker {
         });
     }
 
-    /** Deletes a retained message, on the next connection if this one is lost first. */
+    /** Waits until every fate has been told. The library tells them on several threads, in no particular order. */
+    void awaitFates() throws InterruptedException {
+        room.acquire(MOST_UNACKNOWLEDGED);
+        room.release(MOST_UNACKNOWLEDGED);
+    }
+
+    /** Deletes a retained message, on the next connection if this one is lost first, and again if that is refused. */
     void delete(String topic) {
         Object order = new Object();
         untaken.remove(topic);
         deleting.put(topic, order);
         publish(topic, new byte[0], true, fate -> {
-            if (fate != Fate.LOST) {
+            if (fate == Fate.TAKEN) {
                 deleting.remove(topic, order);
             }
         });
+    }
+
+    private void repeatDeletions() {
+        List.copyOf(deleting.keySet()).forEach(this::delete);
     }
 
     private Mqtt5Publish message(String topic, byte[] payload, boolean retained) {

@@ -1,13 +1,15 @@
 package org.rouse.mqtt;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps each event until the broker has acknowledged it. Those that a connection lost go first on the next, in order. An outcome that
- * the broker will not take is published as missed.
+ * the broker will not take is published as missed, and that notice is repeated until it is taken.
  */
 final class UnconfirmedEvents {
     private final Broker broker;
@@ -21,11 +23,11 @@ final class UnconfirmedEvents {
     }
 
     void outcome(String building, Object outcome) {
-        send("outcomes/" + building, Payloads.write(outcome), building);
+        send(building, Payloads.write(outcome), null);
     }
 
-    void missed(String building, Object gap) {
-        send("missed/" + building, Payloads.write(gap), null);
+    void missed(String building, Gap gap) {
+        send(building, Payloads.write(gap), gap);
     }
 
     /** Repeats on a new connection what the last one lost, and tells of what was refused. */
@@ -37,28 +39,30 @@ final class UnconfirmedEvents {
         if (present != connection) {
             connection = present;
             List<Event> waiting = List.copyOf(unsettled.values());
-            if (!waiting.isEmpty()
-                    && ++waiting.get(0).breaks >= Broker.MOST_BREAKS
-                    && waiting.get(0).building != null) {
+            if (!waiting.isEmpty() && ++waiting.get(0).breaks >= Broker.MOST_BREAKS && waiting.get(0).gap == null) {
                 refuse(waiting.get(0));
             }
             waiting.stream().filter(event -> !event.refused).forEach(this::publish);
         }
         if (anyRefused) {
             anyRefused = false;
-            unsettled.values().stream().filter(event -> event.refused).toList().forEach(this::giveUp);
+            tellOfRefused();
         }
     }
 
-    private synchronized void send(String topic, byte[] payload, @Nullable String building) {
+    private synchronized void send(String building, byte[] payload, @Nullable Gap gap) {
         sendAgain();
-        Event event = new Event(++serial, topic, payload, building);
+        add(building, payload, gap);
+    }
+
+    private void add(String building, byte[] payload, @Nullable Gap gap) {
+        Event event = new Event(++serial, building, payload, gap);
         unsettled.put(event.serial, event);
         publish(event);
     }
 
     private void publish(Event event) {
-        broker.publish(event.topic, event.payload, false, fate -> {
+        broker.publish((event.gap == null ? "outcomes/" : "missed/") + event.building, event.payload, false, fate -> {
             if (fate == Broker.Fate.TAKEN) {
                 unsettled.remove(event.serial);
             } else if (fate == Broker.Fate.REFUSED) {
@@ -72,28 +76,42 @@ final class UnconfirmedEvents {
         anyRefused = true;
     }
 
-    private void giveUp(Event event) {
-        if (unsettled.remove(event.serial) != null && event.building != null) {
-            missed(event.building, Map.of("missed", 1));
+    /** One notice for each building, so that a broker which goes on refusing makes nothing pile up. */
+    private void tellOfRefused() {
+        Map<String, Gap> gaps = new TreeMap<>();
+        for (Event event : List.copyOf(unsettled.values())) {
+            if (event.refused && unsettled.remove(event.serial) != null) {
+                gaps.merge(event.building, event.gap == null ? new Gap(1, false) : event.gap, Gap::and);
+            }
+        }
+        gaps.forEach((building, gap) -> add(building, Payloads.write(gap), gap));
+    }
+
+    /** Outcomes that were not published: so many, and perhaps more that nobody counted. */
+    record Gap(
+            long missed,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean uncounted) {
+        Gap and(Gap other) {
+            return new Gap(missed + other.missed, uncounted || other.uncounted);
         }
     }
 
     private static final class Event {
         final long serial;
-        final String topic;
+        final String building;
         final byte[] payload;
 
-        /** Null unless it is an outcome. */
-        final @Nullable String building;
+        /** Null if it is an outcome. */
+        final @Nullable Gap gap;
 
         int breaks;
         volatile boolean refused;
 
-        Event(long serial, String topic, byte[] payload, @Nullable String building) {
+        Event(long serial, String building, byte[] payload, @Nullable Gap gap) {
             this.serial = serial;
-            this.topic = topic;
-            this.payload = payload;
             this.building = building;
+            this.payload = payload;
+            this.gap = gap;
         }
     }
 }

@@ -12,7 +12,6 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -82,16 +81,15 @@ class UnconfirmedEventsTest {
         try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             Broker broker = brokerAt(server);
             try (Socket link = connect(broker, server)) {
-                CountDownLatch answered = new CountDownLatch(1);
                 broker.publish("readings/a", "steady".getBytes(ISO_8859_1), true);
                 broker.publish("readings/b", "older".getBytes(ISO_8859_1), true);
                 broker.publish("readings/b", "newer".getBytes(ISO_8859_1), true);
-                broker.publish("first", new byte[0], false, fate -> answered.countDown());
+                broker.publish("first", new byte[0], false);
                 readThrough("p/first", link.getInputStream());
                 for (byte packet = 1; packet <= 4; packet++) {
                     link.getOutputStream().write(new byte[] {0x40, 3, 0, packet, packet <= 2 ? QUOTA_EXCEEDED : 0});
                 }
-                answered.await();
+                broker.awaitFates();
 
                 broker.repeatRefused();
                 broker.publish("last", new byte[0], false);
@@ -167,14 +165,13 @@ class UnconfirmedEventsTest {
                 open.put("a" + alarm, new OpenAlarm(null, "b1", "silent", "b1/d" + alarm, "it is silent", null, 1));
             }
             for (int tries = 0; tries < breaks; tries++) {
-                CountDownLatch lost = new CountDownLatch(1);
                 try (Socket broken = connect(broker, server)) {
                     alarms.startAgain();
                     alarms.show(open);
-                    broker.publish("last", new byte[0], false, fate -> lost.countDown());
+                    broker.publish("last", new byte[0], false);
                     readThrough("p/last", broken.getInputStream());
                 }
-                lost.await();
+                broker.awaitFates();
                 while (broker.isConnected()) {
                     Thread.sleep(10);
                 }
