@@ -10,6 +10,7 @@ import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.InstalledSite;
 import org.rouse.coordinator.TokenGrant;
 import org.rouse.network.Credentials;
+import org.rouse.rules.Spelling;
 import org.rouse.site.SiteFiles;
 
 /** Changes to the catalog: the site, tokens and coordinators. The catalog checks the names. */
@@ -88,8 +89,12 @@ final class Administration {
         });
     }
 
+    /** A name is composed when its token is made, but an earlier release may have kept it as it was typed. */
     void revokeToken(Call call, TokenGrant by) {
-        confirm(call, coordinator.revokeToken(call.path("name"), by.name()));
+        String typed = call.path("name");
+        boolean isExact =
+                coordinator.tokens().stream().anyMatch(token -> token.name().equals(typed));
+        confirm(call, coordinator.revokeToken(isExact ? typed : Spelling.composed(typed), by.name()));
     }
 
     void certificates(Call call) {

@@ -96,6 +96,19 @@ class AccessTest extends ApiFixture {
     }
 
     @Test
+    void aTokenIsRevokedByTheSpellingThatMadeIt() {
+        String decomposed = "tu\u0308r";
+        RouseClient admin = client("admin");
+        admin.createToken(decomposed, "viewer", false);
+        cluster.tokens.put("earlier-secret", new TokenGrant(decomposed, TokenGrant.Role.VIEWER, false));
+
+        admin.revokeToken(decomposed);
+        assertThat(cluster.tokens).hasSize(4).doesNotContainKey("earlier-secret");
+        admin.revokeToken(decomposed);
+        assertThat(cluster.tokens).hasSize(3);
+    }
+
+    @Test
     void aBodyPastTheLimitIsRefusedWhetherOrNotItsLengthIsDeclared() throws Exception {
         byte[] large = new byte[ApiLimits.BODY_BYTES + 1];
         for (var body : List.of(
