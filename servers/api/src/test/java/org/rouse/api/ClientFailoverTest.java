@@ -14,7 +14,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.rouse.api.FakeCoordinator.Asked;
@@ -27,6 +29,7 @@ import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.Watch;
+import org.rouse.network.Credentials;
 
 /** The Java client against two nodes. */
 class ClientFailoverTest extends ApiFixture {
@@ -235,6 +238,54 @@ class ClientFailoverTest extends ApiFixture {
 
         watching.get();
         assertThat(resumed.request().getWatch().getCursor()).isEqualTo(6);
+    }
+
+    @Test
+    void aStreamOverTlsLeavesAFrozenNodeAfterOneSilenceNotTwo() throws Exception {
+        URI real = start(cluster, true, ApiLimits.DEFAULT).url();
+        AtomicBoolean frozen = new AtomicBoolean();
+        CountDownLatch following = new CountDownLatch(1);
+        try (ServerSocket relay = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            RouseClient secure = new RouseClient(
+                    List.of(
+                            URI.create("https://" + real.getHost() + ":" + relay.getLocalPort()),
+                            start(second, true, ApiLimits.DEFAULT).url()),
+                    "viewer-secret",
+                    Credentials.authorityCertificate(Credentials.clientFolder(scratch.resolve("cluster"))));
+            var watching = CompletableFuture.runAsync(() -> secure.watch("b2", answer -> {
+                boolean goesOn = !frozen.get();
+                following.countDown();
+                return goesOn;
+            }));
+            try (Socket near = relay.accept();
+                    Socket far = new Socket(real.getHost(), real.getPort())) {
+                forward(near, far, frozen);
+                forward(far, near, frozen);
+                cluster.asked.take().answer(decisions("purge", 7, 0));
+                following.await();
+                frozen.set(true);
+                long frozenNs = System.nanoTime();
+
+                Asked resumed = second.asked.take();
+                assertThat(Duration.ofNanos(System.nanoTime() - frozenNs)).isLessThan(Duration.ofMillis(9_500));
+                resumed.answer(decisions("purge", 8, 0));
+                watching.get();
+            }
+        }
+    }
+
+    private static void forward(Socket from, Socket to, AtomicBoolean frozen) {
+        new Thread(() -> {
+                    byte[] bytes = new byte[1 << 14];
+                    try {
+                        for (int count; (count = from.getInputStream().read(bytes)) > 0 && !frozen.get(); ) {
+                            to.getOutputStream().write(bytes, 0, count);
+                        }
+                    } catch (IOException over) {
+                        // The test has ended.
+                    }
+                })
+                .start();
     }
 
     @Test

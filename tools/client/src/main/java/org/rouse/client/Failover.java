@@ -111,6 +111,10 @@ final class Failover {
         return Optional.empty();
     }
 
+    Server after(Server server) {
+        return servers.get((servers.indexOf(server) + 1) % servers.size());
+    }
+
     void prefer(Server server) {
         preferred.set(servers.indexOf(server));
     }

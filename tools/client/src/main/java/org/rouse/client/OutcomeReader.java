@@ -6,6 +6,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.HttpURLConnection;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -53,6 +54,10 @@ final class OutcomeReader {
         BufferedReader lines = new BufferedReader(new InputStreamReader(Server.body(http), UTF_8));
         try {
             return read(lines, server, failover);
+        } catch (SocketTimeoutException silent) {
+            // A frozen server still takes connections, and would cost a second silence.
+            search = CompletableFuture.completedFuture(Optional.of(failover.after(server)));
+            return true;
         } catch (IOException broken) {
             return true;
         } finally {
