@@ -110,18 +110,35 @@ class PassedChoicesTest {
     }
 
     @Test
-    @KnownBug(name = "else-ignores-a-none-below-a-get", failsWith = "the rival and the else")
     void evenOneThatTheTakenTupleFits() {
         assertElseWaitsForItsNone("(\"count\", _)", "(\"count\", 200)");
     }
 
     @Test
-    @KnownBug(name = "else-ignores-a-none-below-a-get", failsWith = "the rival and the else")
     void andOnlyWhileASecondGetHasATupleOfItsOwn() {
         assertOneOfTwoCommits(
                 "put a/store (\"count\", 100); put a/store (\"spare\", 1)",
                 "get a/store (_, _)",
                 "get a/store (\"spare\", 1)");
+    }
+
+    @Test
+    void andOnlyWhileAnRdBelowAGetHasOne() {
+        assertOneOfTwoCommits(
+                "put a/store (\"count\", 100); put a/store (\"spare\", 1)",
+                "rd a/store (_, _)",
+                "get a/store (\"spare\", 1)");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            put b/store (1) | get b/store (?m); none b/store (_) | put b/store (2)
+            put b/store (1); put b/store (1) | get b/store (?m); get b/store (?m) | get b/store (1); none b/store (2)
+            put b/store (1); put b/store (2) | get b/store (?m); get b/store (_) | get b/store (2)
+            put a/slot ("v", 1) | get a/slot ("v", ?m); none a/slot ("v", _) | put a/slot ("v", 2)
+            """)
+    void theSameHoldsInAnotherBuildingAndOnADevice(String start, String lines, String rival) {
+        assertOneOfTwoCommits("put a/store (\"count\", 100); " + start, lines, rival);
     }
 
     @Test

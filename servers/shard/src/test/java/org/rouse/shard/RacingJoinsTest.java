@@ -19,6 +19,7 @@ import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.Value;
 
 /** Random joins and rules with {@code else} overlap. Played one by one in the order of their commits, each must choose as it did. */
 class RacingJoinsTest {
@@ -29,16 +30,35 @@ class RacingJoinsTest {
     void eachCommitChoseTheOldestTuplesThatItsTurnAllowed() {
         int joins = 0;
         for (int seed = 0; seed < SEEDS; seed++) {
-            joins += play(seed);
+            SplittableRandom random = new SplittableRandom(seed);
+            joins += play(seed, random, "rd " + bag(random) + " (?x > 0); rd " + bag(random) + " (?y > 0)");
         }
         assertThat(joins).isGreaterThan(5 * SEEDS);
     }
 
-    private static int play(int seed) {
-        SplittableRandom random = new SplittableRandom(seed);
-        String guard = "rd " + bag(random) + " (?x > 0); rd " + bag(random) + " (?y > 0); if ?x > ?y + 1";
+    @Test
+    void soDidAnElseWhoseGuardNamesABagAgain() {
+        int joins = 0;
+        for (int seed = 0; seed < SEEDS; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            String bag = bag(random);
+            String other = seek(random) + " (?y > 0)";
+            String below =
+                    switch (random.nextInt(4)) {
+                        case 0 -> "none " + bag + " (?x); " + other;
+                        case 1 -> other + "; none " + bag + " (?y)";
+                        case 2 -> other + "; get " + bag + " (> 0)";
+                        default -> "rd " + bag + " (?y > 0)";
+                    };
+            joins += play(seed, random, "get " + bag + " (?x > 0); " + below);
+        }
+        assertThat(joins).isGreaterThan(5 * SEEDS);
+    }
+
+    private static int play(int seed, SplittableRandom random, String seeks) {
+        String guard = seeks + "; if ?x > ?y + 1";
         TestCampus campus = new TestCampus("rule r; when; get a/reader (\"v\", _); do; " + guard
-                + "; put a/fan (\"v\", 1); else; put a/lamp (\"v\", 1); end");
+                + "; put a/fan (\"v\", 1); else; put a/count (?x, ?y); put a/lamp (\"v\", 1); end");
         campus.betweenShardsUs = random.nextBoolean() ? 300 : 4_000;
         Map<String, String> sent = new HashMap<>();
         for (int index = 0; index < 60; index++) {
@@ -75,10 +95,24 @@ class RacingJoinsTest {
                             isElse
                                     ? List.of()
                                     : ops.stream().map(RacingJoinsTest::text).toList());
+            if (isElse) {
+                assertThat(valuesOf(Matcher.solve(RuleText.parseLines(seeks), Map.of(), bags)))
+                        .as("seed %d: the else after %s", seed, seeks)
+                        .isEqualTo(decision.getOpsList().stream()
+                                .filter(op -> op.getBag().equals("a/count"))
+                                .flatMap(op -> Protos.tuple(op.getEntry().getTuple()).fields().stream())
+                                .toList());
+            }
             ops.forEach(op -> apply(op, stores.getOrDefault(op.getBag(), List.of())));
             joins += lines.contains("?x") ? 1 : 0;
         }
         return joins;
+    }
+
+    private static List<Value> valuesOf(Matcher.Result result) {
+        return result instanceof Matcher.Solution solution
+                ? List.copyOf(solution.bindings().values())
+                : List.of();
     }
 
     private static List<String> chosen(Matcher.Result result) {

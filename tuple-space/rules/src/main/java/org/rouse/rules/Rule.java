@@ -84,7 +84,7 @@ public record Rule(
 
     /**
      * The course of {@code else} for one of the {@link #guards}. What the guard would have taken stays in its bag, so a
-     * {@code none} below that is left out if that tuple might fit it.
+     * {@code none} below that is left out if that tuple might fit it. Whoever runs the course has to hold the guard's choice too.
      */
     public List<Line> otherwiseAfter(List<Line> guard) {
         List<Line> course = new ArrayList<>();

@@ -18,6 +18,10 @@ final class Backtracking {
     private final List<Refutation> ofChoices = new ArrayList<>(0);
 
     private List<Refutation> ofTheIf = List.of();
+
+    /** The trial that chose the values of the present {@code else}, after its rounds that failed. */
+    private final List<Refutation> ofTheValues = new ArrayList<>(0);
+
     private long refutedChars;
 
     /** The present choices have met every line. */
@@ -60,6 +64,7 @@ final class Backtracking {
     void rewind() {
         skips.clear();
         forgetFailedChoices();
+        ofTheValues.clear();
         passed = null;
         retrying = false;
     }
@@ -91,6 +96,7 @@ final class Backtracking {
     /** All that the next round rests on. */
     List<Refutation> refutations() {
         List<Refutation> all = new ArrayList<>(ofTheIf);
+        all.addAll(ofTheValues);
         all.addAll(ofChoices);
         return all;
     }
@@ -111,7 +117,10 @@ final class Backtracking {
     }
 
     /** An {@code else} begins with the values that these steps of a trial chose. */
-    void leave(Program trial, List<Integer> choices) {
+    void leave(Program trial, Refutation choice, List<Integer> choices) {
+        ofTheValues.clear();
+        ofTheValues.addAll(ofChoices);
+        ofTheValues.add(choice);
         passed = new Passed(trial, skips, choices);
         skips = new HashMap<>();
         forgetFailedChoices();

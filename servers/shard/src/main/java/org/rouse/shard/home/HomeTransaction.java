@@ -297,18 +297,20 @@ public final class HomeTransaction {
 
     /** The round has met all the lines of a trial. */
     void passedTrial(Script script, Map<String, Value> values) {
+        Round passed = requireNonNull(round);
         endRound();
         if (course.sequel == null) {
             awaitTuples(script);
         } else if (course.sequel.trial) {
             turnTo(course.sequel);
         } else {
-            found = values;
             backtracking.leave(
                     course,
+                    passed.choice(),
                     course.sequel.dependsOnChoices
                             ? script.choicesBefore(script.steps().size())
                             : List.of());
+            found = values;
             nextCourse = course.sequel;
             start();
         }

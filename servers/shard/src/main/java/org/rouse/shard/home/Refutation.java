@@ -20,9 +20,13 @@ import org.rouse.tuples.Value;
 /**
  * A round that could not be met, kept because a later one is right only while it still cannot: one that takes a newer choice, or an
  * {@code else}. It is cut up by building. Each is given the values that came from elsewhere, and must find those that went elsewhere.
+ *
+ * <p>The trial that chose the values of an {@code else} is kept in the same way, and has to find them again. That {@code else} takes
+ * nothing for its guard, so its own lines cannot vouch for what stands below a {@code get}.
  */
 final class Refutation {
     private final Map<String, Part> parts;
+    private final boolean chose;
 
     private record Search(List<Line> lines, int skip, boolean unmet) {}
 
@@ -33,16 +37,18 @@ final class Refutation {
         final Set<String> matched = new HashSet<>();
     }
 
-    private Refutation(Map<String, Part> parts) {
+    private Refutation(Map<String, Part> parts, boolean chose) {
         this.parts = parts;
+        this.chose = chose;
     }
 
     /**
-     * @param steps those of the actions that bear on the failure, in order; the last was unmet
+     * @param steps those of the actions that bear on the failure, in order
+     * @param chose whether all were met; otherwise the last was not
      * @param pinned the variables that had values before the round began
      */
     static Refutation of(
-            Script script, List<Integer> steps, IntUnaryOperator skips, Set<String> pinned, Map<String, Value> values) {
+            Script script, List<Integer> steps, boolean chose, IntUnaryOperator skips, Set<String> pinned, Map<String, Value> values) {
         Set<String> matched = new HashSet<>();
         List<Line> whenTakes = new ArrayList<>();
         script.steps().stream()
@@ -67,7 +73,7 @@ final class Refutation {
             if (!takes.isEmpty()) {
                 part.searches.add(new Search(takes, 0, false));
             }
-            part.searches.add(new Search(step.lines(), skips.applyAsInt(index), index == steps.get(steps.size() - 1)));
+            part.searches.add(new Search(step.lines(), skips.applyAsInt(index), !chose && index == steps.get(steps.size() - 1)));
             List<Line> lines = new ArrayList<>(takes);
             lines.addAll(step.lines());
             for (String variable : lines.stream()
@@ -82,13 +88,13 @@ final class Refutation {
                 Value value = values.get(variable);
                 if (binder != part && value != null) {
                     part.given.put(variable, value);
-                    if (binder != null) {
-                        binder.found.put(variable, value);
-                    }
+                }
+                if (binder != null && value != null && (chose || binder != part)) {
+                    binder.found.put(variable, value);
                 }
             }
         }
-        return new Refutation(parts);
+        return new Refutation(parts, chose);
     }
 
     /** Of the text in its values. */
@@ -109,7 +115,7 @@ final class Refutation {
             Part part = refutation.parts.get(building);
             if (part != null) {
                 matched.addAll(part.matched);
-                FailedRound.Builder round = failed.addRoundsBuilder()
+                FailedRound.Builder round = failed.addRoundsBuilder().setChose(refutation.chose)
                         .addAllGiven(Bindings.write(part.given))
                         .addAllFound(Bindings.write(part.found));
                 for (Search search : part.searches) {

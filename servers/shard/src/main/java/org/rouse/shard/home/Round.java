@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.VotingTime;
@@ -103,11 +104,21 @@ final class Round {
 
     /** This step has been found unmet. */
     Refutation refutation(int step) {
+        return kept(script.linkedTo(step).stream()
+                        .filter(index -> index == step || stepsDone.contains(index))
+                        .toList(), false);
+    }
+
+    /** A trial has met all its lines. */
+    Refutation choice() {
+        return kept(IntStream.range(script.whenSteps(), script.steps().size()).boxed().toList(), true);
+    }
+
+    private Refutation kept(List<Integer> steps, boolean chose) {
         return Refutation.of(
                 script,
-                script.linkedTo(step).stream()
-                        .filter(index -> index == step || stepsDone.contains(index))
-                        .toList(),
+                steps,
+                chose,
                 transaction.backtracking::skip,
                 transaction.bindingsFor(script).keySet(),
                 Bindings.read(values.toBindWith(Advance.Goal.REHEARSE)));

@@ -11,12 +11,14 @@ import org.rouse.messages.proto.Reason;
 import org.rouse.rules.Line;
 import org.rouse.rules.RuleText;
 import org.rouse.rules.matching.Bags;
+import org.rouse.rules.matching.DeadEnd;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.FailedRound;
 import org.rouse.shard.proto.Progress;
+import org.rouse.tuples.Condition;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Tuple;
@@ -24,7 +26,8 @@ import org.rouse.tuples.Value;
 
 /**
  * Plays again this shard's part in the rounds that failed on the way to a branch's own. Those held nothing, and the branch is
- * right only while they would still fail. It goes on to hold the dead ends that they meet.
+ * right only while they would still fail. It goes on to hold the dead ends that they meet. The trial that chose the values of
+ * an {@code else} has to choose them again, and what it needs for that is held as dead ends too.
  */
 final class Rechecks {
     /** Room for the most choices that a home tries, or for a few of the longest searches. */
@@ -82,7 +85,22 @@ final class Rechecks {
                 return false;
             }
         }
+        if (round.getChose()) {
+            effects.forEach(effect -> keepTrue(effect, deadEnds));
+        }
         return values.entrySet().containsAll(Bindings.read(round.getFoundList()).entrySet());
+    }
+
+    /** Whoever takes a tuple that was found, or puts one that was absent, then comes after the branch. */
+    private static void keepTrue(Effect effect, DeadEnds deadEnds) {
+        if (!(effect instanceof Effect.Absent absent)) {
+            Pattern same = new Pattern(DeviceLines.entry(effect).tuple().fields().stream()
+                    .map(Condition::equalTo)
+                    .toList());
+            deadEnds.accept(new DeadEnd(effect.bag(), same, DeadEnd.Kind.BLOCKED));
+        } else if (!absent.holdsAnyway()) {
+            deadEnds.accept(new DeadEnd(absent.bag(), absent.pattern(), DeadEnd.Kind.RAN_OUT));
+        }
     }
 
     private static Bags after(List<Effect> effects, Bags bags) {
