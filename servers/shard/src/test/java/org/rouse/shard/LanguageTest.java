@@ -118,6 +118,25 @@ class LanguageTest {
         assertThat(campus.tuples(bays)).containsExactly("(\"south\", 0)", "(\"north\", 4)");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "if ?n <= 26",
+                "rd b/count (_, ?more); if 26 + ?more > ?n; set b/count (\"n\", ?more)",
+                "get b/tokens (?t); none b/tokens (?t); if ?n < 26; put b/tokens (?t)",
+                "if ?n > 0; rd b/tokens (_); if ?n < 26"
+            })
+    void elseRunsForAValueThatIsNotANumber(String guard) {
+        campus = new TestCampus("rule r; when; get a/store (?n); do; " + guard
+                + "; put a/count (?n, \"set\"); else; put a/count (?n, \"refused\"); end");
+        run("put a/store (40); put a/store (\"22\"); put a/store (true); put a/store (23)");
+        campus.pass(2_000);
+
+        assertThat(campus.tuples("a/count"))
+                .containsExactly(
+                        "(\"n\", 0)", "(40, \"refused\")", "(\"22\", \"refused\")", "(true, \"refused\")", "(23, \"set\")");
+    }
+
     @Test
     void elseRunsAfterALongSearchThoughATupleBelowTheIfIsMissing() {
         campus = new TestCampus(ADMIT.replace("BAYS", "a/store").replace("\"gate\"", "\"t\""));

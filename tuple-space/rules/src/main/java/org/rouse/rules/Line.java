@@ -4,10 +4,12 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Relation;
+import org.rouse.tuples.Value;
 
 /** One line of a rule or of a client's transaction, with templates and globs expanded. */
 public sealed interface Line {
@@ -102,8 +104,29 @@ public sealed interface Line {
         }
     }
 
-    /** An {@code if} line. */
-    record If(Expression left, Relation relation, Expression right) implements Line {
+    /**
+     * An {@code if} line.
+     *
+     * @param orUnordered whether it also holds if a side is not a number. That is so only in the {@link #negation} of an
+     *     ordering, and its text does not show it.
+     */
+    record If(Expression left, Relation relation, Expression right, boolean orUnordered) implements Line {
+        public If(Expression left, Relation relation, Expression right) {
+            this(left, relation, right, false);
+        }
+
+        /** Throws as {@link Expression#evaluate} does. */
+        public boolean holds(Map<String, Value> bindings) {
+            Value one = left.evaluate(bindings);
+            Value other = right.evaluate(bindings);
+            return orUnordered ? !relation.opposite().holds(one, other) : relation.holds(one, other);
+        }
+
+        /** The line that holds just where this one does not. */
+        public If negation() {
+            return new If(left, relation.opposite(), right, relation.orders() && !orUnordered);
+        }
+
         @Override
         public @Nullable String bag() {
             return null;

@@ -78,7 +78,7 @@ public record Rule(
     public static List<Line> failed(List<Line> guard) {
         List<Line> lines = new ArrayList<>(guard);
         Line.If test = (Line.If) lines.remove(lines.size() - 1);
-        lines.add(new Line.If(test.left(), test.relation().opposite(), test.right()));
+        lines.add(test.negation());
         return lines;
     }
 

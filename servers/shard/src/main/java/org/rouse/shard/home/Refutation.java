@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.rouse.rules.Line;
 import org.rouse.rules.RuleText;
 import org.rouse.shard.participant.Bindings;
+import org.rouse.shard.participant.SentLines;
 import org.rouse.shard.proto.FailedRound;
 import org.rouse.shard.proto.FailedRounds;
 import org.rouse.tuples.Value;
@@ -124,7 +125,8 @@ final class Refutation {
                     }
                     round.addStepsBuilder()
                             .setLines(texts.indexOf(search.lines))
-                            .setSkip(search.skip)
+                            .addAllOrUnordered(SentLines.orUnordered(search.lines))
+.setSkip(search.skip)
                             .setUnmet(search.unmet);
                 }
             }

@@ -6,6 +6,7 @@ import java.util.function.LongSupplier;
 import org.rouse.rules.Line;
 import org.rouse.rules.RuleText;
 import org.rouse.shard.participant.Bindings;
+import org.rouse.shard.participant.SentLines;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.FailedRounds;
 
@@ -123,7 +124,9 @@ final class RoundRequests {
                     .setSkip(transaction.backtracking.skip(step))
                     .addAllExact(script.exact())
                     .addAllSent(script.sent());
-            request.setLines(share.isHome() ? "" : RuleText.print(lines(step)));
+            if (!share.isHome()) {
+                request.setLines(RuleText.print(lines(step))).addAllOrUnordered(SentLines.orUnordered(lines(step)));
+            }
         } else if (share.outdated) {
             request.addAllBindings(values.bound());
             share.outdated = false;

@@ -3,7 +3,6 @@ package org.rouse.shard.participant;
 import java.util.List;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
-import org.rouse.rules.RuleText;
 import org.rouse.shard.proto.Advance;
 import org.rouse.tuples.Relation;
 import org.rouse.tuples.Value;
@@ -19,8 +18,9 @@ final class Advances {
     static List<Line> lines(Advance request) {
         return request.getLines().isEmpty()
                 ? List.of()
-                : RuleText.parseLines(
+                : SentLines.read(
                         request.getLines(),
+                        request.getOrUnorderedList(),
                         Bindings.read(request.getBindingsList()).keySet());
     }
 

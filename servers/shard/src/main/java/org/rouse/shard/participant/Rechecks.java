@@ -9,7 +9,6 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Reason;
 import org.rouse.rules.Line;
-import org.rouse.rules.RuleText;
 import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.DeadEnd;
 import org.rouse.rules.matching.Effect;
@@ -76,7 +75,7 @@ final class Rechecks {
         for (FailedRound.Step step : round.getStepsList()) {
             List<Line> lines = parsed.computeIfAbsent(
                     step.getLines(),
-                    index -> RuleText.parseLines(branch.request.getFailed().getLines(index), values.keySet()));
+                    index -> SentLines.read(branch.request.getFailed().getLines(index), step.getOrUnorderedList(), values.keySet()));
             Matcher.Result result = Matcher.solve(lines, values, after(effects, bags), step.getSkip(), deadEnds);
             if (!step.getUnmet() && result instanceof Matcher.Solution solution) {
                 values.putAll(solution.bindings());

@@ -135,8 +135,7 @@ record Binding(
         }
         try {
             if (line instanceof Line.If test) {
-                return test.relation()
-                        .holds(test.left().evaluate(values), test.right().evaluate(values));
+                return test.holds(values);
             }
             List<Value> fields = ((Line.Put) line)
                     .fields().stream().map(field -> field.evaluate(values)).toList();

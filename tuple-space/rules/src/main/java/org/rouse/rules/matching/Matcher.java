@@ -113,8 +113,7 @@ public final class Matcher {
         try {
             if (line instanceof Line.If test) {
                 work += 1 + operations(test.left()) + operations(test.right());
-                return test.relation()
-                        .holds(test.left().evaluate(bindings), test.right().evaluate(bindings));
+                return test.holds(bindings);
             }
             Line.Put put = (Line.Put) line;
             work += 1 + effects.size() / EFFECTS_A_UNIT;
