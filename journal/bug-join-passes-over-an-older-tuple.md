@@ -16,7 +16,7 @@ with all lines early, and after that every 50 ms.
 **Weighed and not built.** A version for each bag, compared between rounds: any change of a busy bag would have undone the search. Checking in every round: that is cubic in the number of choices.
 
 **Cost.** A put that would open a dead end waits for the transaction that holds it, through its devices' votes. Failed rounds are searched twice. A transaction without devices that has passed over more than eight choices
-plays its last round twice. One whose first step reads a value that keeps changing, and gives it to a failed step in another building, waits until that value lasts through its rounds. That proved [worse than it sounds](bug-far-else-starves-on-a-busy-bag.md).
+plays its last round twice. One whose first step reads a value that keeps changing, and gives it to a failed step in another building, waits until that value lasts through its rounds. That proved [worse than it sounds](bug-far-else-starves-on-a-busy-bag.md), and such a search now keeps writers out.
 A leader of 0.2.0 checks nothing, so the bug lasts until the upgrade is over.
 
 **Tests.** `PassedChoicesTest`, and `RacingJoinsTest`, which plays random overlapping joins and compares each commit with a serial replay. That found a slip in this fix, and

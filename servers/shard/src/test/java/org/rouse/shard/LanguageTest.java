@@ -134,7 +134,11 @@ class LanguageTest {
 
         assertThat(campus.tuples("a/count"))
                 .containsExactly(
-                        "(\"n\", 0)", "(40, \"refused\")", "(\"22\", \"refused\")", "(true, \"refused\")", "(23, \"set\")");
+                        "(\"n\", 0)",
+                        "(40, \"refused\")",
+                        "(\"22\", \"refused\")",
+                        "(true, \"refused\")",
+                        "(23, \"set\")");
     }
 
     @Test

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Urgency;
 
@@ -142,7 +141,6 @@ class PassedChoicesTest {
     }
 
     @Test
-    @KnownBug(name = "far-else-starves-on-a-busy-bag", failsWith = "while the loads change")
     void anElseAcrossBuildingsCommitsThoughItsFirstBagKeepsChanging() {
         TestCampus campus = new TestCampus(
                 "rule r; when; get a/tokens (\"ask\"); do; rd a/store (?room, ?load);"

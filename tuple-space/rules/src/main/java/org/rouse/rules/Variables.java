@@ -109,7 +109,8 @@ final class Variables {
                             .toList());
         }
         if (line instanceof Line.If test) {
-            return new Line.If(renamed(test.left(), names), test.relation(), renamed(test.right(), names), test.orUnordered());
+            return new Line.If(
+                    renamed(test.left(), names), test.relation(), renamed(test.right(), names), test.orUnordered());
         }
         Line.Put put = (Line.Put) line;
         return put.withFields(renamed(put.fields(), names));

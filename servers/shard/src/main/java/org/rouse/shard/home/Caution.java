@@ -1,5 +1,6 @@
 package org.rouse.shard.home;
 
+import java.util.List;
 import org.rouse.shard.proto.Progress;
 
 /**
@@ -22,6 +23,8 @@ final class Caution {
     /** How often a round that had failed would have gone otherwise by the time of the one that rested on it. */
     private int differences;
 
+    private Stillness stillness = Stillness.NONE;
+
     Caution(LateFailures lateFailures, Work work) {
         this.lateFailures = lateFailures;
         this.work = work;
@@ -33,7 +36,7 @@ final class Caution {
     }
 
     boolean bindsAllEarly() {
-        return bindsAllEarly || differences > 0 || (wary && lateFailures.hasAny(work));
+        return bindsAllEarly || differences > 0 || !stillness.bags().isEmpty() || (wary && lateFailures.hasAny(work));
     }
 
     /** A shard has said that the rule's rounds have wasted too much on one of its devices. */
@@ -44,6 +47,34 @@ final class Caution {
     /** Beginning again at once would then only spin. */
     boolean keepsFindingDifferences() {
         return differences > 1;
+    }
+
+    /** The bags that a round of this course asks to be kept still. */
+    List<String> stills(Program course) {
+        return stillness.forElse() && course == work.program() ? List.of() : stillness.bags();
+    }
+
+    void searchWasUndone(List<Refutation> refutations, Program course) {
+        stillness = Stillness.after(refutations, course != work.program());
+    }
+
+    /** It may be a writer that it waits for. */
+    void waits() {
+        stillness = Stillness.NONE;
+    }
+
+    /** A search that takes over half the deadline has no time to start again, so the next attempt begins where this one ends. */
+    void ranOutOfTime() {
+        if (differences > 0) {
+            work.program().leftOver = stillness;
+        }
+    }
+
+    void takeWhatWasLeftOver() {
+        if (!work.program().leftOver.bags().isEmpty()) {
+            stillness = work.program().leftOver;
+            work.program().leftOver = Stillness.NONE;
+        }
     }
 
     void beWary() {

@@ -249,6 +249,9 @@ public final class HomeTransaction {
         boolean inWhen = step >= 0 && script.steps().get(step).when();
         worthRecording |= !inWhen || why.getStatus() == Progress.Status.UNREADY;
         caution.stopped(script, why, step, takes() != null);
+        if (why.getFailedRoundDiffers()) {
+            caution.searchWasUndone(backtracking.refutations(), course);
+        }
         obstacle = course.trial && !inWhen && why.getStatus() == Progress.Status.UNMET ? obstacle : why;
         if (why.getStatus() == Progress.Status.FAILED) {
             abort(why);
@@ -263,6 +266,7 @@ public final class HomeTransaction {
             nextCourse = course;
             awaitTurnToSearch();
         } else if (why.getStatus() == Progress.Status.UNREADY) {
+            caution.waits();
             meet(script, why);
             await(List.of(why.getBag()), pollUs);
         } else if (why.getFailedRoundDiffers() && caution.keepsFindingDifferences()) {
@@ -289,6 +293,10 @@ public final class HomeTransaction {
                 awaitTuples(script);
             }
         }
+    }
+
+    List<String> stills() {
+        return caution.stills(course);
     }
 
     boolean isOnTrial() {
@@ -328,6 +336,7 @@ public final class HomeTransaction {
     }
 
     private void awaitTuples(Script latest) {
+        caution.waits();
         Script first = requireNonNullElse(work.program().script, latest);
         await(
                 course == work.program()
@@ -371,6 +380,7 @@ public final class HomeTransaction {
         if (wanted == work.program()) {
             found = Map.of();
             backtracking.forgetTheIf();
+            caution.takeWhatWasLeftOver();
         }
         NameResolver.Result meaning = home.meanings.lookUp(course);
         if (meaning instanceof NameResolver.Invalid invalid) {
@@ -413,6 +423,7 @@ public final class HomeTransaction {
 
     /** Its turn is signalled under its id. */
     private void awaitTurnToSearch() {
+        caution.waits();
         await(List.of(Protos.text(id)), POLL_LARGE_BAG_US);
     }
 
@@ -484,6 +495,7 @@ public final class HomeTransaction {
 
     private void expire() {
         if (!ended) {
+            caution.ranOutOfTime();
             abort(obstacle());
         }
     }

@@ -31,6 +31,9 @@ public final class Program {
 
     long siteVersion;
 
+    /** What an attempt that ran out of time has left to the next. */
+    Stillness leftOver = Stillness.NONE;
+
     public Program(List<Line> when, List<Line> actions) {
         this(when, actions, null, false, null);
     }

@@ -49,7 +49,12 @@ final class Refutation {
      * @param pinned the variables that had values before the round began
      */
     static Refutation of(
-            Script script, List<Integer> steps, boolean chose, IntUnaryOperator skips, Set<String> pinned, Map<String, Value> values) {
+            Script script,
+            List<Integer> steps,
+            boolean chose,
+            IntUnaryOperator skips,
+            Set<String> pinned,
+            Map<String, Value> values) {
         Set<String> matched = new HashSet<>();
         List<Line> whenTakes = new ArrayList<>();
         script.steps().stream()
@@ -74,7 +79,8 @@ final class Refutation {
             if (!takes.isEmpty()) {
                 part.searches.add(new Search(takes, 0, false));
             }
-            part.searches.add(new Search(step.lines(), skips.applyAsInt(index), !chose && index == steps.get(steps.size() - 1)));
+            part.searches.add(
+                    new Search(step.lines(), skips.applyAsInt(index), !chose && index == steps.get(steps.size() - 1)));
             List<Line> lines = new ArrayList<>(takes);
             lines.addAll(step.lines());
             for (String variable : lines.stream()
@@ -98,6 +104,16 @@ final class Refutation {
         return new Refutation(parts, chose);
     }
 
+    /** The bags in which it made the choices that then failed. */
+    Stream<String> bagsChosenFrom() {
+        return parts.values().stream()
+                .flatMap(part -> part.searches.stream())
+                .filter(search -> !chose && !search.unmet)
+                .flatMap(search -> search.lines.stream())
+                .filter(Line.Seek.class::isInstance)
+                .map(line -> ((Line.Seek) line).bag());
+    }
+
     /** Of the text in its values. */
     long chars() {
         return parts.values().stream()
@@ -116,7 +132,8 @@ final class Refutation {
             Part part = refutation.parts.get(building);
             if (part != null) {
                 matched.addAll(part.matched);
-                FailedRound.Builder round = failed.addRoundsBuilder().setChose(refutation.chose)
+                FailedRound.Builder round = failed.addRoundsBuilder()
+                        .setChose(refutation.chose)
                         .addAllGiven(Bindings.write(part.given))
                         .addAllFound(Bindings.write(part.found));
                 for (Search search : part.searches) {
@@ -126,7 +143,7 @@ final class Refutation {
                     round.addStepsBuilder()
                             .setLines(texts.indexOf(search.lines))
                             .addAllOrUnordered(SentLines.orUnordered(search.lines))
-.setSkip(search.skip)
+                            .setSkip(search.skip)
                             .setUnmet(search.unmet);
                 }
             }

@@ -104,14 +104,20 @@ final class Round {
 
     /** This step has been found unmet. */
     Refutation refutation(int step) {
-        return kept(script.linkedTo(step).stream()
+        return kept(
+                script.linkedTo(step).stream()
                         .filter(index -> index == step || stepsDone.contains(index))
-                        .toList(), false);
+                        .toList(),
+                false);
     }
 
     /** A trial has met all its lines. */
     Refutation choice() {
-        return kept(IntStream.range(script.whenSteps(), script.steps().size()).boxed().toList(), true);
+        return kept(
+                IntStream.range(script.whenSteps(), script.steps().size())
+                        .boxed()
+                        .toList(),
+                true);
     }
 
     private Refutation kept(List<Integer> steps, boolean chose) {
@@ -315,7 +321,9 @@ final class Round {
                 .flatMap(share -> share.takes.stream())
                 .map(take -> Ops.effect(take, tenure.plan()))
                 .toList();
-        requests.restOn(onlyTriesItsChoices() ? List.of() : transaction.backtracking.refutations());
+        if (!onlyTriesItsChoices()) {
+            requests.restOn(transaction.backtracking.refutations());
+        }
         transaction.voting(shares.all().stream().anyMatch(share -> share.holds && share.progress.getHasDevices()));
         for (Share share : shares.all()) {
             if (share.holds && endsWithItsVotes(share)) {

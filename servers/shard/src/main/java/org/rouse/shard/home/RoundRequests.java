@@ -24,6 +24,9 @@ final class RoundRequests {
     /** What the shards have to check again before the commit. It is known once the early steps are bound. */
     private List<Refutation> refutations = List.of();
 
+    /** Once the shards have checked those, their dead ends do what keeping the bags still did. */
+    private boolean searching = true;
+
     RoundRequests(
             HomeTransaction transaction,
             Script script,
@@ -41,6 +44,7 @@ final class RoundRequests {
 
     void restOn(List<Refutation> failedRounds) {
         refutations = failedRounds;
+        searching = false;
     }
 
     void ask(Share share, int step, Advance.Goal goal) {
@@ -103,6 +107,7 @@ final class RoundRequests {
                 .setWary(transaction.caution.isWary())
                 .setLast(asksLast.getAsBoolean())
                 .setForClient(!transaction.work.isRule())
+                .addAllStills(searching ? transaction.stills() : List.of())
                 .setLeftUs(transaction.leftUs())
                 .setOldestVoteUs(Math.max(LEAST_VOTE_AGE_US, oldestVoteUs.getAsLong() - share.tripUs()));
         if (!share.isHome()) {

@@ -14,14 +14,16 @@ public record Rank(long atUs, TxnId txn) implements Comparable<Rank> {
 
     /** A head start rather than a strict class, so that nothing starves. */
     public static Rank of(long sinceWallUs, Urgency urgency, TxnId txn) {
-        long headStartUs =
-                switch (urgency) {
-                    case SAFETY -> SAFETY_HEAD_START_US;
-                    case MANUAL -> 10_000_000;
-                    case COMFORT -> 0;
-                    default -> 2_000_000;
-                };
-        return new Rank(sinceWallUs - headStartUs, txn);
+        return new Rank(sinceWallUs - headStartUs(urgency), txn);
+    }
+
+    public static long headStartUs(Urgency urgency) {
+        return switch (urgency) {
+            case SAFETY -> SAFETY_HEAD_START_US;
+            case MANUAL -> 10_000_000;
+            case COMFORT -> 0;
+            default -> 2_000_000;
+        };
     }
 
     /** Whether it is a safety transaction's, or has waited long enough to rank as one. */

@@ -40,6 +40,7 @@ final class Binder {
     private final Promises promises;
     private final Searches searches;
     private final AwaitedTuples awaited;
+    private final StilledBags stilled;
     private final OwedRoom owedRoom;
     private final PassedTuples passedTuples;
     private final Rechecks rechecks;
@@ -62,10 +63,12 @@ final class Binder {
             Promises promises,
             Searches searches,
             AwaitedTuples awaited,
+            StilledBags stilled,
             Troubles troubles) {
         this.troubles = troubles;
         this.searches = searches;
         this.awaited = awaited;
+        this.stilled = stilled;
         this.tenure = tenure;
         this.claims = claims;
         this.reach = reach;
@@ -104,6 +107,14 @@ final class Binder {
         if (kept != null) {
             return new Stopped(branch.stop(
                     Progress.Status.UNREADY, Reason.DEADLINE, kept, "a safety transaction waits for the same tuple"));
+        }
+        kept = stilled.firstBagKeptFrom(branch, solution.effects());
+        if (kept != null) {
+            return new Stopped(branch.stop(
+                    Progress.Status.UNREADY,
+                    Reason.DEADLINE,
+                    kept,
+                    "a search across buildings is going through the bag"));
         }
         DeadEnds met = ((Searches.Searched) finding).deadEnds();
         Progress stop = objection(branch, needed(solution.effects()));

@@ -54,6 +54,7 @@ public final class Participant {
     private final Promises promises;
     private final Searches searches;
     private final AwaitedTuples awaited;
+    private final StilledBags stilled;
     private final Admission admission;
     private final Canvasser canvasser;
     private final WideRounds wideRounds;
@@ -74,6 +75,7 @@ public final class Participant {
         Backlogs backlogs = new Backlogs(tenure);
         searches = new Searches(tenure, claims);
         awaited = new AwaitedTuples(tenure, claims);
+        stilled = new StilledBags(tenure);
         wideRounds = new WideRounds(tenure, cells);
         troubles = new Troubles(tenure, cells);
         ChainLimits chains = new ChainLimits();
@@ -81,7 +83,7 @@ public final class Participant {
                 tenure,
                 claims,
                 chains,
-                new Binder(tenure, claims, reach, backlogs, promises, searches, awaited, troubles),
+                new Binder(tenure, claims, reach, backlogs, promises, searches, awaited, stilled, troubles),
                 this::pursueGoal,
                 this::stop);
         SharedVotes sharing = new SharedVotes(tenure, claims, orders);
@@ -184,6 +186,7 @@ public final class Participant {
                         Protos.text(branch.txn) + " was asked to go on before its lines were bound");
             }
             branch.request = request;
+            stilled.asked(branch);
             branch.following = following;
             branch.requestedUs = tenure.steadyUs();
             branch.reachedGoal = false;
@@ -249,6 +252,7 @@ public final class Participant {
         promises.ended(txn, triesAgain);
         searches.forget(txn);
         awaited.forget(txn);
+        stilled.forget(txn);
     }
 
     /** Whether this shard's own branch of the round has failed of a trouble that is not held against its rule. */
@@ -285,6 +289,7 @@ public final class Participant {
         sweeps.tick();
         searches.tick();
         awaited.tick();
+        stilled.tick();
         List.copyOf(branches.values()).forEach(this::checkGoal);
         devices.tick();
     }
@@ -300,6 +305,7 @@ public final class Participant {
     }
 
     private void pursueGoal(Branch branch) {
+        stilled.answered(branch);
         Progress tooWide = branch.wantsVotes() ? wideRounds.objection(branch) : null;
         if (tooWide != null) {
             stop(branch, tooWide);
@@ -386,6 +392,7 @@ public final class Participant {
     private void stop(Branch branch, Progress why) {
         if (branch.end == null) {
             branch.end = why;
+            stilled.answered(branch);
             tell(why);
             if (branch.prepared) {
                 admission.inDoubt(branch);

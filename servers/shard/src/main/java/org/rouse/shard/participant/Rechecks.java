@@ -75,7 +75,8 @@ final class Rechecks {
         for (FailedRound.Step step : round.getStepsList()) {
             List<Line> lines = parsed.computeIfAbsent(
                     step.getLines(),
-                    index -> SentLines.read(branch.request.getFailed().getLines(index), step.getOrUnorderedList(), values.keySet()));
+                    index -> SentLines.read(
+                            branch.request.getFailed().getLines(index), step.getOrUnorderedList(), values.keySet()));
             Matcher.Result result = Matcher.solve(lines, values, after(effects, bags), step.getSkip(), deadEnds);
             if (!step.getUnmet() && result instanceof Matcher.Solution solution) {
                 values.putAll(solution.bindings());

@@ -1,0 +1,150 @@
+package org.rouse.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.messages.proto.Outcome.COMMITTED;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Urgency;
+
+/** A search takes a round for each room, while clients keep setting the rooms' loads. Both have to get through. */
+class BusyBagsTest {
+    private static final int BETWEEN_CHANGES_MS = 50;
+
+    /** With 50 rooms, the search of {@code do} and that of its trial take 200 ms each. */
+    private static final int UNTIL_THE_SECOND_TRIAL_MS = 750;
+
+    private int changes;
+
+    @ParameterizedTest
+    @CsvSource({
+        "a/store, b/store, 50, put a/count (2), NORMAL",
+        "b/store, a/store, 50, put a/count (2), NORMAL",
+        "a/store, b/store, 50, put a/count (2), COMFORT",
+        "a/store, b/store, 50, 'put b/lamp (\"v\", 1)', NORMAL",
+        "a/store, b/store, 400, put a/count (2), NORMAL"
+    })
+    void anElseAndAllTheWritersCommit(String rooms, String limits, int size, String otherwise, Urgency writers) {
+        TestCampus campus = asking(rooms, limits, size, otherwise);
+
+        keepChanging(campus, rooms, size, writers, 10_000);
+        campus.pass(3_000);
+
+        assertThat(campus.outcomes("r")).as("its outcomes").endsWith(COMMITTED);
+        assertThat(committedBeforeTheLastChange(campus))
+                .anyMatch(each -> each.getRule().equals("r"));
+        assertAllChangesCommitted(campus);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rd", "get"})
+    void soDoesAJoinWhoseOnlyMatchComesLast(String verb) {
+        TestCampus campus = filled("a/store", "b/store", 50);
+        campus.submit("join", verb + " a/store (?room, ?load); rd b/store (?most); if ?load < ?most", Urgency.NORMAL);
+        for (int turn = 0; turn < 60; turn++) {
+            campus.submit("set a/store (" + turn * 7 % 50 + ", " + (201 + turn) + "); set a/store (99, 1)");
+            campus.pass(BETWEEN_CHANGES_MS);
+        }
+
+        assertThat(campus.decisions).anyMatch(each -> each.getKey().equals("join") && each.getOutcome() == COMMITTED);
+    }
+
+    @Test
+    void aSafetyWriterIsNeverKeptOut() {
+        TestCampus campus = asking("a/store", "b/store", 50, "put a/count (2)");
+        for (int turn = 0; turn < 60; turn++) {
+            keepChanging(campus, "a/store", 50, Urgency.SAFETY, BETWEEN_CHANGES_MS);
+
+            assertAllChangesCommitted(campus);
+        }
+    }
+
+    @Test
+    void aJoinThatFindsNothingLetsInTheWriterOfItsTuple() {
+        TestCampus campus = filled("a/store", "b/store", 50);
+        campus.submit("put a/store (98, 1)");
+        campus.submit("join", "get a/store (?room, ?load); rd b/store (?most); if ?load < ?most", Urgency.NORMAL);
+        campus.pass(100);
+        campus.submit("undoes it", "set a/store (3, 300)", Urgency.SAFETY);
+        campus.pass(200);
+        campus.submit("takes its match", "get a/store (98, 1)", Urgency.SAFETY);
+        campus.pass(500);
+        campus.submit("put a/store (99, 1)");
+        campus.pass(1_500);
+
+        assertThat(campus.decisions)
+                .filteredOn(each -> each.getOutcome() == COMMITTED)
+                .extracting(Decision::getKey)
+                .contains("takes its match")
+                .endsWith("join");
+    }
+
+    @Test
+    void writersGoOnSoonAfterTheSearchersHomeFallsSilent() {
+        TestCampus campus = asking("b/store", "a/store", 50, "put a/count (2)");
+        keepChanging(campus, "b/store", 50, Urgency.NORMAL, UNTIL_THE_SECOND_TRIAL_MS);
+        assertThat(campus.decisions).filteredOn(BusyBagsTest::isAChange).hasSizeLessThan(changes);
+        campus.cutOff.add("a");
+        campus.pass(2_000);
+
+        assertAllChangesCommitted(campus);
+    }
+
+    private static TestCampus asking(String rooms, String limits, int size, String otherwise) {
+        TestCampus campus = filled(
+                rooms,
+                limits,
+                size,
+                "rule r; when; get a/tokens (\"ask\"); do; rd " + rooms + " (?room, ?load); rd " + limits
+                        + " (?most); if ?load < ?most; put a/count (1); else; " + otherwise + "; end");
+        campus.submit("put a/tokens (\"ask\")");
+        return campus;
+    }
+
+    private static TestCampus filled(String rooms, String limits, int size, String... rules) {
+        TestCampus campus = new TestCampus(rules);
+        campus.betweenShardsUs = 2_000;
+        campus.submit("put " + limits + " (100)");
+        campus.submit(IntStream.range(0, size)
+                .mapToObj(room -> "put " + rooms + " (" + room + ", " + (200 + room) + ")")
+                .collect(Collectors.joining("; ")));
+        campus.pass(50);
+        return campus;
+    }
+
+    private void keepChanging(TestCampus campus, String rooms, int size, Urgency urgency, int forMs) {
+        for (int ms = 0; ms < forMs; ms += BETWEEN_CHANGES_MS) {
+            changes++;
+            campus.submit(
+                    "change-" + changes,
+                    "set " + rooms + " (" + changes * 7 % size + ", " + (200 + changes) + ")",
+                    urgency);
+            campus.pass(BETWEEN_CHANGES_MS);
+        }
+    }
+
+    private List<Decision> committedBeforeTheLastChange(TestCampus campus) {
+        return campus.decisions.stream()
+                .takeWhile(each -> !each.getKey().equals("change-" + changes))
+                .filter(each -> each.getOutcome() == COMMITTED)
+                .toList();
+    }
+
+    private void assertAllChangesCommitted(TestCampus campus) {
+        assertThat(campus.decisions)
+                .filteredOn(BusyBagsTest::isAChange)
+                .extracting(Decision::getOutcome)
+                .hasSize(changes)
+                .containsOnly(COMMITTED);
+    }
+
+    private static boolean isAChange(Decision decision) {
+        return decision.getKey().startsWith("change-");
+    }
+}
