@@ -1,5 +1,6 @@
 package org.rouse.gateway;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +17,7 @@ import org.rouse.scenario.Fault.Action;
 import org.rouse.scenario.Link;
 import org.rouse.scenario.Settings;
 import org.rouse.site.Point;
+import org.rouse.wire.HardwareId;
 
 class JoiningTest {
     private static final int DEVICES = 130;
@@ -53,6 +55,42 @@ class JoiningTest {
                     .as("seed %d", seed)
                     .hasSize(2);
         }
+    }
+
+    @Test
+    void aLateJoinOfAnEarlierLifeDoesNotCountOnceTheDeviceHasJoinedThroughTheBackup() {
+        TestCell small = TestCell.ofActuators(Protocol.WAKE_AWARE, 1, new Link(1, 0));
+        ToyShard.Device device = requireNonNull(small.shard.devices.get("a0"));
+        long hardwareId = HardwareId.of("a0");
+        small.echoes.clear();
+        small.fault("a0", Action.WIPE, true);
+        small.fault("a0", Action.WIPE, false);
+        // Its first frame draws a challenge, and its answers to that are held up.
+        small.fromRadio = heard -> {
+            heard.run();
+            if (!small.echoes.isEmpty()) {
+                small.unheard.add(hardwareId);
+            }
+        };
+        small.clock.advance(3 * SECOND);
+        small.fromRadio = Runnable::run;
+        List<Runnable> late = List.copyOf(small.withheld);
+        assertThat(late).isNotEmpty();
+        assertThat(device.incarnation).isOne();
+
+        small.startGateway("backup");
+        small.shard.front.passCellTo("backup");
+        small.clock.advance(3 * SECOND);
+        small.fault("a0", Action.WIPE, true);
+        small.fault("a0", Action.WIPE, false);
+        small.unheard.clear();
+        small.runUntil(() -> device.incarnation == 2 && device.logged > 0, 30 * SECOND);
+        small.shard.front.passCellTo(ShardFront.CELL);
+        small.clock.advance(3 * SECOND);
+        late.forEach(Runnable::run);
+        small.clock.advance(3 * SECOND);
+
+        assertThat(device.incarnation).isEqualTo(2);
     }
 
     @Test

@@ -60,6 +60,11 @@ final class Joining {
         peer.reply(snapshot);
     }
 
+    /** The device may have joined through another gateway meanwhile, and a late join with the old token would undo that. */
+    void forgetChallenge() {
+        challenge = null;
+    }
+
     /** The shard has a new leader, which is asked afresh. */
     void forgetWelcome() {
         welcome = null;

@@ -34,6 +34,7 @@ final class ShardItems {
             // What was heard of another incarnation must not answer a probe for this one.
             peer.heardUs = Long.MIN_VALUE / 2;
             peer.windows().endAttention();
+            peer.joining.forgetChallenge();
         }
         peer.formerIncarnation = member.getFormerIncarnation();
         peer.formerSample = member.getFormerSample();
