@@ -37,6 +37,30 @@ class BatteryTest {
     }
 
     @Test
+    void aDeviceTooSpentToHearCallsRepeatsAnAcknowledgementEverMoreRarelyUntilAFloorConfirmsIt() {
+        spendSeconds(230);
+        assertThat(rig.ask(prepare(1, 1, put(DAMPER, 1)))).isEqualTo(Answer.OK);
+        // What it hears in its windows and answers can take it further than listening does.
+        for (int ping = 0; ping < 5_000; ping++) {
+            spendSeconds(ping < 10 ? 1 : 0);
+            rig.tell(new Downlink.Ping(ME));
+        }
+        rig.tell(commit(1));
+        assertThat(isWokenByACall()).isFalse();
+        rig.forgetHistory();
+
+        rig.board.runMs(5_000);
+        assertThat(rig.heard).anyMatch(item -> Rig.acknowledges(item, 1));
+        rig.board.runMs(60_000);
+        assertThat(rig.frames).isBetween(5, 8);
+
+        rig.tell(new Downlink.Floor(ME, 2));
+        rig.forgetHistory();
+        rig.board.runMs(100_000);
+        assertThat(rig.frames).isZero();
+    }
+
+    @Test
     void aDeviceTellsItsLevelOnlyOnceItIsADayAheadOfItsAllowance() {
         spendSeconds(80);
         rig.tell(new Downlink.Ping(ME));

@@ -19,7 +19,7 @@ public final class BatteryRation {
     public static final double SPENT = 2.6;
     /** From here, only those that come after a quiet minute, until they have committed. */
     public static final double RESERVE_SPENT = 2.7;
-    /** The device stops listening, in case its gateway goes on regardless. No shard takes it this far. */
+    /** The device stops listening, in case its gateway goes on regardless. Only with a tiny allowance can one part take it this far. */
     public static final double DEAF = 2.75;
     /** The device answers nothing but outcomes. */
     public static final double MUTE = 2.8;

@@ -48,6 +48,7 @@ public final class RadioLink {
     private final Attention attention;
     private final IdleCalls idleCalls;
     private final Readiness readiness;
+    private final DeafAcks deafAcks;
     private final Spokesman spokesman;
     private final Fragments fragments = new Fragments();
 
@@ -81,7 +82,8 @@ public final class RadioLink {
         attention = new Attention(board, account);
         idleCalls = new IdleCalls(board, account);
         readiness = new Readiness(board, memory);
-        spokesman = new Spokesman(memory, voter, outbox, patience, attention, account, readiness);
+        deafAcks = new DeafAcks(board, account, outbox);
+        spokesman = new Spokesman(memory, voter, outbox, patience, attention, account, readiness, deafAcks);
     }
 
     public Drops drops() {
@@ -158,6 +160,7 @@ public final class RadioLink {
         if (!memory.isBlank() && outbox.isOutOfCounts()) {
             forget();
         }
+        deafAcks.tick();
         // What the gateway asked for is on the account; what the device repeats by itself is its own business.
         dropPiecesWithoutRoom();
         answering = (answering && outbox.isBusy()) || (outbox.isDue() && account.mayAnswer());
@@ -179,7 +182,7 @@ public final class RadioLink {
 
     /** Sets the receivers for the time until the next turn, and gives the uptime by which it needs one. */
     public long rest() {
-        long nextUs = Math.min(attention.nextUs(), idleCalls.nextUs());
+        long nextUs = Math.min(deafAcks.nextUs(), Math.min(attention.nextUs(), idleCalls.nextUs()));
         long ownUs = joiner != null ? joiner.nextUs() : Math.min(patience.nextUs(), outbox.nextUs());
         if (joiner == null && patience.hasBusiness() && ownUs == Long.MAX_VALUE && !transmitter.isSending()) {
             throw new IllegalStateException("a device with a lock or an unlogged sample has no timer");
@@ -373,6 +376,7 @@ public final class RadioLink {
         briefing.forget();
         briefing.confirmGateway();
         outbox.reset();
+        deafAcks.reset();
         patience.reset();
         attention.served();
         sampler.start();
@@ -383,6 +387,7 @@ public final class RadioLink {
         journal.write(Change.Joined.BLANK);
         board.setWakeGroups(List.of());
         outbox.reset();
+        deafAcks.reset();
         patience.reset();
         joiner = new Joiner(board, transmitter, link);
     }

@@ -30,6 +30,7 @@ final class Spokesman {
     private final Attention attention;
     private final Account account;
     private final Readiness readiness;
+    private final DeafAcks deafAcks;
 
     /** When the commits that have yet to be applied want their acknowledgements. */
     private final Map<Long, Downlink.Ack> acks = new TreeMap<>();
@@ -43,7 +44,8 @@ final class Spokesman {
             Patience patience,
             Attention attention,
             Account account,
-            Readiness readiness) {
+            Readiness readiness,
+            DeafAcks deafAcks) {
         this.memory = memory;
         this.voter = voter;
         this.outbox = outbox;
@@ -51,6 +53,7 @@ final class Spokesman {
         this.attention = attention;
         this.account = account;
         this.readiness = readiness;
+        this.deafAcks = deafAcks;
     }
 
     void prepare(Downlink.Prepare prepare) {
@@ -118,6 +121,7 @@ final class Spokesman {
 
     void raiseFloor(long floor) {
         outbox.forgetAcksBelow(floor);
+        deafAcks.forgetBelow(floor);
         voter.raiseFloor(floor);
         passOnNotices();
     }
@@ -137,6 +141,7 @@ final class Spokesman {
         for (Notice notice : voter.takeNotices()) {
             if (notice instanceof Notice.Applied applied) {
                 outbox.acknowledge(applied.number(), acks.getOrDefault(applied.number(), Downlink.Ack.NOW));
+                deafAcks.applied(applied.number());
             } else {
                 patience.speakUp();
             }
