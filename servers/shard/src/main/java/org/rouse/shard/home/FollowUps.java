@@ -21,6 +21,7 @@ import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.StagedPart;
+import org.rouse.shard.proto.StagesDated;
 import org.rouse.shard.state.Ops;
 
 /**
@@ -35,6 +36,9 @@ public final class FollowUps {
     private static final long FIRST_PAUSE_US = 50_000;
     private static final int MOST_DOUBLINGS = 9;
 
+    /** Most stages are over sooner, and are not worth a fact. */
+    private static final long DATED_AFTER_US = 1_000_000;
+
     private final Tenure tenure;
     private final Home home;
     private final Consumer<Decision> onCommit;
@@ -46,6 +50,10 @@ public final class FollowUps {
         final Map<List<?>, Tries> tries = new HashMap<>();
         /** The stage that its home, if that is another shard, has let go. */
         int opened;
+
+        /** When it was seen to be committed. */
+        @Nullable
+        Long committedUs;
 
         Tries of(StagedPart part) {
             return tries.computeIfAbsent(List.of(part.getStage().getNumber(), part.getBag()), any -> new Tries());
@@ -78,7 +86,7 @@ public final class FollowUps {
     public void heard(Conclusion conclusion) {
         TxnId txn = conclusion.getTxn();
         if (conclusion.getStage() > 0 && tenure.state().staged().transactions().contains(txn)) {
-            Course course = courses.computeIfAbsent(txn, any -> new Course());
+            Course course = course(txn);
             course.opened = Math.max(course.opened, conclusion.getStage());
             review(txn);
         }
@@ -86,7 +94,32 @@ public final class FollowUps {
 
     /** Takes up what earlier leaders left, and tries again after a pause. */
     public void tick() {
-        List.copyOf(tenure.state().staged().transactions()).forEach(this::review);
+        for (TxnId txn : List.copyOf(tenure.state().staged().transactions())) {
+            date(txn);
+            review(txn);
+        }
+    }
+
+    private Course course(TxnId txn) {
+        return courses.computeIfAbsent(txn, any -> {
+            Course course = new Course();
+            tenure.log().afterCommit(() -> course.committedUs = tenure.steadyUs());
+            return course;
+        });
+    }
+
+    /** A waiting part keeps its point for a time that counts from its commit, and the log has only when that was proposed. */
+    private void date(TxnId txn) {
+        Long committedUs = tenure.isPaused() ? null : course(txn).committedUs;
+        if (committedUs != null
+                && tenure.steadyUs() - committedUs >= DATED_AFTER_US
+                && tenure.clusterVersion() >= 3
+                && tenure.state().staged().of(txn).stream()
+                        .anyMatch(part -> part.getOpsCount() > 0 && !part.hasCommittedSteadyUs())) {
+            tenure.log()
+                    .recordLazily(Fact.newBuilder()
+                            .setStagesDated(StagesDated.newBuilder().setTxn(txn).setSteadyUs(committedUs)));
+        }
     }
 
     private void review(TxnId txn) {
@@ -106,7 +139,7 @@ public final class FollowUps {
             courses.remove(txn);
             return;
         }
-        Course course = courses.computeIfAbsent(txn, any -> new Course());
+        Course course = course(txn);
         int open = txn.getHome().equals(tenure.building()) ? home.deliveries.openStage(txn) : course.opened;
         List<StagedPart> stores = new ArrayList<>();
         List<StagedPart> devices = new ArrayList<>();

@@ -11,6 +11,7 @@ import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.Rank;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.Ops;
 
 /**
@@ -127,10 +128,16 @@ final class Promises {
 
     private boolean isPromised(DeviceSpec device, Waiter waiter) {
         return tenure.state().staged().on(waiter.bag).stream()
-                .filter(part ->
-                        !passes(waiter, part.getUrgency()) && tenure.steadyUs() - part.getSinceSteadyUs() < KEPT_US)
+                .filter(part -> !passes(waiter, part.getUrgency()) && isKept(part))
                 .flatMap(part -> part.getOpsList().stream())
                 .anyMatch(op -> DeviceLines.point(device, Ops.effect(op, tenure.plan())) == waiter.point);
+    }
+
+    /** Version 2 dates no part, and counts from the proposal of its commit. */
+    private boolean isKept(StagedPart part) {
+        return part.hasCommittedSteadyUs()
+                ? tenure.steadyUs() - part.getCommittedSteadyUs() < KEPT_US
+                : tenure.clusterVersion() >= 3 || tenure.steadyUs() - part.getSinceSteadyUs() < KEPT_US;
     }
 
     private boolean isBehindAnother(Waiter waiter) {

@@ -103,6 +103,7 @@ public final class ShardState {
             case SERVED -> cells.put(fact.getServed().getCell(), fact.getServed());
             case JOINED -> DeviceFacts.join(this, fact.getJoined());
             case FITTED -> Fittings.fit(this, fact.getFitted());
+            case STAGES_DATED -> staged.date(fact.getStagesDated());
             case HOLD_DATED -> DeviceFacts.dateHold(this, fact.getHoldDated());
             case SAMPLED -> DeviceFacts.sample(this, fact.getSampled());
             case EXPIRED -> DeviceFacts.expire(this, fact.getExpired());

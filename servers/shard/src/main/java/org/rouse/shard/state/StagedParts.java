@@ -22,6 +22,7 @@ import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.RuleText;
 import org.rouse.shard.proto.StagedPart;
+import org.rouse.shard.proto.StagesDated;
 import org.rouse.tuples.Tuple;
 
 /**
@@ -108,6 +109,17 @@ public final class StagedParts {
         bagsByTxn
                 .computeIfAbsent(part.getStage().getTxn(), any -> new LinkedHashSet<>())
                 .add(part.getBag());
+    }
+
+    void date(StagesDated dated) {
+        for (String bag : bagsByTxn.getOrDefault(dated.getTxn(), Set.of())) {
+            requireNonNull(byBag.get(bag))
+                    .replaceAll(part -> isOf(part, dated.getTxn()) && !part.hasCommittedSteadyUs()
+                            ? part.toBuilder()
+                                    .setCommittedSteadyUs(dated.getSteadyUs())
+                                    .build()
+                            : part);
+        }
     }
 
     /** A write has committed. {@code follows} is set if a follow-up made it. */
