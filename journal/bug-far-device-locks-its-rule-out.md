@@ -1,4 +1,4 @@
-# A device in another building kept its rule paced (partly open)
+# A device in another building kept its rule paced
 
 **Found by.** The independent check, in its long run with seed 9103, five coordinators and every fault. It failed `rules-resume` and `recovers`.
 
@@ -19,9 +19,9 @@ fan's shard taking about half of the rounds for a trouble of its radio, since th
 
 **Test.** `FarDeviceLockoutTest`. Without the fix, the rule is held back on the fan both after outages of the gateway and after changes of leader. The independent check has not been run again.
 
-## Still open
+## A rival in another building
 
-If the rival is in a building other than the home, that shard excuses the rounds and the others do not hear of it. Its answer would have to say so, and the home pass that on.
-It answers before it judges the failure, so the two must change places. There was no time to try that.
+That shard excused the rounds, and the others did not hear of it, since it answers before it judges the failure. Its answer now says what it will make of the round, and the home
+passes that on to every branch, its own too. The limit of a tenth of a day holds there as well. The answer's new field is not logged, and 0.2.0 ignores it.
 
-`FarDeviceLockoutTest.soIsOneWhoseRivalIsInTheOtherBuilding` is the expected failure. There the fan is at home, so the rule is not even attempted while it is paced.
+`FarDeviceLockoutTest.soIsOneWhoseRivalIsInTheOtherBuilding` fails without that.

@@ -185,6 +185,7 @@ final class Round {
         share.heard();
         boolean current = share.awaited && progress.getRequest() == share.request.getRequest();
         if (progress.getStatusValue() > Progress.Status.DONE_VALUE) {
+            share.stopped = progress;
             stop(progress, current ? share.step : share.isOnFirst(progress) ? share.firstStep : -1);
         } else if (share.token() != 0 && share.token() != progress.getToken()) {
             stop(silence(building), -1);

@@ -103,6 +103,9 @@ final class Branch {
     /** Its home has let it go, and does not hold that against its rule. */
     boolean excused;
 
+    /** The bag at which its home says that the round failed, or empty. */
+    String failedAt = "";
+
     WideRounds.@Nullable Doubt doubt;
 
     long heardUs;

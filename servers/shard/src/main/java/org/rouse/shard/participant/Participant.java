@@ -281,6 +281,7 @@ public final class Participant {
             reportSettled(conclusion.getTxn());
         } else if (branch != null && (named || (conclusion.getToken() == 0 && branch.round == conclusion.getRound()))) {
             branch.excused = conclusion.getExcused();
+            branch.failedAt = conclusion.getFailedAt();
             endings.abort(branch);
         }
     }
@@ -421,7 +422,13 @@ public final class Participant {
     }
 
     private void tell(Progress progress) {
-        peers.send(progress.getTxn().getHome(), PeerMessage.newBuilder().setProgress(progress));
+        Branch lost = progress.getStatus() == Progress.Status.LOST ? branches.get(progress.getTxn()) : null;
+        boolean excused = lost != null && isForeign(lost.txn) && troubles.willExcuse(lost);
+        peers.send(
+                progress.getTxn().getHome(),
+                PeerMessage.newBuilder()
+                        .setProgress(
+                                excused ? progress.toBuilder().setExcused(true).build() : progress));
     }
 
     private final class News implements Ballots.Listener, BranchEndings.Listener {

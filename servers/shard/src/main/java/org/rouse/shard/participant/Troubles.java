@@ -72,7 +72,9 @@ final class Troubles {
         /** {@link Reach} waits for a device that is silent, so this waits only for its cell to have room. */
         RADIO,
         /** After a power cut of both, a shard expires the events that their device goes on timing, and cannot vouch against. */
-        LEFTOVERS
+        LEFTOVERS,
+        /** The trouble is another shard's, which waits for its end before a wary round wakes anybody here. */
+        ELSEWHERE
     }
 
     /** {@code effects} are what a restless sensor was to vouch for. */
@@ -193,6 +195,7 @@ final class Troubles {
             case READING -> calm ? null : held(branch, Reason.NOK, bag, "its reading changes faster than devices vote");
             case RADIO ->
                 urgent || !isCrowded(bag) ? null : held(branch, Reason.BUDGET, bag, "the cell is too busy for votes");
+            case ELSEWHERE -> null;
             case LEFTOVERS ->
                 nowUs >= trouble.leftoversEndUs
                         ? null
@@ -211,7 +214,7 @@ final class Troubles {
             forget(cause);
         }
         Blame blame = commit ? null : blame(branch);
-        boolean counts = !branch.request.getHasty() && !isExcusedByItsHome(branch);
+        boolean counts = !branch.request.getHasty() && !isExcusedElsewhere(branch);
         if (blame == null) {
             charge.book(counts);
             return;
@@ -249,6 +252,17 @@ final class Troubles {
         byBag.computeIfAbsent(blame.bag, any -> new ArrayList<>(1)).add(trouble);
     }
 
+    /** What {@link #ending} will make of a branch that is lost. Its home is told first. */
+    boolean willExcuse(Branch branch) {
+        Blame blame = blame(branch);
+        if (blame == null) {
+            return false;
+        }
+        Trouble known = byCause.get(branch.request.getCause());
+        Trouble trouble = known != null ? known : begin(branch, blame);
+        return !trouble.isDear(tenure.steadyUs()) || !trouble.kinds.contains(blame.kind);
+    }
+
     /** Whether this round has just failed of a trouble here, and is not held against its rule. */
     boolean hasExcused(int cause, TxnId txn, int round) {
         Trouble trouble = byCause.get(cause);
@@ -274,8 +288,8 @@ final class Troubles {
         }
     }
 
-    /** The home knows nothing of what this shard's devices can afford. */
-    private boolean isExcusedByItsHome(Branch branch) {
+    /** Another shard knows nothing of what this one's devices can afford. */
+    private boolean isExcusedElsewhere(Branch branch) {
         return branch.excused
                 && branch.claims.values().stream()
                         .allMatch(claim ->
@@ -321,8 +335,8 @@ final class Troubles {
         }
     }
 
-    /** Null if its round woke nobody, or failed of something that this shard cannot watch. */
-    private static @Nullable Blame blame(Branch branch) {
+    /** Null if its round woke nobody, or failed of something that no shard can watch. */
+    private @Nullable Blame blame(Branch branch) {
         boolean wokeOthers = branch.gaveWayIn != null && branch.request.getWidth() > 0 && branch.wantsVotes();
         if (!wokeOthers && branch.claims.values().stream().noneMatch(BagClaim::wasAsked)) {
             return null;
@@ -346,7 +360,9 @@ final class Troubles {
                 return new Blame(Kind.RADIO, claim.bag);
             }
         }
-        return null;
+        return branch.failedAt.isEmpty() || tenure.plan().owns(branch.failedAt)
+                ? null
+                : new Blame(Kind.ELSEWHERE, branch.failedAt);
     }
 
     private static boolean wantsNoEvent(BagClaim claim) {

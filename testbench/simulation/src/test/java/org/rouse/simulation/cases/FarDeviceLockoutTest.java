@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.Energy;
 import org.rouse.rules.Priority;
 
@@ -42,9 +41,25 @@ class FarDeviceLockoutTest {
     }
 
     @Test
-    @KnownBug(name = "far-device-locks-its-rule-out", failsWith = "the commits once its rival has stopped")
     void soIsOneWhoseRivalIsInTheOtherBuilding() {
         assertBack(giveWay("b", "a", "gateway a/gw", 4), 4);
+    }
+
+    @Test
+    void aRuleIsBackOnceItsFarDamperAnswersThoughEachNewLeaderThereHadItWakeTheFanAtHome() {
+        stage.eventLasting("a/button", 3_600)
+                .actuators("b/damper")
+                .allowanceUa(1)
+                .actuators("a/fan");
+        stage.rules(
+                        "rule press; when; get a/button (\"v\", ?id); do; put b/damper (\"v\", ?id); put a/fan (\"v\", ?id); end")
+                .sample(2_000, "a/button", 1, "")
+                .fault("at: 1s, do: jam, target: device b/damper, for: 14s");
+        for (int atMs = 2_400; atMs < 6_000; atMs += 1_500) {
+            stage.fault("at: " + atMs + "ms, do: kill, target: leader b, for: 300ms");
+        }
+
+        assertThat(stage.play(30).commits("press")).singleElement().matches(commit -> commit.decidedUs() < 25_000_000);
     }
 
     @Test
