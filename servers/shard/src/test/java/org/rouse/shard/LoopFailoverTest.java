@@ -3,6 +3,7 @@ package org.rouse.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,10 +78,46 @@ class LoopFailoverTest {
     }
 
     @Test
-    @KnownBug(name = "failover-joins-two-cascades", failsWith = "the turns of both")
     void norIsOneBetweenTwoBuildingsThatEndedJustBeforeTheChange() {
+        assertCountedApart("");
+    }
+
+    @Test
+    @KnownBug(name = "failover-joins-two-cascades", failsWith = "the turns of both")
+    void norOneWhoseRuleReadsAnotherBuilding() {
+        assertCountedApart("; rd b/tokens (_)");
+    }
+
+    /** A change of leader at some of these moments loses the first word of a commit, which has the count. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "a b"})
+    void aLoopStaysThrottledThoughItsCountIsLostOnTheWay(String changed) {
+        for (long afterUs = 0; afterUs <= 12_000; afterUs += 1_000) {
+            TestCampus campus = new TestCampus(
+                    "rule r; when; get a/store (?n); do; put b/store (?n, 0); end",
+                    "rule s; when; get b/store (?n, 0); do; put a/store (?n + 1); end");
+            campus.betweenShardsUs = 2_000;
+            campus.submit("put a/store (0)");
+            campus.pass(5_000);
+            long before = turns(campus);
+            for (int ms = 0; turns(campus) == before && ms < 2_000; ms++) {
+                campus.pass(1);
+            }
+            campus.cutOff.add("a");
+            campus.clock.advance(afterUs);
+            Stream.of(changed.split(" ", -1))
+                    .forEach(building -> campus.log(building).electAnother());
+            campus.pass(20);
+            campus.cutOff.clear();
+            campus.pass(5_000);
+
+            assertThat(turns(campus) - before).as("after %d us", afterUs).isBetween(3L, 8L);
+        }
+    }
+
+    private static void assertCountedApart(String alsoWhen) {
         TestCampus campus = new TestCampus(
-                "rule r; when; get a/store (?n < 12); do; put b/store (?n, 0); end",
+                "rule r; when; get a/store (?n < 12)" + alsoWhen + "; do; put b/store (?n, 0); end",
                 "rule s; when; get b/store (?n, 0); do; put a/store (?n + 1); end");
         campus.submit("put a/store (0)");
         campus.pass(900);

@@ -291,27 +291,34 @@ public final class Firings {
     public void followedUp(Decision followUp) {
         Integer cascade = stagedCascades.get(followUp.getFollows().getTxn());
         if (cascade != null) {
-            committed(followUp, cascade);
+            committed(followUp, cascade, Pace.Count.DOUBTED);
         }
     }
 
     /** Another shard's firing carries its cascade on to the rules that watch what it changes here. */
     public void concluding(Conclusion conclusion) {
-        Prepared branch = conclusion.hasCascade() ? tenure.state().prepared(conclusion.getTxn()) : null;
-        if (branch != null) {
-            setOff(branch.getOpsList(), conclusion.getCascade(), true);
+        Prepared branch = conclusion.getCommit() ? tenure.state().prepared(conclusion.getTxn()) : null;
+        if (branch != null && conclusion.hasCascade()) {
+            setOff(
+                    branch.getOpsList(),
+                    conclusion.getCascade(),
+                    conclusion.getCountIsWhole() ? Pace.Count.WHOLE : Pace.Count.DOUBTED_ABROAD);
+        } else if (branch != null && !conclusion.getCountIsWhole()) {
+            for (Op op : branch.getOpsList()) {
+                watching.getOrDefault(op.getBag(), List.of()).forEach(trigger -> trigger.pace.doubt());
+            }
         }
     }
 
-    void committed(Decision decision, int cascade) {
+    void committed(Decision decision, int cascade, Pace.Count count) {
         if (tenure.state().staged().transactions().contains(decision.getTxn())) {
             stagedCascades.keySet().retainAll(tenure.state().staged().transactions());
             stagedCascades.put(decision.getTxn(), cascade);
         }
-        setOff(decision.getOpsList(), cascade, false);
+        setOff(decision.getOpsList(), cascade, count);
     }
 
-    private void setOff(List<Op> ops, int cascade, boolean fromAbroad) {
+    private void setOff(List<Op> ops, int cascade, Pace.Count count) {
         Map<String, LoopSense.Change> changes = new LinkedHashMap<>(0);
         for (Op op : ops) {
             if (op.getVerb() == Verb.PUT || op.getVerb() == Verb.GET) {
@@ -331,7 +338,7 @@ public final class Firings {
                 }
             }
         }
-        changes.values().forEach(change -> setOff(change, cascade, fromAbroad));
+        changes.values().forEach(change -> setOff(change, cascade, count));
     }
 
     /** A firing in another building has made this change to a bag, whose copy has yet to show it. */
@@ -345,12 +352,15 @@ public final class Firings {
                 .filter(Objects::nonNull)
                 .map(Entry::tuple)
                 .toList();
-        setOff(new LoopSense.Change(fed.getBag(), by.getPut() ? put : List.of(), taken), by.getCascade(), true);
+        setOff(
+                new LoopSense.Change(fed.getBag(), by.getPut() ? put : List.of(), taken),
+                by.getCascade(),
+                Pace.Count.DOUBTED_ABROAD);
     }
 
-    private void setOff(LoopSense.Change change, int cascade, boolean fromAbroad) {
+    private void setOff(LoopSense.Change change, int cascade, Pace.Count count) {
         for (Trigger trigger : watching.getOrDefault(change.bag(), List.of())) {
-            trigger.setOff(change, cascade, fromAbroad);
+            trigger.setOff(change, cascade, count);
         }
     }
 

@@ -62,7 +62,18 @@ final class Pace {
     /** Another shard has set it off, and a change of leader may have cost that shard the count. */
     private boolean countMayBeLost;
 
+    /** The count of its next firing may be too short. */
+    private boolean doubted;
+
     private Loop.@Nullable Timer strikingOff;
+
+    /** How far the count that comes with a change can be trusted. */
+    enum Count {
+        WHOLE,
+        /** A change of leader may have cut it short on its way to the firing of this shard that hands it on. */
+        DOUBTED,
+        DOUBTED_ABROAD
+    }
 
     Pace(Tenure tenure, long rule, RandomGenerator random, Priority priority, Runnable onResume) {
         this.tenure = tenure;
@@ -108,11 +119,12 @@ final class Pace {
      */
     private void inherit() {
         Cascade last = tenure.steadyUs() < inheritsUntilUs ? tenure.state().lastCascade(rule) : null;
+        doubted |= inheritsUntilUs != Long.MIN_VALUE && !wasIdle;
         inheritsUntilUs = Long.MIN_VALUE;
         if (last == null || !isLive(last) || (wasIdle && !goesOnFrom(last))) {
             return;
         }
-        setOffAfter(Math.max(cascade - 1, last.getLength()), false);
+        setOffAfter(Math.max(cascade - 1, last.getLength()), Count.DOUBTED);
         // It may be a new match after all, which a safety rule must not sit on.
         throttledEveryUs = priority == Priority.SAFETY ? THROTTLED_EVERY_US : last.getEveryUs();
         startedUs = Math.min(last.getSteadyUs(), tenure.steadyUs());
@@ -161,6 +173,15 @@ final class Pace {
         return cascade;
     }
 
+    boolean isDoubted() {
+        return doubted;
+    }
+
+    /** A commit whose count has been lost may have set it off. */
+    void doubt() {
+        doubted = true;
+    }
+
     /** Returns the length of the cascade that the firing ended. */
     int committed(boolean reachedDevices) {
         boolean lasts = throttledSinceUs() != null && tenure.steadyUs() - throttledSinceUs > SLOWS_FURTHER_AFTER_US;
@@ -170,6 +191,7 @@ final class Pace {
         int length = cascade;
         failures = 0;
         cascade = 0;
+        doubted = false;
         return length;
     }
 
@@ -216,8 +238,9 @@ final class Pace {
     }
 
     /** A firing that had so many before it has put what this rule watches. */
-    void setOffAfter(int length, boolean fromAbroad) {
-        countMayBeLost = fromAbroad;
+    void setOffAfter(int length, Count count) {
+        countMayBeLost = count == Count.DOUBTED_ABROAD;
+        doubted |= count != Count.WHOLE;
         cascade = Math.min(length + 1, LONGEST_CASCADE);
     }
 

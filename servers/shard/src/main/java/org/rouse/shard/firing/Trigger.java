@@ -226,9 +226,18 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         return OptionalInt.of(pace.cascade());
     }
 
+    /** A feed that is sent again has no counts. */
+    @Override
+    public final boolean isCountWhole() {
+        return !pace.isDoubted()
+                && watched.stream()
+                        .allMatch(bag -> Names.belongsToNoBuilding(bag)
+                                || Names.building(bag).equals(tenure.building()));
+    }
+
     /** A firing with so many before it has made this change. */
-    final void setOff(LoopSense.Change change, int cascade, boolean fromAbroad) {
-        loopSense.setOffAfter(change, cascade).ifPresent(length -> pace.setOffAfter(length, fromAbroad));
+    final void setOff(LoopSense.Change change, int cascade, Pace.Count count) {
+        loopSense.setOffAfter(change, cascade).ifPresent(length -> pace.setOffAfter(length, count));
     }
 
     abstract void follow();
@@ -343,7 +352,8 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
             noteGone(decision.getOpsList());
             loopSense.committed();
-            firings.committed(decision, pace.committed(transaction.reachedDevices()));
+            Pace.Count count = isCountWhole() ? Pace.Count.WHOLE : Pace.Count.DOUBTED;
+            firings.committed(decision, pace.committed(transaction.reachedDevices()), count);
         } else if (decision != null) {
             choice.aborted(decision);
             if (decision.getReason() == Reason.UNREACHABLE || decision.getReason() == Reason.DEADLINE) {

@@ -102,10 +102,13 @@ public final class Deliveries {
         }
     }
 
-    void deliver(TxnId txn, OptionalInt cascade) {
+    void deliver(TxnId txn, Work.Owner owner) {
+        OptionalInt cascade = owner.cascade();
+        boolean whole = owner.isCountWhole();
         for (Delivery delivery : of(txn)) {
             tell(delivery, (building, commit) -> {
                 cascade.ifPresent(commit.getConclusionBuilder()::setCascade);
+                commit.getConclusionBuilder().setCountIsWhole(whole);
                 peers.send(building, commit);
             });
         }

@@ -236,7 +236,7 @@ final class Round {
     void committed() {
         end();
         shares.commitOwn();
-        home.deliveries.deliver(transaction.id, transaction.work.owner().cascade());
+        home.deliveries.deliver(transaction.id, transaction.work.owner());
         if (script.width() == 0 && !script.otherBuildings().isEmpty()) {
             tenure.log().hurry();
         }

@@ -43,6 +43,11 @@ public record Work(
             return OptionalInt.empty();
         }
 
+        /** False if a change of leader may have cut that count short. */
+        default boolean isCountWhole() {
+            return true;
+        }
+
         /** Its cause for the batteries, if it is a rule. An edit makes another, which the old one's failures do not hold back. */
         default OptionalInt cause() {
             return OptionalInt.empty();
