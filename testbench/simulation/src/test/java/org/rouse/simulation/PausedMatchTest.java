@@ -11,7 +11,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
@@ -109,23 +108,69 @@ class PausedMatchTest {
         assertThat(shop.tuples("b1/notes")).hasSize(2);
     }
 
-    @Test
-    @KnownBug(name = "second-match-in-a-far-pause-never-fires", failsWith = "the other building's firings")
-    void soDoesOneOnThePausedBuildingsSensorInAnotherBuilding() throws IOException {
-        Workshop shop = new Workshop(folder);
-        shop.apply(
-                shop.edited(
-                        "rule purge\n",
-                        "rule far; when; rd b2/valve (\"open\", 0); rd b1/co2 (\"ppm\", > 1000); do; put b2/notes (1); end\nrule purge\n"));
+    @ParameterizedTest
+    @ValueSource(strings = {"nothing", "failover here", "failover there", "both paused", "paused again"})
+    void soDoesOneOnThePausedBuildingsSensorInAnotherBuilding(String meanwhile) throws IOException {
+        Workshop shop = withAFarRule("normal", "put b2/notes (1)");
         shop.sample("b1/co2", "ppm", 1500);
         shop.pass(10);
         assertThat(shop.tuples("b2/notes")).hasSize(1);
-        pause(shop);
+        List<String> paused = meanwhile.equals("both paused") ? List.of("b1", "b2") : List.of("b1");
+        shop.await(shop.repairs().pause(paused, "ann", "a test"));
         shop.sample("b1/co2", "ppm", 400);
+        switch (meanwhile) {
+            case "failover here" -> shop.restartLeaderOf("b1");
+            case "failover there" -> shop.restartLeaderOf("b2");
+            case "paused again" -> pause(shop);
+            default -> {}
+        }
         shop.sample("b1/co2", "ppm", 1500);
-        resume(shop);
+        assertThat(shop.tuples("b2/notes")).as("nothing commits in the pause").hasSize(1);
+        resume(shop, paused);
 
         assertThat(shop.tuples("b2/notes")).as("the other building's firings").hasSize(2);
+        shop.sample("b1/co2", "ppm", 400);
+        shop.sample("b1/co2", "ppm", 1500);
+        shop.pass(10);
+        assertThat(shop.tuples("b2/notes")).as("its copy is in step again").hasSize(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, 1600})
+    void aFarMatchThatOnlyEndsOrOnlyGoesOnInThePauseIsNotTriedAgain(int ppm) throws IOException {
+        Workshop shop = withAFarRule("safety", "put b2/notes (1)");
+        shop.sample("b1/co2", "ppm", 1500);
+        shop.pass(10);
+        pause(shop);
+        shop.sample("b1/co2", "ppm", ppm);
+        pause(shop);
+        shop.pass(10);
+        resume(shop);
+
+        assertThat(shop.tuples("b2/notes")).hasSize(1);
+        assertThat(shop.alarms("b2")).doesNotContain("blocked");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"normal", "safety"})
+    void aFarMatchThatHasWaitedThroughALongPauseFiresSoonAfterIt(String priority) throws IOException {
+        Workshop shop = withAFarRule(priority, "put b2/valve (\"open\", 0); put b2/notes (1)");
+        pause(shop);
+        shop.sample("b1/co2", "ppm", 1500);
+        shop.pass(900);
+        orderResumption(shop, List.of("b1"));
+        shop.pass(15);
+
+        assertThat(shop.tuples("b2/notes")).hasSize(1);
+    }
+
+    private Workshop withAFarRule(String priority, String actions) throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.apply(shop.edited(
+                "rule purge\n",
+                "rule far; priority %s; when; rd b2/valve (\"open\", 0); rd b1/co2 (\"ppm\", > 1000); do; %s; end\nrule purge\n"
+                        .formatted(priority, actions)));
+        return shop;
     }
 
     private Workshop firedAndPaused(String when) throws IOException {
@@ -319,9 +364,17 @@ class PausedMatchTest {
     }
 
     private static void resume(Workshop shop) {
-        shop.await(shop.repairs().compare(List.of("b1"), false))
+        resume(shop, List.of("b1"));
+    }
+
+    private static void resume(Workshop shop, List<String> buildings) {
+        orderResumption(shop, buildings);
+        shop.pass(40);
+    }
+
+    private static void orderResumption(Workshop shop, List<String> buildings) {
+        shop.await(shop.repairs().compare(buildings, false))
                 .forEach((building, found) -> shop.await(
                         shop.repairs().resume(building, found.getPause().getEpoch(), "ann")));
-        shop.pass(40);
     }
 }

@@ -116,7 +116,7 @@ public final class Feeds {
             long bytes = pages && tenure.plan().stores().contains(bag) ? shelves.heapBytes(bag) : 0;
             boolean fits = bytes <= roomBytes;
             roomBytes -= fits ? bytes : 0;
-            feed.addChanges((fits ? shelves.whole(bag) : Shelves.paged(bag)).setFollowsGap(followsGap));
+            feed.addChanges((fits ? tenure.state().heard().whole(bag) : Shelves.paged(bag)).setFollowsGap(followsGap));
         }
         send(follower, feed, List.of());
     }

@@ -27,7 +27,8 @@ import org.rouse.tuples.Value;
 
 /**
  * A paused shard's bags as they would be if it took in what its devices say. An event shows for an instant, as the new epoch drops it.
- * The newest readings are noted in the log for the next leader, since a device does not repeat what has been acknowledged.
+ * The newest readings are noted in the log for the next leader, since a device does not repeat what has been acknowledged, and
+ * for the buildings that follow its bag.
  */
 final class UnloggedBags implements Bags {
     /** More than twice what a device can keep. */
@@ -153,7 +154,8 @@ final class UnloggedBags implements Bags {
         HeardInPause.Builder noted = HeardInPause.newBuilder()
                 .setDevice(name)
                 .setIncarnation(said.incarnation)
-                .setUpTo(said.heardUpTo);
+                .setUpTo(said.heardUpTo)
+                .setIsFed(true);
         said.sensors.forEach((point, shown) -> {
             HeardInPause.Sensor.Builder sensor =
                     noted.addSensorsBuilder().setPoint(point).setSample(shown.number);

@@ -42,7 +42,7 @@ final class DeviceFacts {
         DeviceState device = state.device(name);
         device.incarnation = Math.max(device.incarnation + 1, state.epoch.leastIncarnation());
         device.mustJoin = false;
-        device.beforeResume = null;
+        state.heard.forget(name);
         device.nonce = joined.getNonce();
         device.leftStanding = device.fits() ? List.of() : device.leftStanding;
         device.loggedSample = 0;

@@ -51,6 +51,7 @@ public final class ShardState {
     final Map<Long, Cascade> cascades = new LinkedHashMap<>();
 
     final Copies copies = new Copies(this);
+    final HeardBags heard = new HeardBags(this);
     final RulePasts pasts = new RulePasts();
     final TakenAbroad takenAbroad = new TakenAbroad();
     final SpreadCommits spread = new SpreadCommits(this);
@@ -112,7 +113,7 @@ public final class ShardState {
             case QUIET ->
                 device(fact.getQuiet().getDevice()).quietSinceUs =
                         fact.getQuiet().getSinceSteadyUs();
-            case HEARD_IN_PAUSE -> device(fact.getHeardInPause().getDevice()).heardInPause = fact.getHeardInPause();
+            case HEARD_IN_PAUSE -> heard.hear(fact.getHeardInPause());
             case LEASED ->
                 device(fact.getLeased().getDevice()).leased =
                         fact.getLeased().toBuilder().clearDevice().build();
@@ -155,6 +156,8 @@ public final class ShardState {
             case KIND_NOT_SET ->
                 throw new IllegalStateException("the log holds a fact of a later release; upgrade this node");
         }
+        shelves.changed().forEach(heard::changed);
+        heard.endFact();
         shelves.endFact(bag -> {
             notes.changed(bag, fact);
             listener.bagChanged(bag);
@@ -221,6 +224,10 @@ public final class ShardState {
     /** Of the tuples in this building's own bags. */
     public long ownHeapBytes() {
         return shelves.heapBytes() - copies.heapBytes();
+    }
+
+    public HeardBags heard() {
+        return heard;
     }
 
     public RulePasts pasts() {
@@ -309,6 +316,8 @@ public final class ShardState {
     void feedWhole(String bag) {
         boolean paged =
                 factVersion >= 3 && plan.stores().contains(bag) && shelves.heapBytes(bag) > Shelves.MOST_WHOLE_BYTES;
-        shelves.feedWhole(bag, paged, factVersion >= 3 ? plan.source().getVersion() : 0);
+        shelves.feedWhole(
+                paged ? Shelves.paged(bag) : heard.whole(bag),
+                factVersion >= 3 ? plan.source().getVersion() : 0);
     }
 }

@@ -92,13 +92,6 @@ public final class Shelves implements Bags {
         return bag == null ? List.of() : bag.copyOfEntries();
     }
 
-    /** All that a bag holds, for a shard that follows it. */
-    public BagChange.Builder whole(String name) {
-        return BagChange.newBuilder()
-                .setBag(name)
-                .addAllAdded(entries(name).stream().map(Protos::data).toList());
-    }
-
     /** Tells a follower to fetch the bag in pages. */
     public static BagChange.Builder paged(String name) {
         return BagChange.newBuilder().setBag(name).setPaged(true);
@@ -183,13 +176,18 @@ public final class Shelves implements Bags {
     }
 
     /** The feed has none of this bag's latest changes, so it starts afresh there. It goes on unbroken for the others. */
-    void feedWhole(String name, boolean paged, long siteVersion) {
-        feed.add(name, (paged ? paged(name) : whole(name)).setWhole(true).setSiteVersion(siteVersion));
+    void feedWhole(BagChange.Builder bag, long siteVersion) {
+        feed.add(bag.getBag(), bag.setWhole(true).setSiteVersion(siteVersion));
     }
 
     /** Something has changed about the bag that is none of its tuples. */
     void touch(String name) {
         changed.add(name);
+    }
+
+    /** By this fact, so far. */
+    Set<String> changed() {
+        return changed;
     }
 
     /** Ends a fact, and names the bags that it changed. */

@@ -52,7 +52,7 @@ public final class UnitCounters {
     static void pass(ShardState state, String name, Counters used) {
         DeviceState device = state.device(name);
         device.nextNumber = Math.max(device.nextNumber, used.getNextNumber());
-        device.beforeResume = null;
+        state.heard.forget(name);
         MendingFacts.fence(state, name, used.getIncarnation() + 1);
     }
 }

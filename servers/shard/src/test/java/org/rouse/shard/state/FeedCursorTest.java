@@ -53,7 +53,7 @@ class FeedCursorTest {
                 .addRules("rule r; when; rd a/co2 (\"v\", _); do; put b/notes (1); end"));
         sample(reading(1));
         Feed.Builder feed =
-                Feed.newBuilder().setBuilding("a").addChanges(owner.shelves().whole(SENSOR));
+                Feed.newBuilder().setBuilding("a").addChanges(owner.heard().whole(SENSOR));
         home.apply(Fact.newBuilder().setFollowed(feed.setWhole(true)).build(), NOBODY);
         home.apply(Fact.newBuilder().setFollowed(feed.setWhole(false)).build(), NOBODY);
 
