@@ -6,6 +6,6 @@
 
 **Cause.** That fix took a late acknowledgement for a late delivery.
 
-**Fix.** It is undone, so the other bug is open again.
+**Fix.** It is undone. The other bug has since been fixed in another way.
 
 **Test.** `LateHoldTest.oneWhoseAcknowledgementIsLateIsNotListedOnceItHasEnded`.

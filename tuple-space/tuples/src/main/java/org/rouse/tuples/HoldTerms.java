@@ -20,6 +20,14 @@ public final class HoldTerms {
         return lastsMs > 0 && lastsMs <= LONGEST_BRIEF_MS;
     }
 
+    /**
+     * The reading of an actuator that says "this hold began now". A hold's id, which is positive, says "it has run out", and is all
+     * that an older shard looks for.
+     */
+    public static long beginningOf(long id) {
+        return -id;
+    }
+
     /** What is left of a long hold, as a snapshot gives it: never so little that the device would take it for a brief one. */
     public static int leftOfLong(long leftMs) {
         return (int) Math.max(leftMs, LONGEST_BRIEF_MS + 1);

@@ -33,6 +33,7 @@ public final class VotingFirmware implements Firmware {
     private final Account account;
     private final Sampler sampler;
     private final HoldTimers holdTimers;
+    private final LateHolds lateHolds;
     private final RadioLink link;
 
     private long timerAtUs = NEVER;
@@ -49,6 +50,7 @@ public final class VotingFirmware implements Firmware {
         Voter voter = new Voter(memory, journal, board::isFit, owed::has);
         sampler = new Sampler(board, memory, journal, voter, owed);
         holdTimers = new HoldTimers(board, memory, journal, sampler);
+        lateHolds = new LateHolds(board, memory, sampler);
         link = new RadioLink(board, memory, journal, account, sampler, voter);
     }
 
@@ -126,6 +128,7 @@ public final class VotingFirmware implements Firmware {
         link.turnBegins();
         work.run();
         link.tick();
+        lateHolds.tick();
         holdTimers.tick();
         if (!memory.isBlank()) {
             sampler.tick();

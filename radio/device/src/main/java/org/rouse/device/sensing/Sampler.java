@@ -27,6 +27,7 @@ import org.rouse.device.memory.Memory;
 import org.rouse.device.memory.Room;
 import org.rouse.device.memory.Stored;
 import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.HoldTerms;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Uplink.Sample.Kind;
 import org.rouse.wire.ValueCodec;
@@ -157,9 +158,17 @@ public final class Sampler {
 
     /** Tells the shard, whose clock may have missed some of the hold's time. With no room for that, the shard's count ends it later. */
     public void ranOut(Change.Holding hold) {
-        Value id = Value.of(hold.id());
-        if (!owesBoot && memory.backlog().hasRoomFor(id)) {
-            changes.write(new Change.Sampled(Kind.READING, hold.op().point(), id, nowMs()));
+        tellOf(hold, Value.of(hold.id()));
+    }
+
+    /** Tells the shard, which would count a brief hold from its commit. */
+    public void beganLate(Change.Holding hold) {
+        tellOf(hold, Value.of(HoldTerms.beginningOf(hold.id())));
+    }
+
+    private void tellOf(Change.Holding hold, Value news) {
+        if (!owesBoot && memory.backlog().hasRoomFor(news)) {
+            changes.write(new Change.Sampled(Kind.READING, hold.op().point(), news, nowMs()));
         }
     }
 

@@ -12,9 +12,11 @@ import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.HoldDated;
 import org.rouse.shard.proto.Holding;
 import org.rouse.tuples.HoldTerms;
+import org.rouse.tuples.Value;
 
 /**
- * The holds on one device's outputs, oldest first. A brief one is the device's to end, and is forgotten here some time after.
+ * The holds on one device's outputs, oldest first. A brief one is the device's to end, and is forgotten here some time after. It
+ * counts from its commit, unless its device reports that it began later.
  * A long one stays until its device says that it has run out or a commit releases it, since a device that has lost power cannot
  * tell when its time is up.
  *
@@ -72,10 +74,12 @@ public record ActuatorHolds(List<Holding> all) {
     }
 
     /** After a committed hold or release. A gateway that restarts asks the shard what is left of wired equipment's brief holds. */
-    ActuatorHolds after(Op claim, long steadyUs, boolean wired) {
+    ActuatorHolds after(Op claim, long steadyUs, boolean wired, Predicate<Long> isPending) {
         List<Holding> next = new ArrayList<>(all);
-        next.removeIf(
-                hold -> Ops.replaces(claim, hold.getOp()) || (isBrief(hold) && endsUs(hold, steadyUs) <= steadyUs));
+        next.removeIf(hold -> Ops.replaces(claim, hold.getOp())
+                || (isBrief(hold)
+                        && endsUs(hold, steadyUs) <= steadyUs
+                        && !isPending.test(hold.getOp().getNumber())));
         if (claim.getVerb() == Verb.HOLD) {
             Holding made =
                     Holding.newBuilder().setOp(claim).setSinceSteadyUs(steadyUs).build();
@@ -97,6 +101,14 @@ public record ActuatorHolds(List<Holding> all) {
         return with(hold -> hold.toBuilder()
                 .setSinceSteadyUs(hold.getSinceSteadyUs() - missedUs)
                 .build());
+    }
+
+    /** After a reading of an actuator, which says that a hold ran out or began at that time. */
+    ActuatorHolds reported(Value news, long steadyUs) {
+        return without(hold -> isTimed(hold) && news.equals(Value.of(id(hold))))
+                .with(hold -> isBrief(hold) && news.equals(Value.of(HoldTerms.beginningOf(id(hold))))
+                        ? hold.toBuilder().setSinceSteadyUs(steadyUs).build()
+                        : hold);
     }
 
     ActuatorHolds dated(long id, long steadyUs) {

@@ -160,8 +160,7 @@ final class DeviceFacts {
                         .toList();
             }
         } else if (point.getRole() == PointSpec.Role.ACTUATOR && state.factVersion >= 3) {
-            device.holds = device.holds.without(hold -> ActuatorHolds.isTimed(hold)
-                    && Value.of(ActuatorHolds.id(hold)).equals(entry.tuple().get(1)));
+            device.holds = device.holds.reported(entry.tuple().get(1), device.sampledUs);
             state.shelves.touch(name);
         } else if (point.getRole() == PointSpec.Role.EVENT
                 && requireNonNull(state.shelves.bag(name)).size() >= MOST_TUPLES) {
@@ -229,7 +228,8 @@ final class DeviceFacts {
             device.holds = device.holds.after(
                     op,
                     steadyUs,
-                    requireNonNull(state.plan.devices().get(op.getBag())).hasModbus());
+                    requireNonNull(state.plan.devices().get(op.getBag())).hasModbus(),
+                    number -> state.factVersion >= 3 && device.pending.containsKey(number));
             if (state.factVersion < 3) {
                 device.holds = device.holds.dated(op.getEntry().getId(), steadyUs);
             }

@@ -134,7 +134,8 @@ public final class DeviceState {
         nextNumber = image.getNextNumber();
         holds = new ActuatorHolds(image.getHoldingsList());
         for (Op hold : image.getHoldsList()) {
-            holds = holds.after(hold, 0, false).dated(hold.getEntry().getId(), 0);
+            holds = holds.after(hold, 0, false, number -> false)
+                    .dated(hold.getEntry().getId(), 0);
         }
         fitting = image.getFitting();
         leftStanding = image.getLeftStandingList().stream().map(Protos::tuple).toList();

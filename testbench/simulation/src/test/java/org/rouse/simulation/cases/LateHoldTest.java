@@ -6,7 +6,8 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rouse.knownbugs.KnownBug;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.record.DeviceLine;
 
 /** A brief hold that reaches its device, or is acknowledged, long after the commit. */
@@ -17,7 +18,6 @@ class LateHoldTest {
     Path folder;
 
     @Test
-    @KnownBug(name = "late-brief-hold-is-not-listed", failsWith = "listed while it drives the output")
     void itIsListedForAsLongAsItDrivesTheOutput() {
         long decidedMs = hold().play(60).result("stop").decidedUs() / 1000;
         Stage stage = hold().fault("at: " + (decidedMs + 1) + "ms, do: jam, target: device a/fan, for: 25s");
@@ -42,6 +42,42 @@ class LateHoldTest {
 
         assertThat(stage.play(100).lines("a/fan", DeviceLine.Event.ACT)).hasSize(2);
         assertThat(after.join()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "jam, target: device a/fan, for: 3s",
+                "jam, target: device a/fan, for: 45s",
+                "kill, target: device a/fan, for: 25s",
+                "kill, target: gateway a/gw, for: 25s"
+            })
+    void itLeavesTheListWhenItEnds(String fault) {
+        long decidedMs = hold().play(60).result("stop").decidedUs() / 1000;
+        String delay = "at: " + (decidedMs + 1) + "ms, do: " + fault;
+        long heldMs = firstActMs(hold().fault(delay));
+        assertThat(heldMs - decidedMs).isGreaterThan(2_000);
+
+        assertListedUntilItsEnd(hold().fault(delay), heldMs);
+        assertListedUntilItsEnd(
+                hold().fault(delay).fault("at: " + (heldMs + 1) + "ms, do: kill, target: gateway a/gw, for: 10s"),
+                heldMs);
+        assertListedUntilItsEnd(
+                hold().fault(delay).fault("at: " + (heldMs + 5_000) + "ms, do: kill, target: leader a, for: 5s"),
+                heldMs);
+    }
+
+    private static void assertListedUntilItsEnd(Stage stage, long heldMs) {
+        CompletableFuture<Integer> before = stage.holdsAt(heldMs + 29_500, "a/fan");
+        CompletableFuture<Integer> after = stage.holdsAt(heldMs + 30_500, "a/fan");
+
+        assertThat(firstActMs(stage)).isEqualTo(heldMs);
+        assertThat(before.join()).as("just before its end").isOne();
+        assertThat(after.join()).as("just after its end").isZero();
+    }
+
+    private static long firstActMs(Stage stage) {
+        return stage.play(150).lines("a/fan", DeviceLine.Event.HOLD).get(0).atUs() / 1000;
     }
 
     private Stage hold() {

@@ -1,0 +1,63 @@
+package org.rouse.device.firmware;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.rouse.device.Chassis;
+import org.rouse.device.Uptime;
+import org.rouse.device.memory.Change;
+import org.rouse.device.memory.Lock;
+import org.rouse.device.memory.Memory;
+import org.rouse.device.sensing.Sampler;
+import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.HoldTerms;
+import org.rouse.wire.Op;
+
+/**
+ * Reports the beginning of a brief hold whose commit may have been long on its way. The commit was decided while the device had its
+ * lock, so a young lock proves that it was prompt. Then the shard's own date is good enough, and no frame is spent.
+ */
+final class LateHolds {
+    private static final long PROMPT_US = 500 * Uptime.MS;
+
+    private final Chassis board;
+    private final Memory memory;
+    private final Sampler sampler;
+    /** The locks that have a brief hold. */
+    private final Map<Long, Long> lockedUsByNumber = new HashMap<>(0);
+
+    /** A lock from before the power cut may be of any age. */
+    LateHolds(Chassis board, Memory memory, Sampler sampler) {
+        this.board = board;
+        this.memory = memory;
+        this.sampler = sampler;
+        noteLocks(board.uptimeUs() - PROMPT_US);
+    }
+
+    /** After each turn's changes. */
+    void tick() {
+        if (!lockedUsByNumber.isEmpty()) {
+            for (Change.Holding hold : memory.holds().all()) {
+                Long lockedUs = lockedUsByNumber.get(DeviceTupleIds.partNumber(hold.id()));
+                if (lockedUs != null && isBriefHold(hold.op()) && board.uptimeUs() - lockedUs >= PROMPT_US) {
+                    sampler.beganLate(hold);
+                }
+            }
+            lockedUsByNumber
+                    .keySet()
+                    .retainAll(memory.locks().stream().map(Lock::number).toList());
+        }
+        noteLocks(board.uptimeUs());
+    }
+
+    private void noteLocks(long lockedUs) {
+        for (Lock lock : memory.locks()) {
+            if (lock.ops().stream().anyMatch(LateHolds::isBriefHold)) {
+                lockedUsByNumber.putIfAbsent(lock.number(), lockedUs);
+            }
+        }
+    }
+
+    private static boolean isBriefHold(Op op) {
+        return op instanceof Op.Hold hold && HoldTerms.isBrief(hold.lastsMs());
+    }
+}
