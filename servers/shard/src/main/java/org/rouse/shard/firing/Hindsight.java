@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.firing.LinePast.Step;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.RulePast;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Value;
@@ -55,6 +57,10 @@ final class Hindsight {
     /** Whether the last leader may have been waiting to record a match. */
     private boolean isInherited;
 
+    /** The mark of the last match, if that had fired. A late reading may yet show that it never ended. */
+    private @Nullable Mark lastFired;
+
+    private long endedUs;
     private boolean hasUnloggedRecord;
     private long turn;
     private boolean isMet;
@@ -94,6 +100,8 @@ final class Hindsight {
                 turn = Math.max(turn, lines.get(index).last().turn);
             }
             recordedUs.addAll(past.getRecordedSteadyUsList());
+            lastFired = past.hasEnded() ? past.getEnded() : null;
+            endedUs = past.getEndedSteadyUs();
             metSinceTurn = turn;
             judgedTurn = turn;
             isInherited = judgesOverlaps && turn > 0;
@@ -171,14 +179,36 @@ final class Hindsight {
         return false;
     }
 
-    /** Whether a reading that has just come late shows that the lines have been met without a break since this time. */
-    boolean bridges(long sinceUs) {
-        if (late == null) {
-            return false;
+    /** The bags have just stopped showing a match. Its mark is given if it had fired. */
+    void matchEnded(@Nullable Mark fired) {
+        OptionalLong atUs = lines.stream()
+                .map(LinePast::last)
+                .filter(step -> step.turn == turn)
+                .mapToLong(step -> step.atUs)
+                .min();
+        Mark before = lastFired;
+        lastFired = judgesOverlaps && !isMet && atUs.isPresent() ? fired : null;
+        endedUs = atUs.orElse(0);
+        hasUnloggedRecord |= lastFired != null || before != null;
+    }
+
+    /**
+     * The mark of the last match, if that had fired and the readings' own times now show that it never ended. Those tell the order of two
+     * samples better than their arrival does, however close they are. A step counts even if the next of its line has the same time.
+     */
+    @Nullable
+    Mark bridged() {
+        if (lastFired == null) {
+            return null;
         }
-        NavigableSet<Long> times = times().tailSet(sinceUs, true);
-        times.add(sinceUs);
-        return times.stream().map(atUs -> at(atUs, null, null)).allMatch(steps -> steps != null && meets(steps));
+        for (LinePast line : lines) {
+            for (Step step : line.steps()) {
+                if (step.atUs >= endedUs && !holds(at(step.atUs, line, step))) {
+                    return null;
+                }
+            }
+        }
+        return holds(at(endedUs, null, null)) ? lastFired : null;
     }
 
     /** The rule's timer has run out on the match that the bags show, or has had to begin again. */
@@ -203,6 +233,7 @@ final class Hindsight {
                 line.forgetBefore(keptUs - 2 * blurUs(keptUs));
             }
             recordedUs.headSet(knownSinceUs()).clear();
+            lastFired = endedUs < knownSinceUs() ? null : lastFired;
         }
         logNews();
     }
@@ -292,6 +323,9 @@ final class Hindsight {
         if ((hasUnloggedRecord || lines.stream().anyMatch(LinePast::hasNews)) && tenure.clusterVersion() >= 3) {
             hasUnloggedRecord = false;
             RulePast.Builder news = RulePast.newBuilder().setRule(id).addAllRecordedSteadyUs(recordedUs);
+            if (lastFired != null) {
+ news.setEnded(lastFired).setEndedSteadyUs(endedUs);
+}
             lines.forEach(line -> news.addLines(line.takeNews()));
             tenure.log().recordLazily(Fact.newBuilder().setLookedBack(news));
         }
@@ -359,6 +393,10 @@ final class Hindsight {
             steps.add(step);
         }
         return steps;
+    }
+
+    private boolean holds(@Nullable List<Step> steps) {
+        return steps != null && meets(steps);
     }
 
     private boolean meets(List<Step> steps) {

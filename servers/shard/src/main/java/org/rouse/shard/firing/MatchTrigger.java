@@ -50,10 +50,6 @@ final class MatchTrigger extends Trigger {
     private boolean dating;
     private boolean served;
     private int restarts;
-    /** The mark of the last match, if that had fired. A late reading may yet show that it never ended. */
-    private @Nullable Mark lastFired;
-
-    private long lastFiredEndedUs;
 
     MatchTrigger(Firings firings, long id, Rule rule) {
         super(firings, id, rule);
@@ -95,8 +91,9 @@ final class MatchTrigger extends Trigger {
             }
             return;
         }
-        if (mark == null && owed == null && lastFired != null && hindsight.bridges(lastFiredEndedUs)) {
-            mark = lastFired;
+        Mark unbroken = mark == null && owed == null ? hindsight.bridged() : null;
+        if (unbroken != null) {
+            mark = unbroken;
             mark(mark.toBuilder());
             served = true;
         }
@@ -183,8 +180,7 @@ final class MatchTrigger extends Trigger {
     private void endMatch(@Nullable Mark mark) {
         if (mark != null) {
             mark(Mark.newBuilder());
-            lastFired = mark.getFired() && !mark.getEndedInPause() && taken.isEmpty() ? mark : null;
-            lastFiredEndedUs = happenedUs();
+            hindsight.matchEnded(mark.getFired() && !mark.getEndedInPause() && taken.isEmpty() ? mark : null);
         }
         sinceWallUs = null;
         cancel(MATCH_ENDED);

@@ -130,7 +130,6 @@ class LateReadingsTest {
     }
 
     @Test
-    @KnownBug(name = "late-handover-splits-a-match", failsWith = "commits for one match")
     void evenForANewLeader() {
         Stage stage = new Stage(folder)
                 .device("a/smoke-1", "sensor", "0")
@@ -144,6 +143,60 @@ class LateReadingsTest {
                 .fault("at: 60s, do: kill, target: leader a, for: 5s");
 
         assertThat(stage.play(250).commits("purge")).as("commits for one match").hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"49200, 1", "49700, 1", "50300, 2", "50800, 2"})
+    void howeverBrieflyTheyOverlapped(long fromMs, int matches) {
+        Stage stage = threeDetectors()
+                .fault("at: 30s, do: jam, target: device a/smoke-2, for: 55s")
+                .sample(fromMs, "a/smoke-2", 1, "")
+                .sample(50_000, "a/smoke-1", 0, "");
+
+        assertOutcome(stage, Collections.nCopies(matches, null), List.of());
+    }
+
+    @Test
+    void aDetectorThatClearsForAnInstantBeginsANewMatch() {
+        Stage stage = threeDetectors()
+                .fault("at: 30s, do: jam, target: device a/smoke-1, for: 55s")
+                .sample(50_000, "a/smoke-1", 0, "")
+                .sample(50_000, "a/smoke-1", 1, "");
+
+        assertOutcome(stage, Collections.nCopies(2, null), List.of());
+    }
+
+    @Test
+    void aSecondFireIsNotTakenForTheFirstAfterTimeThatNoCoordinatorCounted() {
+        Stage stage = threeDetectors()
+                .sample(50_000, "a/smoke-1", 0, "")
+                .fault("at: 55s, do: kill, target: coordinators, for: 60s")
+                .sample(60_000, "a/smoke-2", 1, "");
+
+        assertOutcome(stage, Collections.nCopies(2, null), List.of());
+    }
+
+    @Test
+    @KnownBug(name = "late-handover-splits-a-match", failsWith = "commits for one match")
+    void aMatchFiresOnceThoughAThirdDetectorIsHeardBeforeTheOneThatBridgesIt() {
+        Stage stage = threeDetectors()
+                .fault("at: 30s, do: jam, target: device a/smoke-2, for: 55s")
+                .sample(40_000, "a/smoke-2", 1, "")
+                .sample(50_000, "a/smoke-1", 0, "")
+                .sample(60_000, "a/smoke-3", 1, "");
+
+        assertThat(stage.play(250).commits("purge")).as("commits for one match").hasSize(1);
+    }
+
+    /** The first has seen smoke since 10 s. */
+    private Stage threeDetectors() {
+        return new Stage(folder)
+                .device("a/smoke-1", "sensor", "0")
+                .device("a/smoke-2", "sensor", "0")
+                .device("a/smoke-3", "sensor", "0")
+                .actuators("a/fan")
+                .rules("rule purge; priority safety; when; rd any a/smoke-* (\"v\", 1); do; put a/fan (\"v\", 1); end")
+                .sample(10_000, "a/smoke-1", 1, "");
     }
 
     private Stage call(String verb, int expiresS) {
