@@ -9,6 +9,9 @@
 **Tried, and undone.** A new match began when only silent devices had kept the old one up and another came to fit. That mended the example. But a detector that had been jammed, and still saw the same fire,
 was silent too, and the rule then committed twice for one match (`once-a-match`). The shard hears the same in both cases, so no rule can be right in both. A doubled commit is the worse fault.
 
+**Checked again.** The argument holds for any length of waiting or asking, since a jam can outlast it. It does not hold once the first detector is heard again with the time at which it cleared:
+[the rule then fires](bug-short-outage-hides-the-next-fire.md). One that was without power cannot say when that was.
+
 **What was kept.** A `safety` rule raises `missed`, with "may have missed a match", at that moment. A rule whose `do` uses a variable of the line fires again for a new value, as before.
 
 **Test.** `DeadDetectorTest.aLiveDetectorBeginsANewOne` is the expected failure. The others there guard the alarm.

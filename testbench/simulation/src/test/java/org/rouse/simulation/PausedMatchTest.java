@@ -164,6 +164,29 @@ class PausedMatchTest {
         assertThat(shop.tuples("b2/notes")).hasSize(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"co2, lamp", "lamp, co2"})
+    void aMatchThatPassesToAnotherSensorInThePauseDoesNotFireAgain(String first, String second) throws IOException {
+        Workshop shop = new Workshop(folder);
+        SiteFiles files = shop.edited(
+                "b1/lamp,on,",
+                "b1/lamp,ppm,sensor,number,400,\nb1/lamp,on,",
+                "rd b1/co2 (\"ppm\", > 1000)",
+                "rd b1/co2 (\"ppm\", > 1000)\n  or b1/lamp (\"ppm\", > 1000)");
+        shop.apply(files);
+        shop.reinstall(files, "b1/lamp");
+        shop.sample("b1/" + first, "ppm", 1500);
+        pause(shop);
+        shop.sample("b1/" + second, "ppm", 1500);
+        shop.sample("b1/" + first, "ppm", 400);
+        resume(shop);
+        assertThat(shop.tuples("b1/purges")).hasSize(1);
+
+        shop.sample("b1/" + second, "ppm", 400);
+        shop.sample("b1/" + first, "ppm", 1500);
+        assertThat(shop.tuples("b1/purges")).as("after the next match").hasSize(2);
+    }
+
     private Workshop withAFarRule(String priority, String actions) throws IOException {
         Workshop shop = new Workshop(folder);
         shop.apply(shop.edited(

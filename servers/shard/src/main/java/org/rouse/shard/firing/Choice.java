@@ -55,6 +55,10 @@ final class Choice {
                 .forEach(line -> optional.add(line.bag()));
     }
 
+    boolean isAnAlternative(String bag) {
+        return optional.contains(bag);
+    }
+
     boolean hasAlternatives() {
         return !optional.isEmpty();
     }

@@ -22,7 +22,6 @@ import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.firing.LinePast.Step;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
-import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.RulePast;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Value;
@@ -31,12 +30,12 @@ import org.rouse.tuples.Value;
  * Judges a rule on several bags by when its readings were taken. After an outage each device's samples come in a bunch, so the
  * shard's bags pass through states that the building never had, and leave out some that it did have.
  *
- * <p>It only sets the record of missed matches right, and starts no firing. In doubt a match counts. What it remembers is logged with the
+ * <p>It only sets the record of missed matches right, and leaves it to {@link FiredMatch} to tell one match from the next. In doubt a match counts. What it remembers is logged with the
  * changes that it follows, so the next leader goes on from there.
  */
 final class Hindsight {
     /** Samples of two devices that are closer than this, and a fiftieth of their age, may have been taken in either order. */
-    private static final long BLUR_US = 1_000_000;
+    static final long BLUR_US = 1_000_000;
     /** By then a device that has sent nothing new is taken to have stayed as it was. */
     private static final long SETTLED_AFTER_US = 10_000_000;
 
@@ -50,6 +49,7 @@ final class Hindsight {
     /** An event that the shard has shown beside the other lines was a match, whenever it came. */
     private final boolean isOnEvents;
 
+    final FiredMatch firedMatch;
     private final List<LinePast> lines = new ArrayList<>(0);
     /** A time within each match that is on record although the shard's bags never showed it. */
     private final NavigableSet<Long> recordedUs = new TreeSet<>();
@@ -57,10 +57,6 @@ final class Hindsight {
     /** Whether the last leader may have been waiting to record a match. */
     private boolean isInherited;
 
-    /** The mark of the last match, if that had fired. A late reading may yet show that it never ended. */
-    private @Nullable Mark lastFired;
-
-    private long endedUs;
     private boolean hasUnloggedRecord;
     private long turn;
     private boolean isMet;
@@ -89,8 +85,9 @@ final class Hindsight {
                         .anyMatch(bag -> tenure.plan().devices().containsKey(bag)
                                 || tenure.plan().imports(bag));
         isOnEvents = seeks.stream().anyMatch(this::asksForAnEvent);
+        RulePast past = tenure.state().pasts().of(id);
+        firedMatch = new FiredMatch(tenure, this, past);
         if (judgesOverlaps || (watched.size() > 1 && dwellUs() > 0)) {
-            RulePast past = tenure.state().pasts().of(id);
             for (Line.Seek line : seeks) {
                 int index = lines.size();
                 lines.add(new LinePast(
@@ -100,8 +97,6 @@ final class Hindsight {
                 turn = Math.max(turn, lines.get(index).last().turn);
             }
             recordedUs.addAll(past.getRecordedSteadyUsList());
-            lastFired = past.hasEnded() ? past.getEnded() : null;
-            endedUs = past.getEndedSteadyUs();
             metSinceTurn = turn;
             judgedTurn = turn;
             isInherited = judgesOverlaps && turn > 0;
@@ -179,36 +174,22 @@ final class Hindsight {
         return false;
     }
 
-    /** The bags have just stopped showing a match. Its mark is given if it had fired. */
-    void matchEnded(@Nullable Mark fired) {
-        OptionalLong atUs = lines.stream()
+    /** When the change that is being followed happened. Empty if it has left every line as it was, or none can come late. */
+    OptionalLong changedUs() {
+        return lines.stream()
                 .map(LinePast::last)
-                .filter(step -> step.turn == turn)
+                .filter(step -> judgesOverlaps && step.turn == turn)
                 .mapToLong(step -> step.atUs)
                 .min();
-        Mark before = lastFired;
-        lastFired = judgesOverlaps && !isMet && atUs.isPresent() ? fired : null;
-        endedUs = atUs.orElse(0);
-        hasUnloggedRecord |= lastFired != null || before != null;
     }
 
-    /**
-     * The mark of the last match, if that had fired and the readings' own times now show that it never ended. Those tell the order of two
-     * samples better than their arrival does, however close they are. A step counts even if the next of its line has the same time.
-     */
+    List<LinePast> lines() {
+        return lines;
+    }
+
     @Nullable
-    Mark bridged() {
-        if (lastFired == null) {
-            return null;
-        }
-        for (LinePast line : lines) {
-            for (Step step : line.steps()) {
-                if (step.atUs >= endedUs && !holds(at(step.atUs, line, step))) {
-                    return null;
-                }
-            }
-        }
-        return holds(at(endedUs, null, null)) ? lastFired : null;
+    LinePast late() {
+        return late;
     }
 
     /** The rule's timer has run out on the match that the bags show, or has had to begin again. */
@@ -233,7 +214,7 @@ final class Hindsight {
                 line.forgetBefore(keptUs - 2 * blurUs(keptUs));
             }
             recordedUs.headSet(knownSinceUs()).clear();
-            lastFired = endedUs < knownSinceUs() ? null : lastFired;
+            firedMatch.forgetBefore(knownSinceUs());
         }
         logNews();
     }
@@ -315,17 +296,16 @@ final class Hindsight {
         noteRecorded(endUs - 1);
     }
 
-    private void noteRecorded(long atUs) {
+    void noteRecorded(long atUs) {
         hasUnloggedRecord |= recordedUs.add(atUs);
     }
 
     private void logNews() {
-        if ((hasUnloggedRecord || lines.stream().anyMatch(LinePast::hasNews)) && tenure.clusterVersion() >= 3) {
+        if ((hasUnloggedRecord || firedMatch.hasNews() || lines.stream().anyMatch(LinePast::hasNews))
+                && tenure.clusterVersion() >= 3) {
             hasUnloggedRecord = false;
             RulePast.Builder news = RulePast.newBuilder().setRule(id).addAllRecordedSteadyUs(recordedUs);
-            if (lastFired != null) {
- news.setEnded(lastFired).setEndedSteadyUs(endedUs);
-}
+            firedMatch.writeTo(news);
             lines.forEach(line -> news.addLines(line.takeNews()));
             tenure.log().recordLazily(Fact.newBuilder().setLookedBack(news));
         }
@@ -368,7 +348,7 @@ final class Hindsight {
         return false;
     }
 
-    private NavigableSet<Long> times() {
+    NavigableSet<Long> times() {
         NavigableSet<Long> times = new TreeSet<>();
         lines.forEach(line -> line.steps().forEach(step -> times.add(step.atUs)));
         return times;
@@ -383,7 +363,8 @@ final class Hindsight {
     }
 
     /** Each line's step at that time, except that one line may be given. Null if any is unknown. */
-    private @Nullable List<Step> at(long atUs, @Nullable LinePast given, @Nullable Step itsStep) {
+    @Nullable
+    List<Step> at(long atUs, @Nullable LinePast given, @Nullable Step itsStep) {
         List<Step> steps = new ArrayList<>(lines.size());
         for (LinePast line : lines) {
             Step step = line.equals(given) ? itsStep : line.at(atUs);
@@ -395,7 +376,7 @@ final class Hindsight {
         return steps;
     }
 
-    private boolean holds(@Nullable List<Step> steps) {
+    boolean holds(@Nullable List<Step> steps) {
         return steps != null && meets(steps);
     }
 
@@ -428,7 +409,7 @@ final class Hindsight {
         return steps.stream().mapToLong(step -> step.nextTurn).min().orElseThrow();
     }
 
-    private long blurUs(long atUs) {
+    long blurUs(long atUs) {
         return BLUR_US + Math.max(0, tenure.steadyUs() - atUs) / 50;
     }
 

@@ -84,6 +84,9 @@ final class MatchTrigger extends Trigger {
                     "this safety rule may have missed a match: another device fits now, but a silent one's last"
                             + " reading has kept up the match that it fired for");
         }
+        if (solution == null && mark != null && passedOnInAPause(mark)) {
+            return;
+        }
         if (solution == null) {
             endMatch(mark);
             if (!clockTurned) {
@@ -91,12 +94,7 @@ final class MatchTrigger extends Trigger {
             }
             return;
         }
-        Mark unbroken = mark == null && owed == null ? hindsight.bridged() : null;
-        if (unbroken != null) {
-            mark = unbroken;
-            mark(mark.toBuilder());
-            served = true;
-        }
+        mark = byTheReadingsTimes(mark);
         boolean begins = mark == null && owed == null;
         if (begins && repeats.holdsBack(solution, clockTurned)) {
             return;
@@ -169,7 +167,7 @@ final class MatchTrigger extends Trigger {
         if (mark == null || !mark.getEndedInPause() || match(gone) == null) {
             return false;
         }
-        if (!(Matcher.solve(rule.when(), Map.of(), UnloggedBags.asLastHeard(tenure)) instanceof Matcher.Solution)) {
+        if (!matchesAsLastHeard()) {
             return true;
         }
         Mark.Builder next = matching(tenure.steadyUs());
@@ -177,10 +175,53 @@ final class MatchTrigger extends Trigger {
         return false;
     }
 
+    /** Devices join one by one after a pause, so the alternative that took the match over in it may be the last that the bags show. */
+    private boolean passedOnInAPause(Mark mark) {
+        return mark.getFired()
+                && !mark.getEndedInPause()
+                && choice.hasAlternatives()
+                && hasYetToJoin()
+                && matchesAsLastHeard();
+    }
+
+    private boolean hasYetToJoin() {
+        return watched.stream()
+                .anyMatch(bag -> tenure.plan().devices().containsKey(bag)
+                        && tenure.state().device(bag).beforeResume() != null);
+    }
+
+    private boolean matchesAsLastHeard() {
+        return Matcher.solve(rule.when(), Map.of(), UnloggedBags.asLastHeard(tenure)) instanceof Matcher.Solution;
+    }
+
+    /** The mark of the match that the bags show, once late readings have told whether it is the one that fired. */
+    private @Nullable Mark byTheReadingsTimes(@Nullable Mark mark) {
+        if (mark != null && mark.getFired() && hindsight.firedMatch.isBroken(mark)) {
+            endMatch(mark);
+            return null;
+        }
+        Mark unbroken = served ? null : hindsight.firedMatch.resume();
+        if (unbroken == null) {
+            return mark;
+        }
+        cancel("a late reading showed that its match had fired already");
+        if (owed != null) {
+            owed.forget();
+            owed = null;
+        }
+        sinceWallUs = null;
+        mark(unbroken.toBuilder());
+        served = true;
+        return unbroken;
+    }
+
     private void endMatch(@Nullable Mark mark) {
         if (mark != null) {
             mark(Mark.newBuilder());
-            hindsight.matchEnded(mark.getFired() && !mark.getEndedInPause() && taken.isEmpty() ? mark : null);
+        }
+        if (mark != null && served) {
+            boolean mayGoOn = mark.getFired() && !mark.getEndedInPause() && taken.isEmpty();
+            hindsight.firedMatch.end(mayGoOn ? mark : null, choice.isAnAlternative(changed));
         }
         sinceWallUs = null;
         cancel(MATCH_ENDED);
@@ -216,7 +257,7 @@ final class MatchTrigger extends Trigger {
         if (mark != null ? mark.getFired() : dwellUs() > 0) {
             mark(mark != null ? matching : begun(matching, Math.max(happenedUs(), installedUs)));
         }
-        long leftUs = sinceUs + dwellUs() - tenure.steadyUs();
+        long leftUs = Math.max(sinceUs + dwellUs() - tenure.steadyUs(), hindsight.firedMatch.doubtUs());
         if (isUndated(restingUs)) {
             return;
         }
@@ -232,6 +273,9 @@ final class MatchTrigger extends Trigger {
             // Taking a tuple ends the match, whatever else may fit.
             Mark.Builder fired =
                     matching.setMatching(taken.isEmpty()).setFired(true).setSignature(signature);
+            if (choice.hasAlternatives() && tenure.clusterVersion() >= 3) {
+                fired.setFiredSteadyUs(tenure.steadyUs());
+            }
             Decided.Builder cause = Decided.newBuilder().setMark(fired);
             firing = fire(pinned, since, rule.rest().isZero() ? cause : cause.setRests(id), null);
         }

@@ -120,7 +120,7 @@ final class MendingFacts {
     /** No rule has followed its bags during the pause, so a match may have ended and begun again unseen. */
     private static void restartTimers(ShardState state, long steadyUs) {
         state.marks.replaceAll((rule, mark) -> mark.getFired()
-                ? mark
+                ? mark.toBuilder().clearFiredSteadyUs().build()
                 : mark.toBuilder()
                         .setSinceSteadyUs(steadyUs)
                         .setBeganSteadyUs(steadyUs)

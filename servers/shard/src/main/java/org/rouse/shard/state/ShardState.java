@@ -96,8 +96,11 @@ public final class ShardState {
                 if (fact.getTookOver().getAfterOutage()) {
                     pasts.forgetAll();
                     marks.replaceAll((rule, mark) -> mark.getBeganWallUs() == 0
-                            ? mark
-                            : mark.toBuilder().setCrossedOutage(true).build());
+                            ? mark.toBuilder().clearFiredSteadyUs().build()
+                            : mark.toBuilder()
+                                    .clearFiredSteadyUs()
+                                    .setCrossedOutage(true)
+                                    .build());
                 }
             }
             case INSTALLED -> Installation.install(this, new Plan(fact.getInstalled(), plan.rules()));

@@ -188,14 +188,85 @@ class LateReadingsTest {
         assertThat(stage.play(250).commits("purge")).as("commits for one match").hasSize(1);
     }
 
-    /** The first has seen smoke since 10 s. */
+    @ParameterizedTest
+    @CsvSource({"when, 55, 2", "when for 4s, 55, 2", "when, 45, 1", "when for 4s, 45, 1"})
+    void aFireThatBeganAfterAnUnheardEndFiresOnceThatIsHeard(String when, int fromS, int matches) {
+        Stage stage = threeDetectors(when)
+                .fault("at: 30s, do: jam, target: device a/smoke-1, for: 55s")
+                .sample(50_000, "a/smoke-1", 0, "")
+                .sample(fromS * 1000L, "a/smoke-2", 1, "")
+                .fault("at: 70s, do: kill, target: leader a, for: 5s");
+
+        assertOutcome(stage, Collections.nCopies(matches, null), List.of());
+    }
+
+    @Test
+    void aTrueEndIsNotMadeUpFromTimeThatNoCoordinatorCounted() {
+        Stage stage = threeDetectors()
+                .sample(40_000, "a/smoke-2", 1, "")
+                .fault("at: 45s, do: kill, target: coordinators, for: 60s")
+                .sample(60_000, "a/smoke-1", 0, "");
+
+        assertOutcome(stage, Collections.nCopies(1, null), List.of());
+    }
+
+    /** The detectors are heard again a second and a half apart, in the order given. */
+    @ParameterizedTest
+    @ValueSource(strings = {"123", "132", "213", "231", "312", "321"})
+    void theOrderInWhichThreeBacklogsComeDoesNotMatter(String order) {
+        for (int middleUntilS : List.of(45, 65)) {
+            Stage stage = threeDetectors()
+                    .sample(40_000, "a/smoke-2", 1, "")
+                    .sample(50_000, "a/smoke-1", 0, "")
+                    .sample(60_000, "a/smoke-3", 1, "")
+                    .sample(middleUntilS * 1000L, "a/smoke-2", 0, "");
+            for (int turn = 0; turn < 3; turn++) {
+                String detector = "a/smoke-" + order.charAt(turn);
+                stage.fault("at: 30s, do: jam, target: device %s, for: %dms".formatted(detector, 50_000 + 1_500 * turn))
+                        .request(80_010 + 1_500L * turn, "calls " + turn, 5_000, "rd " + detector + " (\"v\", _)");
+            }
+
+            assertThat(stage.play(250).commits("purge")).hasSize(middleUntilS < 50 ? 2 : 1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anEndFromBeforeTheFiringIsNotThatOfItsMatch(boolean firstTakesOver) {
+        Stage stage = new Stage(folder)
+                .device("a/smoke-1", "sensor", "0")
+                .device("a/smoke-2", "sensor", "0")
+                .actuators("a/fan")
+                .rules("bag a/mode")
+                .rules("rule purge; when; rd any a/smoke-* (\"v\", 1); rd a/mode (1); do; put a/fan (\"v\", 1); end")
+                .sample(10_000, "a/smoke-1", 1, "")
+                .fault("at: 15s, do: jam, target: device a/smoke-1, for: 70s")
+                .sample(20_000, "a/smoke-1", 0, "")
+                .sample(25_000, "a/smoke-2", 1, "")
+                .request(30_000, "arm", 5_000, "put a/mode (1)")
+                .sample(70_000, "a/smoke-2", 0, "");
+        if (firstTakesOver) {
+            stage.sample(65_000, "a/smoke-1", 1, "");
+        }
+        Played played = stage.play(250);
+
+        assertThat(played.commits("purge")).hasSize(1);
+        assertThat(played.attempts("purge")).extracting(Attempt::reason).doesNotContain("missed");
+    }
+
     private Stage threeDetectors() {
+        return threeDetectors("when");
+    }
+
+    /** The first has seen smoke since 10 s. */
+    private Stage threeDetectors(String when) {
         return new Stage(folder)
                 .device("a/smoke-1", "sensor", "0")
                 .device("a/smoke-2", "sensor", "0")
                 .device("a/smoke-3", "sensor", "0")
                 .actuators("a/fan")
-                .rules("rule purge; priority safety; when; rd any a/smoke-* (\"v\", 1); do; put a/fan (\"v\", 1); end")
+                .rules("rule purge; priority safety; " + when
+                        + "; rd any a/smoke-* (\"v\", 1); do; put a/fan (\"v\", 1); end")
                 .sample(10_000, "a/smoke-1", 1, "");
     }
 

@@ -1,0 +1,133 @@
+package org.rouse.shard.firing;
+
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.rouse.shard.firing.LinePast.Step;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Mark;
+import org.rouse.shard.proto.RulePast;
+
+/**
+ * Tells by the readings' own times whether the match that a rule last fired for still lasts. Where alternatives are heard out of order,
+ * the bags show breaks that never were, and leave out some that were.
+ *
+ * <pre>
+ * goes on --the bags show no match, or a late reading shows a break--> ended --a late reading fills every break--> goes on
+ * </pre>
+ *
+ * <p>A firing commits only if its lines have held since it began, so nothing from before then can end its match.
+ */
+final class FiredMatch {
+    /** Once one sensor's backlog has come after an outage, the others repeat theirs within about this. */
+    private static final long OTHERS_REPORT_US = 4_000_000;
+
+    private final Tenure tenure;
+    private final Hindsight hindsight;
+    /** Null while it goes on, or once nothing can bring it back. */
+    private @Nullable Mark ended;
+
+    private long endedUs;
+    private long doubtedUntilUs = Long.MIN_VALUE / 2;
+    private boolean hasNews;
+
+    FiredMatch(Tenure tenure, Hindsight hindsight, RulePast past) {
+        this.tenure = tenure;
+        this.hindsight = hindsight;
+        ended = past.hasEnded() ? past.getEnded() : null;
+        endedUs = past.getEndedSteadyUs();
+    }
+
+    /**
+     * The change that is being followed has ended it.
+     *
+     * @param mark null if no reading can bring it back
+     * @param byAnAlternative whether another device could have stood in for the one that changed
+     */
+    void end(@Nullable Mark mark, boolean byAnAlternative) {
+        OptionalLong changedUs = hindsight.changedUs();
+        hasNews |= ended != null;
+        ended = null;
+        if (mark != null && changedUs.isPresent()) {
+            ended = mark;
+            endedUs = Math.max(changedUs.getAsLong(), mark.getFiredSteadyUs());
+            hasNews = true;
+            if (mark.getFiredSteadyUs() != 0) {
+                hindsight.noteRecorded(mark.getFiredSteadyUs());
+            }
+            if (byAnAlternative && tenure.steadyUs() - endedUs > Hindsight.BLUR_US) {
+                doubtedUntilUs = tenure.steadyUs() + OTHERS_REPORT_US;
+            }
+        }
+    }
+
+    /** Whether a reading that has just come late shows a clear break in it, which the bags never had. */
+    boolean isBroken(Mark mark) {
+        LinePast late = hindsight.late();
+        long firedUs = mark.getFiredSteadyUs();
+        if (late == null || firedUs == 0) {
+            return false;
+        }
+        Long brokeUs = null;
+        for (long atUs : hindsight.times().tailSet(Math.max(late.last().atUs, firedUs + 1), true)) {
+            List<Step> steps = hindsight.at(atUs, null, null);
+            if (steps == null || steps.stream().anyMatch(step -> !step.isDated && step.atUs > firedUs)) {
+                return false;
+            }
+            if (hindsight.holds(steps)) {
+                if (brokeUs != null && atUs - brokeUs > hindsight.blurUs(brokeUs)) {
+                    return true;
+                }
+                brokeUs = null;
+            } else if (brokeUs == null && hindsight.holds(hindsight.at(atUs, late, late.lastButOne()))) {
+                brokeUs = atUs;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Gives back its mark if it has turned out never to have ended. Two samples' times tell their order better than their arrival does,
+     * however close they are. A step counts even if the next of its line has the same time.
+     */
+    @Nullable
+    Mark resume() {
+        Mark mark = ended;
+        if (mark == null || !hindsight.holds(hindsight.at(endedUs, null, null))) {
+            return null;
+        }
+        for (LinePast line : hindsight.lines()) {
+            for (Step step : line.steps()) {
+                if (step.atUs >= endedUs && !hindsight.holds(hindsight.at(step.atUs, line, step))) {
+                    return null;
+                }
+            }
+        }
+        ended = null;
+        hasNews = true;
+        return mark;
+    }
+
+    /** How long the next match had better wait for the readings that may show it to be this one. */
+    long doubtUs() {
+        boolean isOpen = ended != null
+                && doubtedUntilUs > tenure.steadyUs()
+                && hindsight.lines().stream().anyMatch(line -> line.knownUntilUs() < endedUs);
+        return isOpen ? doubtedUntilUs - tenure.steadyUs() : 0;
+    }
+
+    void forgetBefore(long atUs) {
+        ended = endedUs < atUs ? null : ended;
+    }
+
+    boolean hasNews() {
+        return hasNews;
+    }
+
+    void writeTo(RulePast.Builder news) {
+        hasNews = false;
+        if (ended != null) {
+            news.setEnded(ended).setEndedSteadyUs(endedUs);
+        }
+    }
+}
