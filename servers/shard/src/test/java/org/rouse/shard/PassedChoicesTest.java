@@ -179,6 +179,23 @@ class PassedChoicesTest {
         assertThat(campus.outcomes("r")).containsExactly(COMMITTED);
     }
 
+    /** The rival is chained after the join by the lamp. It binds first, and never commits, since its fan is silent. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            rd a/store (?m); if ?m > ?n | get a/store (5)
+            none a/tokens (?n) | get a/tokens ("t"); put a/tokens (4); get a/tokens (9)
+            """)
+    void aJoinIsNotSwayedByATransactionThatComesAfterIt(String second, String rival) {
+        TestCampus campus = new TestCampus();
+        fill(campus, "put a/store (4); put a/store (1); put a/store (5); put a/tokens (9)");
+        campus.gateway("a").mute.add("a/fan");
+        campus.submit(SIGN + "; rd a/store (?n); " + second + "; put a/count (\"took\", ?n)");
+        campus.submit(rival + "; " + SIGN + "; put a/fan (\"v\", 1)");
+        campus.pass(6_000);
+
+        assertThat(campus.tuples("a/count")).containsExactly("(\"n\", 0)", "(\"took\", 4)");
+    }
+
     @Test
     void aNewLeaderKeepsWhatAPreparedBranchHasPassedOver() {
         TestCampus campus = new TestCampus();

@@ -94,13 +94,12 @@ final class BagClaims {
         return claim;
     }
 
-    /** The undecided claims without which these might not be dead ends. */
-    List<BagClaim> closing(List<DeadEnd> ends, Branch branch) {
-        Set<Branch> notBefore = ends.isEmpty() ? Set.of() : branch.withAllAfterIt();
+    /** The undecided claims without which these might not be dead ends, apart from those of some branches. */
+    List<BagClaim> closing(List<DeadEnd> ends, Set<Branch> apart) {
         List<BagClaim> closing = new ArrayList<>(0);
         for (DeadEnd end : ends) {
             for (BagClaim claim : on(end.bag())) {
-                if (!notBefore.contains(claim.branch) && claim.effects.stream().anyMatch(end::isClosedBy)) {
+                if (!apart.contains(claim.branch) && claim.effects.stream().anyMatch(end::isClosedBy)) {
                     closing.add(claim);
                 }
             }

@@ -117,17 +117,25 @@ final class Binder {
                     "a search across buildings is going through the bag"));
         }
         DeadEnds met = ((Searches.Searched) finding).deadEnds();
+        List<DeadEnd> own = inStores(met);
         Progress stop = objection(branch, needed(solution.effects()));
         stop = stop != null ? stop : rechecks.objection(branch, met);
         if (stop != null) {
             return new Stopped(stop);
         }
-        // On a device every write is ordered after every claim already.
-        List<DeadEnd> deadEnds = met.all();
-        deadEnds.removeIf(end -> !tenure.plan().stores().contains(end.bag()));
+        List<DeadEnd> deadEnds = inStores(met);
         Set<BagClaim> passed = passedTuples.holders(branch, solution.effects());
-        passed.addAll(claims.closing(deadEnds, branch));
+        // Unlike the rechecks, its own search has seen what those that are chained after it do. They have to give way.
+        passed.addAll(claims.closing(own, Set.of(branch)));
+        passed.addAll(claims.closing(deadEnds, deadEnds.isEmpty() ? Set.of() : branch.withAllAfterIt()));
         return new Bound(needed(narrowed(branch, solution.effects())), solution.bindings(), deadEnds, passed);
+    }
+
+    /** On a device every write is ordered after every claim already. */
+    private List<DeadEnd> inStores(DeadEnds met) {
+        List<DeadEnd> ends = met.all();
+        ends.removeIf(end -> !tenure.plan().stores().contains(end.bag()));
+        return ends;
     }
 
     /** A none that holds whatever its bag does names no point, and asks nothing of anybody. */
