@@ -6,6 +6,7 @@ import static org.rouse.messages.proto.Outcome.COMMITTED;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 
 /** One commit changes two of a rule's bags, in two buildings. The rule's home hears of one change before the other. */
 class HalfShownTest {
@@ -75,6 +76,69 @@ class HalfShownTest {
         commit(campus, "put b/store (\"t\")");
 
         assertThat(campus.outcomes("dose")).containsExactly(COMMITTED, COMMITTED);
+    }
+
+    @Test
+    void anAwaitedWriteDoesNotHideTheEndThatCameBeforeIt() {
+        TestCampus campus = started(BOTH);
+        commit(campus, "put a/store (\"t\")");
+        for (int round = 0; round < 3; round++) {
+            campus.dropsFeeds = true;
+            commit(campus, "get b/tokens (\"t\")");
+            commit(campus, "put a/store (1); put b/tokens (\"t\")");
+            campus.dropsFeeds = false;
+            campus.pass(2_000);
+        }
+
+        assertThat(campus.outcomes("both")).containsExactly(COMMITTED, COMMITTED, COMMITTED, COMMITTED);
+    }
+
+    @Test
+    void anEndThatComesAfterTheMatchWhichAnAwaitedWriteBeganIsNotItsEnd() {
+        TestCampus campus = started(BOTH);
+        campus.dropsFeeds = true;
+        commit(campus, "get b/tokens (\"t\")");
+        commit(campus, "put a/store (\"t\"); put b/tokens (\"t\")");
+        campus.dropsFeeds = false;
+        campus.pass(2_000);
+
+        assertThat(campus.outcomes("both")).containsExactly(COMMITTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alternativesSeeTheCommitsOfTheirOwnBuildingInOrder(boolean failsOver) {
+        TestCampus campus = started(EITHER);
+        campus.dropsFeeds = true;
+        commit(campus, "rd a/tokens (\"t\"); put b/store (\"t\")");
+        if (failsOver) {
+            campus.log("a").electAnother();
+            campus.pass(1_000);
+        }
+        commit(campus, "get a/tokens (\"t\")");
+        campus.dropsFeeds = false;
+        campus.pass(2_000);
+        assertThat(campus.outcomes("dose")).as("handed over").containsExactly(COMMITTED);
+
+        campus.dropsFeeds = true;
+        commit(campus, "none a/tokens (\"t\"); get b/store (\"t\")");
+        commit(campus, "put a/tokens (\"t\")");
+        campus.dropsFeeds = false;
+        campus.pass(2_000);
+        assertThat(campus.outcomes("dose")).as("ended and begun").containsExactly(COMMITTED, COMMITTED);
+    }
+
+    @Test
+    @KnownBug(name = "match-handed-between-buildings-fires-twice", failsWith = "commits for one match")
+    void andThoseOfAnotherWhoseFeedIsLate() {
+        TestCampus campus = started(EITHER);
+        campus.dropsFeeds = true;
+        commit(campus, "put b/store (\"t\")");
+        commit(campus, "get a/tokens (\"t\")");
+        campus.dropsFeeds = false;
+        campus.pass(2_000);
+
+        assertThat(campus.outcomes("dose")).as("commits for one match").containsExactly(COMMITTED);
     }
 
     private static TestCampus started(String rule) {

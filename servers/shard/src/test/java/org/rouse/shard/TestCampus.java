@@ -3,6 +3,7 @@ package org.rouse.shard;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +35,7 @@ import org.rouse.rules.Names;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
+import org.rouse.shard.proto.PeerBatch;
 import org.rouse.shard.state.Heap;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
@@ -51,6 +53,9 @@ final class TestCampus implements ShardHost {
 
     /** Buildings that hear nothing from other shards. */
     final Set<String> deaf = new HashSet<>();
+
+    /** Shards then hear all of each other but the changes to the bags that they follow. */
+    boolean dropsFeeds;
 
     private final Map<String, Transport.Receiver> mailboxes = new HashMap<>();
     private final Map<String, TestLog> logs = new HashMap<>();
@@ -224,7 +229,8 @@ final class TestCampus implements ShardHost {
                             || cutOff.contains(to)
                             || (deaf.contains(to) && mailbox.startsWith("shard/"));
                     if (receiver != null && !lost) {
-                        receiver.receive(node, message);
+                        receiver.receive(
+                                node, dropsFeeds && mailbox.startsWith("shard/") ? withoutFeeds(message) : message);
                     }
                 });
             }
@@ -234,6 +240,21 @@ final class TestCampus implements ShardHost {
                 mailboxes.put(node + " " + mailbox, receiver);
             }
         };
+    }
+
+    private static byte[] withoutFeeds(byte[] bytes) {
+        try {
+            PeerBatch batch = PeerBatch.parseFrom(bytes);
+            return batch.toBuilder()
+                    .clearMessages()
+                    .addAllMessages(batch.getMessagesList().stream()
+                            .filter(message -> !message.hasFeed())
+                            .toList())
+                    .build()
+                    .toByteArray();
+        } catch (InvalidProtocolBufferException e) {
+            throw new AssertionError(e);
+        }
     }
 
     @Override

@@ -123,6 +123,16 @@ final class Choice {
         return anotherFits;
     }
 
+    /** Whether these bags fail a line that has no alternative, whatever the others hold. */
+    boolean isRuledOutBy(Bags shown) {
+        return Alternatives.groups(rule.when()).stream()
+                .anyMatch(group -> group.size() == 1
+                        && group.get(0) instanceof Line.Seek line
+                        && (line.is(Line.Verb.NONE)
+                                ? line.variables().isEmpty() && fits(line, shown)
+                                : !fits(line, shown)));
+    }
+
     private List<Line.Seek> unheardThatFit() {
         return rule.when().stream()
                 .filter(line -> line instanceof Line.Seek seek && isUnheard(seek.bag()) && fits(seek))
@@ -131,9 +141,13 @@ final class Choice {
     }
 
     private boolean fits(Line.Seek line) {
+        return fits(line, bags.get());
+    }
+
+    private static boolean fits(Line.Seek line, Bags in) {
         Pattern pattern =
                 new Pattern(line.fields().stream().map(Line.Field::condition).toList());
-        return bags.get().find(line.bag(), pattern).hasNext();
+        return in.find(line.bag(), pattern).hasNext();
     }
 
     private boolean isUnheard(String bag) {

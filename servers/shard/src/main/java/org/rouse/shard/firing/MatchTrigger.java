@@ -49,6 +49,9 @@ final class MatchTrigger extends Trigger {
     private Loop.@Nullable Timer dwell;
     private boolean dating;
     private boolean served;
+    /** Whether the match that has fired was there when no share of a commit was last awaited. */
+    private boolean predatesWhatIsAwaited;
+
     private int restarts;
 
     MatchTrigger(Firings firings, long id, Rule rule) {
@@ -76,6 +79,7 @@ final class MatchTrigger extends Trigger {
         Matcher.Solution solution = match(gone);
         Mark mark = tenure.state().mark(id);
         served |= mark != null && mark.getFired();
+        predatesWhatIsAwaited |= mark != null && mark.getFired() && awaited().isEmpty();
         boolean isHidden = choice.mayHideANewMatch(solution != null && mark != null && mark.getFired());
         if (isHidden && rule.priority() == Priority.SAFETY) {
             firings.failures.alarm(
@@ -93,6 +97,10 @@ final class MatchTrigger extends Trigger {
                 repeats.followOtherLines();
             }
             return;
+        }
+        if (mark != null && predatesWhatIsAwaited && hasEndedBeneathWhatIsAwaited()) {
+            endMatch(mark);
+            mark = null;
         }
         mark = byTheReadingsTimes(mark);
         boolean begins = mark == null && owed == null;
@@ -194,6 +202,14 @@ final class MatchTrigger extends Trigger {
         return Matcher.solve(rule.when(), Map.of(), UnloggedBags.asLastHeard(tenure)) instanceof Matcher.Solution;
     }
 
+    /**
+     * An awaited write hides the earlier changes to its bag that are still on their way. But each state of that bag did stand at some time,
+     * so one that fails a line is a break.
+     */
+    private boolean hasEndedBeneathWhatIsAwaited() {
+        return !awaited().isEmpty() && choice.isRuledOutBy(tenure.state().shelves());
+    }
+
     /** The mark of the match that the bags show, once late readings have told whether it is the one that fired. */
     private @Nullable Mark byTheReadingsTimes(@Nullable Mark mark) {
         if (mark != null && mark.getFired() && hindsight.firedMatch.isBroken(mark)) {
@@ -220,7 +236,10 @@ final class MatchTrigger extends Trigger {
             mark(Mark.newBuilder());
         }
         if (mark != null && served) {
-            boolean mayGoOn = mark.getFired() && !mark.getEndedInPause() && taken.isEmpty();
+            boolean mayGoOn = mark.getFired()
+                    && !mark.getEndedInPause()
+                    && taken.isEmpty()
+                    && awaited().isEmpty();
             hindsight.firedMatch.end(mayGoOn ? mark : null, choice.isAnAlternative(changed));
         }
         sinceWallUs = null;
@@ -235,6 +254,7 @@ final class MatchTrigger extends Trigger {
         }
         lapse();
         served = false;
+        predatesWhatIsAwaited = false;
         restarts = 0;
         // Until the copy shows a commit, it lacks what that put too, which may be the next match.
         if (gone.isEmpty()) {

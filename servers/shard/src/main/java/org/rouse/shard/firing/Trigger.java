@@ -76,6 +76,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
 
     final Hindsight hindsight;
     private @Nullable PausedMatch paused;
+    private final boolean hasAlternatives;
     private final List<String> bags;
     private final HealthWait healthWait;
     private final Spender spender;
@@ -92,6 +93,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         this.tenure = firings.tenure;
         this.rule = rule;
         pace = new Pace(tenure, id, firings.random, rule.priority(), () -> firings.review(this));
+        hasAlternatives = Alternatives.occurIn(rule.when());
         observation = new Observation(tenure, rule);
         choice = new Choice(tenure, rule, () -> view(List.of()), observation::isTooYoung);
         schedule = RuleHours.of(rule);
@@ -265,10 +267,15 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         return result instanceof Matcher.Solution solution ? solution : null;
     }
 
+    /** The committed writes that count for this rule, and have yet to reach its bags. */
+    final List<Effect> awaited() {
+        return tenure.state().spread().missingFrom(watched, hasAlternatives);
+    }
+
     /** The bags with every commit whole, and without some tuples. */
     private Bags view(List<? extends Effect> takes) {
         Bags shelves = tenure.isPaused() ? firings.unlogged : tenure.state().shelves();
-        List<Effect> effects = new ArrayList<>(tenure.state().spread().missingFrom(watched));
+        List<Effect> effects = new ArrayList<>(awaited());
         effects.addAll(takes);
         return effects.isEmpty()
                 ? shelves

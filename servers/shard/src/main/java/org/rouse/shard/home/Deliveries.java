@@ -36,9 +36,12 @@ public final class Deliveries {
     /** What a commit's fact must hold for other shards. {@code watched} has a list for each share. */
     Decided owedBy(TxnId txn, Collection<Share> shares, List<List<WatchedWrite>> watched) {
         Decided.Builder decided = Decided.newBuilder();
+        boolean countsAtHome = watched.stream().flatMap(List::stream).anyMatch(write -> tenure.plan()
+                .isFarAlternative(write.getOp().getBag()));
         if (tenure.clusterVersion() >= 3
-                && watched.stream().filter(writes -> !writes.isEmpty()).count() > 1) {
-            watched.forEach(decided.getSpreadBuilder().setTxn(txn)::addAllWrites);
+                && (countsAtHome
+                        || watched.stream().filter(writes -> !writes.isEmpty()).count() > 1)) {
+            watched.forEach(decided.getSpreadBuilder().setTxn(txn).setCountsAtHome(countsAtHome)::addAllWrites);
         }
         for (Share share : shares) {
             if (!share.isHome()) {

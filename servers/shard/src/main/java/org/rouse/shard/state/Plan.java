@@ -19,6 +19,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
+import org.rouse.rules.matching.Alternatives;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
@@ -32,6 +33,7 @@ public final class Plan {
     private final Set<String> stores;
     private final Set<String> exported;
     private final Set<String> watchedAcrossBuildings;
+    private final Set<String> farAlternatives = new HashSet<>();
     private final String health;
     private final Map<String, Set<String>> imported = new TreeMap<>();
 
@@ -91,6 +93,9 @@ public final class Plan {
                             .map(Line::bag)
                             .filter(own -> own != null && owns(own) && !own.equals(Names.ALARMS))
                             .forEach(watchedAcrossBuildings::add);
+                    if (Alternatives.occurIn(rule.when())) {
+                        farAlternatives.add(bag);
+                    }
                 }
             }
         }
@@ -142,6 +147,11 @@ public final class Plan {
     /** Whether a rule of another shard watches this bag of its own, or one of its own does that also watches another's. */
     boolean isWatchedAcrossBuildings(String bag) {
         return watchedAcrossBuildings.contains(bag);
+    }
+
+    /** Whether it is another building's, and a rule with alternatives watches it. */
+    public boolean isFarAlternative(String bag) {
+        return farAlternatives.contains(bag);
     }
 
     /** The bags that this shard follows, by building. */

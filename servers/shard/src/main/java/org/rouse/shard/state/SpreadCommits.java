@@ -27,6 +27,9 @@ import org.rouse.tuples.IndexedBag;
  *
  * <p>Each share names the writes of all. From the first that arrives, the rest are kept here, and rules are matched as if those had
  * arrived too. They are committed, so they will. Nothing waits, and so a building that is down holds no rule up.
+ *
+ * <p>For alternatives the order of two commits matters too. So a commit that this shard decides counts for them at once, before its client
+ * can be told and send the next.
  */
 public final class SpreadCommits {
     private final ShardState state;
@@ -52,13 +55,14 @@ public final class SpreadCommits {
         return writes;
     }
 
-    /** What has yet to arrive of the commits that these bags show in part. */
-    public List<Effect> missingFrom(List<String> bags) {
+    /** What has yet to arrive of the commits that a rule's bags show in part, or that count for its alternatives. */
+    public List<Effect> missingFrom(List<String> bags, boolean hasAlternatives) {
         if (halfShown.isEmpty()) {
             return List.of();
         }
         return halfShown.values().stream()
-                .filter(half -> !Collections.disjoint(half.getShownBagsList(), bags))
+                .filter(half -> (hasAlternatives && half.getDecidedHere())
+                        || !Collections.disjoint(half.getShownBagsList(), bags))
                 .flatMap(half -> half.getAwaited().getWritesList().stream())
                 .filter(write -> bags.contains(bag(write)) && !isPutAlready(write))
                 .map(SpreadCommits::effect)
@@ -71,6 +75,26 @@ public final class SpreadCommits {
                 .filter(commit -> commit.getWritesList().stream().anyMatch(isIn(building)))
                 .map(SpreadCommit::getTxn)
                 .toList();
+    }
+
+    /** This shard is the commit's home, and has applied its own share. */
+    void decided(TxnId txn, SpreadCommit spread) {
+        if (spread.getCountsAtHome()) {
+            HalfShown half = HalfShown.newBuilder()
+                    .setAwaited(spread)
+                    .setDecidedHere(true)
+                    .build();
+            halfShown.put(txn, half);
+            touchAlternatives(half);
+        }
+        applied(txn, spread);
+    }
+
+    private void touchAlternatives(HalfShown half) {
+        half.getAwaited().getWritesList().stream()
+                .map(SpreadCommits::bag)
+                .filter(bag -> half.getDecidedHere() && state.plan.isFarAlternative(bag))
+                .forEach(state.shelves::touch);
     }
 
     /** This shard has applied its own share. {@code spread} is empty for most commits. */
@@ -96,6 +120,7 @@ public final class SpreadCommits {
             HalfShown half = halfShown.get(txn);
             if (half != null) {
                 half.getShownBagsList().forEach(state.shelves::touch);
+                touchAlternatives(half);
                 arrived(txn, SpreadCommit.getDefaultInstance(), building);
             }
         }
@@ -123,7 +148,7 @@ public final class SpreadCommits {
                 .filter(bag -> state.shelves.bag(bag) != null)
                 .distinct()
                 .toList());
-        if (half.getShownBagsCount() > 0) {
+        if (half.getShownBagsCount() > 0 || half.getDecidedHere()) {
             keep(half, isIn(building).negate());
         }
     }

@@ -73,7 +73,7 @@ final class TransactionFacts {
             if (ops.stream().anyMatch(op -> op.getStage() > 0)) {
                 state.staged.promise(txn, ops, decided.getUrgency(), decided.getSteadyUs());
             }
-            state.spread.applied(txn, decided.getSpread());
+            state.spread.decided(txn, decided.getSpread());
             state.takenAbroad.note(decided.getDecision(), state);
             state.alarms.raise(decided.getDecision());
             if (decided.hasRests()) {
