@@ -6,7 +6,7 @@
 
 **Cause.** The rule was matched as if the second commit's far share had come. That write lay over the first commit's when that came.
 
-**Fix.** Each state that the copy passes through did stand at some time. So if one fails a line that has no alternative, a match that had fired before the wait began has ended.
+**Fix.** Each state that the copy passes through did stand at some time. So if one fails a line that has no alternative, a match from before the wait has ended, and so has its timer.
 
 **Cost.** None.
 

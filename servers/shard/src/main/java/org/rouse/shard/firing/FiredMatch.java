@@ -1,6 +1,5 @@
 package org.rouse.shard.firing;
 
-import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.rouse.shard.firing.LinePast.Step;
@@ -63,27 +62,11 @@ final class FiredMatch {
 
     /** Whether a reading that has just come late shows a clear break in it, which the bags never had. */
     boolean isBroken(Mark mark) {
-        LinePast late = hindsight.late();
         long firedUs = mark.getFiredSteadyUs();
-        if (late == null || firedUs == 0) {
-            return false;
-        }
-        Long brokeUs = null;
-        for (long atUs : hindsight.times().tailSet(Math.max(late.last().atUs, firedUs + 1), true)) {
-            List<Step> steps = hindsight.at(atUs, null, null);
-            if (steps == null || steps.stream().anyMatch(step -> !step.isDated && step.atUs > firedUs)) {
-                return false;
-            }
-            if (hindsight.holds(steps)) {
-                if (brokeUs != null && atUs - brokeUs > hindsight.blurUs(brokeUs)) {
-                    return true;
-                }
-                brokeUs = null;
-            } else if (brokeUs == null && hindsight.holds(hindsight.at(atUs, late, late.lastButOne()))) {
-                brokeUs = atUs;
-            }
-        }
-        return false;
+        return firedUs != 0
+                && hindsight.lateBreaks(firedUs).stream()
+                        .anyMatch(
+                                gap -> gap.isDated() && gap.untilUs() - gap.fromUs() > hindsight.blurUs(gap.fromUs()));
     }
 
     /**

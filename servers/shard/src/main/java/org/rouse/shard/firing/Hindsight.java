@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
@@ -69,6 +71,9 @@ final class Hindsight {
     private @Nullable LinePast late;
 
     private Loop.@Nullable Timer settling;
+
+    /** @param isDated false if a time that it rests on is only a guess */
+    record Break(long fromUs, long untilUs, boolean isDated) {}
 
     Hindsight(Tenure tenure, FailureLog failures, long id, Rule rule, List<String> watched, long installedUs) {
         this.tenure = tenure;
@@ -140,8 +145,9 @@ final class Hindsight {
             if (steps == null) {
                 return false;
             }
-            if (meets(steps) && !(wasShown(steps) && lastTurn(steps) <= metSinceTurn)) {
-                noteRecorded(Math.max(ended.atUs, Math.min(atUs, endUs - 1)));
+            long withinUs = Math.max(ended.atUs, Math.min(atUs, endUs - 1));
+            if (meets(steps) && !(wasShown(steps) && lastTurn(steps) <= metSinceTurn) && !isOnRecord(withinUs)) {
+                noteRecorded(withinUs);
                 return false;
             }
         }
@@ -187,9 +193,29 @@ final class Hindsight {
         return lines;
     }
 
-    @Nullable
-    LinePast late() {
-        return late;
+    /** The breaks between two matches that a reading which has just come late shows to have begun after this time, oldest first. */
+    List<Break> lateBreaks(long afterUs) {
+        LinePast cause = late;
+        if (cause == null) {
+            return List.of();
+        }
+        List<Break> breaks = new ArrayList<>(1);
+        Long fromUs = null;
+        boolean isDated = true;
+        for (long atUs : times().tailSet(Math.max(cause.last().atUs, afterUs + 1), true)) {
+            List<Step> steps = at(atUs, null, null);
+            if (steps == null) {
+                return breaks;
+            }
+            isDated &= steps.stream().allMatch(step -> step.isDated || step.atUs <= afterUs);
+            if (meets(steps) && fromUs != null) {
+                breaks.add(new Break(fromUs, atUs, isDated));
+                fromUs = null;
+            } else if (fromUs == null && !meets(steps) && holds(at(atUs, cause, cause.lastButOne()))) {
+                fromUs = atUs;
+            }
+        }
+        return breaks;
     }
 
     /** The rule's timer has run out on the match that the bags show, or has had to begin again. */
@@ -315,6 +341,19 @@ final class Hindsight {
         return endUs >= Math.max(beganUs, installedUs) + Math.max(dwellUs(), BLUR_US) && isUnrecorded(beganUs, endUs);
     }
 
+    /** Whether a match stood at this time, and is on record. */
+    private boolean isOnRecord(long atUs) {
+        return holds(at(atUs, null, null))
+                && Stream.of(recordedUs.floor(atUs), recordedUs.ceiling(atUs))
+                        .filter(Objects::nonNull)
+                        .anyMatch(notedUs -> holdsThroughout(Math.min(notedUs, atUs), Math.max(notedUs, atUs)));
+    }
+
+    private boolean holdsThroughout(long fromUs, long untilUs) {
+        return holds(at(fromUs, null, null))
+                && times().subSet(fromUs, true, untilUs, true).stream().allMatch(atUs -> holds(at(atUs, null, null)));
+    }
+
     private boolean isUnrecorded(long beganUs, long endUs) {
         return recordedUs.subSet(beganUs, endUs).isEmpty();
     }
@@ -348,7 +387,7 @@ final class Hindsight {
         return false;
     }
 
-    NavigableSet<Long> times() {
+    private NavigableSet<Long> times() {
         NavigableSet<Long> times = new TreeSet<>();
         lines.forEach(line -> line.steps().forEach(step -> times.add(step.atUs)));
         return times;

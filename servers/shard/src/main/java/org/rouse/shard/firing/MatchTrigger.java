@@ -49,7 +49,7 @@ final class MatchTrigger extends Trigger {
     private Loop.@Nullable Timer dwell;
     private boolean dating;
     private boolean served;
-    /** Whether the match that has fired was there when no share of a commit was last awaited. */
+    /** Whether the match was there already when no share of a commit was last awaited. */
     private boolean predatesWhatIsAwaited;
 
     private int restarts;
@@ -79,7 +79,7 @@ final class MatchTrigger extends Trigger {
         Matcher.Solution solution = match(gone);
         Mark mark = tenure.state().mark(id);
         served |= mark != null && mark.getFired();
-        predatesWhatIsAwaited |= mark != null && mark.getFired() && awaited().isEmpty();
+        predatesWhatIsAwaited |= solution != null && awaited().isEmpty();
         boolean isHidden = choice.mayHideANewMatch(solution != null && mark != null && mark.getFired());
         if (isHidden && rule.priority() == Priority.SAFETY) {
             firings.failures.alarm(
@@ -140,11 +140,22 @@ final class MatchTrigger extends Trigger {
         }
     }
 
-    /** A match that has yet to fire counts only the time for which it has been observed. */
+    /** A match that has yet to fire counts only the time for which it has been observed, and since any break that a late reading shows. */
     private void forgetUnobservedTime() {
         Mark mark = tenure.state().mark(id);
         long fromUs = observation.follow(mark, choice::isUnfit);
-        if (mark == null || mark.getFired() || served || fromUs <= mark.getSinceSteadyUs()) {
+        if (mark == null || mark.getFired() || served) {
+            return;
+        }
+        for (Hindsight.Break gap : hindsight.lateBreaks(Observation.UNBROKEN)) {
+            fromUs = Math.max(fromUs, gap.untilUs());
+            long beganUs = mark.getBeganSteadyUs() != 0 ? mark.getBeganSteadyUs() : mark.getSinceSteadyUs();
+            boolean wasNeverDue = gap.untilUs() > mark.getSinceSteadyUs() && gap.fromUs() - beganUs < dwellUs();
+            if (wasNeverDue && tenure.steadyUs() - gap.untilUs() < dwellUs()) {
+                forgetWhatIsOwed();
+            }
+        }
+        if (fromUs <= mark.getSinceSteadyUs()) {
             return;
         }
         boolean isStillDue = tenure.steadyUs() - fromUs >= dwellUs();
@@ -221,14 +232,18 @@ final class MatchTrigger extends Trigger {
             return mark;
         }
         cancel("a late reading showed that its match had fired already");
-        if (owed != null) {
-            owed.forget();
-            owed = null;
-        }
+        forgetWhatIsOwed();
         sinceWallUs = null;
         mark(unbroken.toBuilder());
         served = true;
         return unbroken;
+    }
+
+    private void forgetWhatIsOwed() {
+        if (owed != null) {
+            owed.forget();
+            owed = null;
+        }
     }
 
     private void endMatch(@Nullable Mark mark) {

@@ -254,6 +254,38 @@ class LateReadingsTest {
         assertThat(played.attempts("purge")).extracting(Attempt::reason).doesNotContain("missed");
     }
 
+    @ParameterizedTest
+    @CsvSource({"30, 90000", "15, 70000"})
+    void aTimerDoesNotRunThroughABreakThatIsHeardLate(int secondFromS, long dueMs) {
+        Played played = threeDetectors("when for 60s")
+                .fault("at: 18s, do: jam, target: device a/smoke-1, for: 22s")
+                .sample(20_000, "a/smoke-1", 0, "")
+                .sample(secondFromS * 1000L, "a/smoke-2", 1, "")
+                .play(150);
+
+        assertThat(played.attempts("purge")).singleElement().satisfies(attempt -> {
+            assertThat(attempt.reason()).isNull();
+            assertThat(attempt.decidedUs() / 1000).isBetween(dueMs, dueMs + 2_000);
+        });
+    }
+
+    @Test
+    void aLateMatchIsMissedOnceThoughItsOtherLineHoldsAgain() {
+        Stage stage = new Stage(folder)
+                .device("a/smoke", "sensor", "0")
+                .actuators("a/fan")
+                .rules("bag a/mode holds (1)")
+                .rules(
+                        "rule purge; priority safety; when; rd a/smoke (\"v\", 1); rd a/mode (1); do; put a/fan (\"v\", 1); end")
+                .fault("at: 10s, do: kill, target: gateway a/gw, for: 75s")
+                .sample(20_000, "a/smoke", 1, "")
+                .request(30_000, "disarm", 5_000, "get a/mode (1)")
+                .sample(40_000, "a/smoke", 0, "")
+                .request(50_000, "arm", 5_000, "put a/mode (1)");
+
+        assertOutcome(stage, List.of("missed"), List.of("missed purge"));
+    }
+
     private Stage threeDetectors() {
         return threeDetectors("when");
     }
