@@ -64,6 +64,11 @@ final class WatchedDisk implements Disk {
     }
 
     @Override
+    public long sizeBytes(String file) throws IOException {
+        return disk.sizeBytes(file);
+    }
+
+    @Override
     public byte[] read(String file) throws IOException {
         return disk.read(file);
     }

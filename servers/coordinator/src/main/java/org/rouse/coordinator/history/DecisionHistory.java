@@ -11,7 +11,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -35,6 +35,9 @@ public final class DecisionHistory {
     private static final int BLOCK_DECISIONS = 512;
     private static final long WRITE_WITHIN_US = 5_000_000;
     static final int FILE_BYTES = 1 << 20;
+    /** What any file takes of a disk, which also bounds their number. */
+    private static final int LEAST_FILE_BYTES = 4 << 10;
+
     private static final int FILES_A_PAGE = 4;
     private static final int MOST_PACKING = 16;
 
@@ -42,9 +45,10 @@ public final class DecisionHistory {
     private final Loop loop;
     private final Disk disk;
     private final Executor background;
-    private final int mostFiles;
+    private final long mostBytes;
     private final Consumer<Throwable> onError;
-    private final TreeSet<Long> files = new TreeSet<>();
+    /** With their sizes, since each restart, gap and failed sync ends a file early. */
+    private final TreeMap<Long, Long> files = new TreeMap<>();
     /** The blocks that the disk has yet to confirm. */
     private final ArrayDeque<Decisions> writing = new ArrayDeque<>();
 
@@ -64,22 +68,24 @@ public final class DecisionHistory {
 
     /** {@code onError} is told, on the background's thread, of an internal error in searching a file. */
     public DecisionHistory(
-            String building, Loop loop, Disk disk, Executor background, int mostFiles, Consumer<Throwable> onError) {
+            String building, Loop loop, Disk disk, Executor background, int mostMib, Consumer<Throwable> onError) {
         this.onError = onError;
         this.prefix = "history-" + HexFormat.of().toHexDigits(Hashes.of(building)) + "-";
         this.loop = loop;
         this.disk = disk;
         this.background = background;
-        this.mostFiles = mostFiles;
+        this.mostBytes = (long) mostMib << 20;
         try {
-            disk.list().stream()
-                    .filter(name -> name.startsWith(prefix))
-                    .forEach(name -> files.add(Long.parseLong(name.substring(prefix.length()))));
+            for (String name : disk.list()) {
+                if (name.startsWith(prefix)) {
+                    files.put(Long.parseLong(name.substring(prefix.length())), sizeBytes(name));
+                }
+            }
         } catch (IOException e) {
             throw new UncheckedIOException("the history of " + building + " cannot be listed", e);
         }
         if (!files.isEmpty()) {
-            secure(files.last());
+            secure(files.lastKey());
         }
     }
 
@@ -142,6 +148,7 @@ public final class DecisionHistory {
         lastAppended = block.getCursor();
         fileBytes += packed.bytes().length;
         long first = file;
+        files.computeIfPresent(first, (same, bytes) -> bytes + packed.bytes().length);
         disk.append(
                 Disk.Lane.BULK,
                 name(file),
@@ -169,7 +176,7 @@ public final class DecisionHistory {
         }
         search.through(unwritten.build());
         writing.descendingIterator().forEachRemaining(search::through);
-        List<Long> older = List.copyOf(files.headSet(before, false).descendingSet());
+        List<Long> older = List.copyOf(files.headMap(before, false).descendingKeySet());
         Map<Long, HistoryBlock> known = outlines;
         background.execute(() -> {
             int passed = 0;
@@ -210,7 +217,7 @@ public final class DecisionHistory {
     void clear() {
         outlines = new ConcurrentHashMap<>();
         write();
-        List.copyOf(files).forEach(this::delete);
+        List.copyOf(files.keySet()).forEach(this::delete);
         unwritten = Decisions.newBuilder();
         lastAppended = 0;
         fileBytes = FILE_BYTES;
@@ -228,7 +235,7 @@ public final class DecisionHistory {
 
     /** Whether decisions older than all that it has would be kept. */
     boolean hasRoom() {
-        return files.size() < mostFiles;
+        return keptBytes() + FILE_BYTES <= mostBytes;
     }
 
     /** Packs a block on another thread. */
@@ -243,17 +250,18 @@ public final class DecisionHistory {
     /** Puts packed blocks that follow each other, the first of which starts at this number, into a gap as one file. */
     void fill(long first, List<ByteBuffer> blocks) {
         write();
-        if (files.contains(first)) {
+        if (files.containsKey(first)) {
             delete(first);
         }
         filling++;
+        long bytes = blocks.stream().mapToLong(ByteBuffer::remaining).sum();
         disk.append(
                 Disk.Lane.BULK,
                 name(first),
                 blocks,
                 failure -> loop.execute(() -> {
                     filling--;
-                    files.add(first);
+                    files.put(first, bytes);
                     if (failure != null) {
                         LOG.warn("{} could not be written: {}", name(first), failure.toString());
                         salvage(first);
@@ -265,7 +273,7 @@ public final class DecisionHistory {
 
     /** After a failed write. A file that holds nothing must not take the place of one that does. */
     private void salvage(long first) {
-        if (files.contains(first)) {
+        if (files.containsKey(first)) {
             secure(first);
             if (blocks(first).isEmpty()) {
                 delete(first);
@@ -288,18 +296,38 @@ public final class DecisionHistory {
     }
 
     private void dropOldest() {
-        while (files.size() > mostFiles) {
-            delete(files.first());
+        for (long bytes = keptBytes(); bytes > mostBytes; ) {
+            bytes -= weightBytes(files.firstEntry());
+            delete(files.firstKey());
+        }
+    }
+
+    private long keptBytes() {
+        return files.entrySet().stream().mapToLong(this::weightBytes).sum();
+    }
+
+    /** The file that is growing counts as full. */
+    private long weightBytes(Map.Entry<Long, Long> kept) {
+        return kept.getKey() == file ? FILE_BYTES : Math.max(LEAST_FILE_BYTES, Math.min(FILE_BYTES, kept.getValue()));
+    }
+
+    /** An earlier replica on this node may still be deleting its files. */
+    private long sizeBytes(String name) {
+        try {
+            return disk.sizeBytes(name);
+        } catch (IOException e) {
+            LOG.debug("{} has no size", name, e);
+            return 0;
         }
     }
 
     /** The end of an old file may be torn, so none is ever added to. A replay writes again what later files had. */
     private void startFile(long first) {
-        List.copyOf(files.tailSet(first, true)).forEach(this::delete);
-        files.add(first);
-        dropOldest();
+        List.copyOf(files.tailMap(first, true).keySet()).forEach(this::delete);
+        files.put(first, 0L);
         file = first;
         fileBytes = 0;
+        dropOldest();
     }
 
     private void delete(long first) {

@@ -142,6 +142,42 @@ class HistoryTest {
     }
 
     @Test
+    void norDoSyncsThatFailAndLeaveSmallFiles() {
+        DecisionHistory history = open(5);
+        add(history, 1, 1_000);
+
+        for (long number = 1_001; number <= 1_020; number++) {
+            disk.failNextSync();
+            add(history, number, number);
+            clock.advance(10_000_000);
+        }
+
+        assertThat(recall(history, Recall.newBuilder())).hasSize(1_020);
+    }
+
+    @Test
+    void theLimitHoldsThroughRestarts() {
+        for (long first = 1; first < 400_000; first += 10_000) {
+            add(open(3), first, first + 9_999);
+            clock.advance(10_000_000);
+        }
+
+        assertThat(disk.usedBytes()).isBetween(1L << 20, 3L << 20);
+    }
+
+    @Test
+    void restartsDoNotPushOutWhatIsKept() {
+        for (long number = 1; number <= 20; number++) {
+            add(open(5), number, number);
+            clock.advance(10_000_000);
+        }
+        DecisionHistory history = open(5);
+        add(history, 21, 21);
+
+        assertThat(recall(history, Recall.newBuilder())).hasSize(21);
+    }
+
+    @Test
     void soItDoesIfTheProcessEndedBeforeItHeardOfTheFailure() {
         Loop dead = new VirtualClock(0);
         DecisionHistory history = new DecisionHistory("b1", dead, disk, neverRun -> {}, 100, Assertions::fail);
@@ -163,8 +199,8 @@ class HistoryTest {
         assertThat(recall(restarted, Recall.newBuilder())).hasSize(decisions + 1);
     }
 
-    private DecisionHistory open(int files) {
-        return new DecisionHistory("b1", clock, disk, clock::execute, files, Assertions::fail);
+    private DecisionHistory open(int mostMib) {
+        return new DecisionHistory("b1", clock, disk, clock::execute, mostMib, Assertions::fail);
     }
 
     private void add(DecisionHistory history, long first, long last) {

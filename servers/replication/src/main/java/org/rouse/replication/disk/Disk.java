@@ -13,6 +13,8 @@ public interface Disk {
     /** The files' names, sorted. */
     List<String> list() throws IOException;
 
+    long sizeBytes(String file) throws IOException;
+
     byte[] read(String file) throws IOException;
 
     /**

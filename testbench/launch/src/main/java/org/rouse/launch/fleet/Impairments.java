@@ -49,6 +49,11 @@ final class Impairments implements CoordinatorShell.Rigging {
             }
 
             @Override
+            public long sizeBytes(String file) throws IOException {
+                return disk.sizeBytes(file);
+            }
+
+            @Override
             public byte[] read(String file) throws IOException {
                 return disk.read(file);
             }

@@ -85,6 +85,11 @@ public final class FileDisk implements Disk, Closeable {
         }
     }
 
+    @Override
+    public long sizeBytes(String file) throws IOException {
+        return Files.size(folder.resolve(file));
+    }
+
     /** Syncs first: a killed process may have left bytes that can be read but are not yet durable. */
     @Override
     public byte[] read(String file) throws IOException {

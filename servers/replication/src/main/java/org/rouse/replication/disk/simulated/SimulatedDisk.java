@@ -41,6 +41,11 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public long sizeBytes(String file) throws IOException {
+        return read(file).length;
+    }
+
+    @Override
     public byte[] read(String file) throws IOException {
         Contents contents = files.get(file);
         if (contents == null) {
