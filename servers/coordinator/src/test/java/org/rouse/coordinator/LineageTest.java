@@ -108,6 +108,30 @@ class LineageTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noReplicaIsMovedToADeadCoordinator(boolean thenAnEdit) {
+        TestOperator site = new TestOperator(5, 3, 1);
+        site.kill(4, 5);
+        site.waitS(10);
+        site.apply(1, Sites.of(4, ""));
+
+        site.add(1, 6);
+        if (thenAnEdit) {
+            site.apply(1, Sites.of(4, "bag b1/more\n"));
+        }
+        site.waitS(60);
+
+        List<String> members = site.cluster.node(1).buildings().stream()
+                .flatMap(building -> site.cluster.node(1).membersOf(building).stream())
+                .toList();
+        assertThat(members)
+                .doesNotContain(TestCluster.name(4), TestCluster.name(5))
+                .filteredOn(TestCluster.name(6)::equals)
+                .hasSize(3);
+        site.remove(1, 3);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {0, 100, 200, 300})
     void threeEmptyFoundersDoNotFoundAgainAClusterThatHasGrownToFive(int lateMs) {
         TestOperator site = grownToFive();

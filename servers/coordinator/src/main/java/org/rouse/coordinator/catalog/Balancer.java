@@ -23,25 +23,33 @@ final class Balancer {
     private final List<String> nodes;
     private final int replicas;
     private final boolean countsLeads;
+    private final Predicate<String> mayFill;
     private final Predicate<String> isUp;
     private final List<List<String>> shards = new ArrayList<>();
     private final Map<String, Integer> held = new HashMap<>();
     private final Map<String, Integer> led = new HashMap<>();
 
-    private Balancer(List<String> nodes, int replicas, boolean countsLeads, Predicate<String> isUp) {
+    private Balancer(
+            List<String> nodes, int replicas, boolean countsLeads, Predicate<String> mayFill, Predicate<String> isUp) {
+        this.mayFill = mayFill;
         this.isUp = isUp;
         this.countsLeads = countsLeads;
         this.nodes = nodes;
         this.replicas = replicas;
     }
 
-    /** A shard that has no founders yet is given them. */
-    static Directory balance(Directory directory) {
-        return balance(directory, directory.getCatalog().getWantedCount(), node -> true);
+    /** A shard that has no founders yet is given them, up or not. No replica is moved to a node that is down. */
+    static Directory balance(Directory directory, Predicate<String> isUp) {
+        return balance(directory, directory.getCatalog().getWantedCount(), node -> true, isUp);
     }
 
     /** A node that is down is the first to be dropped, and is given nothing that another could take. */
     static Directory balance(Directory directory, int replicas, Predicate<String> isUp) {
+        return balance(directory, replicas, isUp, isUp);
+    }
+
+    private static Directory balance(
+            Directory directory, int replicas, Predicate<String> mayFill, Predicate<String> isUp) {
         boolean measured = directory.getShardsList().stream().anyMatch(shard -> shard.getLoad() > 0);
         Balancer balancer = new Balancer(
                 directory.getCoordinatorsList().stream()
@@ -50,6 +58,7 @@ final class Balancer {
                         .toList(),
                 replicas,
                 !measured,
+                mayFill,
                 isUp);
         directory.getShardsList().forEach(shard -> balancer.shards.add(balancer.staying(shard)));
         balancer.spread();
@@ -143,7 +152,7 @@ final class Balancer {
         while (members.size() < replicas) {
             members.add(nodes.stream()
                     .filter(node -> !members.contains(node))
-                    .min(Comparator.comparing((String node) -> !isUp.test(node))
+                    .min(Comparator.comparing((String node) -> !mayFill.test(node))
                             .thenComparingInt(this::held)
                             .thenComparingInt(this::led))
                     .orElseThrow());

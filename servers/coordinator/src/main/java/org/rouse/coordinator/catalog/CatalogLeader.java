@@ -142,7 +142,7 @@ final class CatalogLeader {
             case RENEW_CERTIFICATES ->
                 change(request, d -> Certificates.withRenewals(d, request.getRenewCertificates()), result);
             case ADD_COORDINATOR ->
-                change(request, d -> Directories.withCoordinator(d, request.getAddCoordinator()), result);
+                change(request, d -> Directories.withCoordinator(d, request.getAddCoordinator(), this::isUp), result);
             case REMOVE_COORDINATOR ->
                 change(request, d -> Directories.withLeaving(d, request.getRemoveCoordinator(), this::isUp), result);
             case SET_REPLICAS ->

@@ -76,7 +76,7 @@ public final class Directories {
                 next.addShardsBuilder().setGroup(plan.getBuilding());
             }
         }
-        Directory.Builder balanced = Balancer.balance(next.build()).toBuilder();
+        Directory.Builder balanced = Balancer.balance(next.build(), isUp).toBuilder();
         // A node that is down is mostly back soon, so it keeps its share unless a new shard could not begin.
         if (balanced.getShardsList().stream()
                 .skip(directory.getShardsCount())
@@ -138,15 +138,17 @@ public final class Directories {
         return directory.toBuilder().clearTokens().addAllTokens(tokens).build();
     }
 
-    static Directory withCoordinator(Directory directory, String node) {
+    static Directory withCoordinator(Directory directory, String node, Predicate<String> isUp) {
         if (!isCoordinatorName(node)) {
             throw new Objection(Names.quoted(node) + " cannot name a coordinator; use a name like coordinator-4");
         }
         Seat seat = Seat.newBuilder().setNode(node).build();
+        // Nobody has heard a newcomer yet.
+        Predicate<String> mayGain = isUp.or(node::equals);
         int index = seatOf(directory, node);
         if (index >= 0) {
             return Balancer.balance(
-                    directory.toBuilder().setCoordinators(index, seat).build());
+                    directory.toBuilder().setCoordinators(index, seat).build(), mayGain);
         }
         if (directory.getCoordinatorsCount() >= MOST_COORDINATORS) {
             throw new Objection("a cluster has at most " + MOST_COORDINATORS + " coordinators; remove one first");
@@ -154,11 +156,13 @@ public final class Directories {
         List<String> removed = directory.getRemovedList().stream()
                 .filter(other -> !other.equals(node))
                 .toList();
-        return Balancer.balance(directory.toBuilder()
-                .addCoordinators(seat)
-                .clearRemoved()
-                .addAllRemoved(removed)
-                .build());
+        return Balancer.balance(
+                directory.toBuilder()
+                        .addCoordinators(seat)
+                        .clearRemoved()
+                        .addAllRemoved(removed)
+                        .build(),
+                mayGain);
     }
 
     static Directory withLeaving(Directory directory, String node, Predicate<String> isUp) {

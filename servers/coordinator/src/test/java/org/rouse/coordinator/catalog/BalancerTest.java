@@ -23,12 +23,12 @@ class BalancerTest {
                 Directories.founding(names, replicas, StoredToken.getDefaultInstance()).toBuilder();
         IntStream.range(0, shards).forEach(n -> founding.addShardsBuilder().setGroup("b" + n));
 
-        Directory first = Balancer.balance(founding.build());
-        Directory grown = Directories.withCoordinator(first, "coordinator-99");
+        Directory first = Balancer.balance(founding.build(), node -> true);
+        Directory grown = Directories.withCoordinator(first, "coordinator-99", names::contains);
         Directory shrunk = Directories.withLeaving(grown, "coordinator-1", node -> true);
 
         for (Directory directory : List.of(first, grown, shrunk)) {
-            assertThat(Balancer.balance(directory)).isEqualTo(directory);
+            assertThat(Balancer.balance(directory, node -> true)).isEqualTo(directory);
             assertThat(spread(directory, (shard, node) -> shard.getWantedList().contains(node)))
                     .isLessThanOrEqualTo(1);
             assertThat(spread(directory, (shard, node) -> shard.getWanted(0).equals(node)))
