@@ -16,12 +16,24 @@ That also holds for good if the backup itself shows that its epoch was ahead of 
 
 **Cost.** Such an epoch is further ahead, by the time for which the lost cluster was switched off; or by the age of its oldest kept site, if the first is no longer kept.
 
-**What has no fix.** A backup whose date was ahead too is restored before that date, and again after it. The second restore sees only the backup and a clock that is past all of it,
-exactly as for a cluster that had right clocks and was switched off for a while. That one must get the clock's epoch, or a later restore of an older backup would go below it. So this one gets it too, although the first restore had to
-go further. The same goes for a backup from before the clocks went wrong, and for one from an earlier release, which does not say how early it can be. No coordinator that is left knows of the epoch in between.
+**With right clocks.** The author of the last attempt found that the same could happen with no wrong clock. A few pauses or failovers put a shard's terms some seconds ahead of the clock. A backup that was
+restored within those seconds counted as one from the future, and its epoch went ahead by all the time for which the cluster had ever been switched off: 40 days in the test. A second restore then went below it.
+Now, if the clock has passed the backup's date and its counters are less than an hour ahead of that, the epoch is ahead by just as much as they were.
 
-Two more ways were thought through, and not built. Dating the backup by the client's clock would show that its epoch was ahead; but a slow client would then put a right cluster's epoch ahead for good, and bring this bug
-about where there was none. And a device that has had power still knows the first restore's epoch; but only in RAM, and the new one is chosen before any device is heard.
+**What has no fix.** A backup whose date was ahead too is restored before that date, and again after it. The same goes for a backup from before the clocks went wrong, and for one from an earlier release.
+
+A restore into empty coordinators has only the file and the clock to go by. The gateways have been restarted, the file may be a copy, and any device may be away or blank. So take two clusters with one past up to an early
+backup. Then one has its clocks put 40 days ahead, and the other is switched off for 40 days. Each begins an epoch and is backed up, and the two files can be the same.
+
+1. The first cluster's file is restored on day 30. Its epoch must pass day 40, and what that cluster may have used since the backup: day 70. So that file needs more than day 70 on day 41.
+2. The second cluster's file is restored on day 41, and a moment later its early backup, which gets day 41. So that file must not get more than day 41.
+
+No choice meets both. Putting the early backup further ahead only moves the argument to a longer time. Refusing step 1 is the bug that this began with.
+
+**Tried.** Never believing the clock for a backup whose epoch is ahead of its earliest possible date. That passed case 1, and failed case 2, where every clock is right: the cluster no longer committed. It was undone, and case 2 is now a test.
+
+Dating the backup by the client's clock was not built. It does not help if that is ahead too, and a slow client would put a right cluster's epoch ahead for good.
 
 **Tests.** The cases on clocks in `BackupContentsTest`. Three replace one that demanded the refusal, and instead restore on clocks that are behind, and check that no nonce, id or term is repeated.
+`rightClocksRepeatNothingThoughTheBackupsTermsHadOutrunThem` guards the fix for right clocks, and `anOlderBackupRestoresAfterOneOfAClusterThatWasLongSwitchedOff` is case 2.
 `norOnceTheClocksHavePassedABackupsWrongDate` shows the case that is left, as an expected failure.

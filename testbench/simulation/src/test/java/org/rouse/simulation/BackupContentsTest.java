@@ -181,6 +181,36 @@ class BackupContentsTest {
         assertASecondRestoreGoesOn(backup, Duration.ofDays(11));
     }
 
+    @Test
+    void anOlderBackupRestoresAfterOneOfAClusterThatWasLongSwitchedOff() {
+        byte[] older = shop.backUp();
+        shop.stepClocks(Duration.ofDays(40));
+        beginAnEpoch();
+        byte[] newer = shop.backUp();
+        shop.stepClocks(Duration.ofDays(1));
+        shop.loseCoordinators(Action.WIPE);
+        assertServesAfterRestoring(newer);
+        long term = termOfACommit();
+        shop.loseCoordinators(Action.WIPE);
+
+        assertServesAfterRestoring(older);
+
+        assertThat(termOfACommit()).isGreaterThan(term);
+    }
+
+    @Test
+    void rightClocksRepeatNothingThoughTheBackupsTermsHadOutrunThem() {
+        shop.stepClocks(Duration.ofDays(40));
+        for (int drill = 0; drill < 4; drill++) {
+            List<String> both = List.of("b1", "b2");
+            shop.await(shop.repairs().pause(both, "ann", "a drill"))
+                    .forEach((name, paused) -> shop.await(
+                            shop.repairs().resume(name, paused.getPause().getEpoch(), "ann")));
+        }
+
+        assertASecondRestoreGoesOn(shop.backUp(), Duration.ZERO);
+    }
+
     private void assertASecondRestoreGoesOn(byte[] backup, Duration between) {
         shop.loseCoordinators(Action.WIPE);
         assertServesAfterRestoring(backup);

@@ -41,6 +41,10 @@ final class RestoredEpoch {
         if (now > used && (taken == 0 || used - taken < AHEAD_BY_A_CLOCK_S)) {
             return now;
         }
+        if (taken > 0 && now >= taken && used - taken < AHEAD_BY_A_CLOCK_S) {
+            // Its counters have only outrun their floors, which casts no doubt on its date.
+            return used + (now - taken);
+        }
         int earliest = backup.getEarliestWallUs() == 0 ? taken : Epoch.at(backup.getEarliestWallUs());
         int lainS = earliest == 0 ? 0 : Math.max(0, now - earliest);
         return Math.max(now, Math.addExact(Math.max(used, taken), lainS));
