@@ -10,6 +10,8 @@
 
 **Cost.** A disk that takes over 5 s for a small write or a deletion outside the log now counts as down until it has finished.
 
-**Not covered.** A disk that hangs between its founding vote and the first entry. Kill that node.
+**A hang just after the vote.** The author of that fix left out a disk that hangs between its founding vote and the first entry, for about 1 ms on the virtual clock. The other two go on once the catalog
+has [noted the founding](bug-founder-dies-before-its-shard-begins.md), but it looked for an entry only on members without a leader. A hung node goes on answering, so the leader stayed in office and never served.
+A heartbeat now also names the groups of which the node has an entry and that it has yet to rejoin. The conditions for going on are unchanged.
 
-**Test.** `HungDiskTest.aNewBuildingStartsWithoutAFounderThatHadNothingToWriteUntilThen`.
+**Tests.** `HungDiskTest.aNewBuildingStartsWithoutAFounderThatHadNothingToWriteUntilThen`, `FirstStartTest.norDoesADiskThatHangsAtAnyMomentOfIt`.

@@ -129,6 +129,11 @@ final class Group {
         return held != null && held.status().leader() == null;
     }
 
+    /** It may follow a leader all the same, which a founder's hung disk keeps from serving. */
+    boolean isHalfFounded() {
+        return !placement.getFounded() && !hasRejoined() && logEnd().getLastIndex() > 0;
+    }
+
     Leaderless logEnd() {
         Member held = member;
         Leaderless.Builder end = Leaderless.newBuilder().setGroup(name);

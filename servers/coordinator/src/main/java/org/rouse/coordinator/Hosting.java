@@ -66,7 +66,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     private static final long FINDING_OTHERS_US = 15_000_000;
     private static final long INSTALL_LIMIT_US = 30_000_000;
     /** Each is about 1 MiB. */
-    private static final int HISTORY_FILES = 256;
+    private static final int HISTORY_MIB = 256;
 
     private static final int LEADER_WEIGHT = 1000;
 
@@ -319,7 +319,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
                                         own,
                                         disk,
                                         resources.background(),
-                                        HISTORY_FILES,
+                                        HISTORY_MIB,
                                         error -> contained(name, error)),
                                 new OtherHistories(name, own, transport, () -> historians(name)),
                                 own),
@@ -390,6 +390,11 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     @Override
     public List<Leaderless> leaderless() {
         return groups.stream().filter(Group::isLeaderless).map(Group::logEnd).toList();
+    }
+
+    @Override
+    public List<String> halfFounded() {
+        return groups.stream().filter(Group::isHalfFounded).map(Group::name).toList();
     }
 
     @Override

@@ -211,6 +211,29 @@ class FirstStartTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void norDoesADiskThatHangsAtAnyMomentOfIt(int hung) {
+        long ledAfterUs = foundingUs();
+        int via = hung % 3 + 1;
+        for (long afterUs = Math.max(0, ledAfterUs - 3_000); afterUs < ledAfterUs; afterUs += 200) {
+            TestOperator site = placeABuilding();
+            site.cluster.clock.advance(afterUs);
+            site.cluster.disk(hung).setSyncUs(3_600_000_000L);
+            site.waitS(20);
+
+            assertThat(site.put(via, "b2", "first"))
+                    .as("the answer once the disk has hung after %d us", afterUs)
+                    .matches(TestOperator::isCommitted);
+
+            site.kill(hung);
+            site.cluster.disk(hung).setSyncUs(1_000);
+            site.start(hung);
+            site.cluster.runUntil(() -> site.cluster.status(via).margin().failuresToSpare() == 1, 60);
+            assertThat(site.notes(hung, "b2")).isOne();
+        }
+    }
+
     @Test
     void aBuildingServesThoughOneOfItsFirstMembersDiesInTheMiddleOfItsFirstCommit() {
         TestOperator site = killWhileFounding(3, foundingUs());

@@ -102,7 +102,7 @@ final class Lineage {
                 : shard;
     }
 
-    /** One of three has died after electing a leader that has yet to serve. The other two can go on once that founding stands. */
+    /** One of three has died, or its disk hangs, after electing a leader that has yet to serve. The other two can go on once that founding stands. */
     private static boolean wasLeftHalfFounded(Placement shard, CatalogHost host, Predicate<String> isUp) {
         List<Heartbeat> living = shard.getFoundersList().stream()
                 .filter(isUp)
@@ -111,7 +111,9 @@ final class Lineage {
                 .toList();
         return shard.getFoundersCount() == 3
                 && living.size() == 2
-                && living.stream().anyMatch(beat -> logEnd(beat, shard) > 0);
+                && living.stream()
+                        .anyMatch(beat -> logEnd(beat, shard) > 0
+                                || beat.getHalfFoundedList().contains(shard.getGroup()));
     }
 
     /** Negative unless the node says that it has a replica without a leader. */

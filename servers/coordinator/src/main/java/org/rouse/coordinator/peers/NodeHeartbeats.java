@@ -71,6 +71,8 @@ public final class NodeHeartbeats {
 
         List<Leaderless> leaderless();
 
+        List<String> halfFounded();
+
         List<String> copying();
 
         void force(String group);
@@ -204,6 +206,7 @@ public final class NodeHeartbeats {
                         .setMark(directory.getCluster() == 0 ? node.mark() : 0)
                         .setApart(!whyApart.isEmpty())
                         .addAllLeaderless(node.leaderless())
+                        .addAllHalfFounded(node.halfFounded())
                         .addAllCopying(node.copying())
                         .addAllHung(node.hung()))
                 .build();
