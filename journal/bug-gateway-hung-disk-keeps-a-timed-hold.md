@@ -8,8 +8,9 @@
 
 **Fix.** After 5 s the equipment is said to be `silent`, which is an alarm. Opening files gives up after 3 s, and at once while that try still hangs.
 
-**Not taken.** Ending the hold without the disk would make a write that no file explains, which a restart takes for an override.
+**Open: the hold still lasts until the disk returns.** Nothing was built for that. Ending it without the disk would make a write that no file explains. A restart would take that for an override and
+write nothing more, and the files would still have the hold. A restart cannot be taught to excuse it either: a person who sets the register to the value under the hold leaves just the same state.
 
-**Cost.** The hold still lasts until the disk returns. The radio may stand still for 3 s at an edit.
+**Cost.** The radio may stand still for 3 s at an edit.
 
-**Tests.** `WiredFanTest.aHoldThatAHungDiskKeepsFromEndingRaisesAnAlarm`, `RealWiringTest.aSlowDiskIsWaitedForOnceAndWhatItOpensLateIsUsed`.
+**Tests.** `WiredFanTest.aHoldThatAHungDiskKeepsFromEndingRaisesAnAlarm`, `RealWiringTest.aSlowDiskIsWaitedForOnceAndWhatItOpensLateIsUsed`. `WiredFanTest.aTimedHoldEndsOnTimeThoughTheDiskHangs` is an expected failure.

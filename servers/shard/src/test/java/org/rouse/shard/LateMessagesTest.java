@@ -62,6 +62,18 @@ class LateMessagesTest {
     }
 
     @Test
+    @KnownBug(name = "failover-hides-noticed-alarms", failsWith = "the alarms under the next leader")
+    void theAlarmOfABranchInDoubtStandsThroughAChangeOfLeader() {
+        prepareAReaderAndGoQuiet();
+        campus.pass(11_000);
+        assertThat(campus.alarms("a")).contains("in-doubt a/co2");
+
+        campus.log("a").electAnother();
+        campus.pass(3_000);
+        assertThat(campus.alarms("a")).as("the alarms under the next leader").contains("in-doubt a/co2");
+    }
+
+    @Test
     void anAlarmNamesEachBagOfABranchInDoubtUntilItsHomeTellsTheOutcome() {
         prepareAReaderAndGoQuiet();
         campus.pass(9_000);

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.mending.Repairs;
 import org.rouse.hardware.MemoryFlash;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Inspect;
@@ -586,6 +587,19 @@ class WiredFanTest {
         site.pass(10);
         assertThat(drive.holding(1)).isEqualTo(800);
         assertThat(alarms()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(name = "gateway-hung-disk-keeps-a-timed-hold", failsWith = "the register once the hold has run out")
+    void aTimedHoldEndsOnTimeThoughTheDiskHangs() {
+        decide(BOTH);
+        site.submit("b1", Urgency.MANUAL, "hold b1/fan (\"speed\", 0) for 20s");
+        drive.diskHangs = true;
+        site.pass(40);
+
+        assertThat(drive.holding(1))
+                .as("the register once the hold has run out")
+                .isEqualTo(800);
     }
 
     @Test

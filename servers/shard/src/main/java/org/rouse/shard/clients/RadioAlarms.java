@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.VotingTime;
 import org.rouse.messages.proto.Alarm;
@@ -19,9 +21,11 @@ import org.rouse.shard.cells.Cells;
 import org.rouse.shard.home.ChannelTurns;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.WideRounds;
+import org.rouse.shard.proto.Fact;
 
 /** The alarms that say beforehand what the radio will not manage: a {@code safety} rule's deadline, or a cell's work. And that it is dead. */
 final class RadioAlarms {
+    private static final String RADIO = "radio";
     private static final double CROWDED_USE = 0.85;
     private static final long CROWDED_AFTER_US = 60_000_000;
     private static final long SHEDDING_REMEMBERED_US = 300_000_000;
@@ -32,7 +36,8 @@ final class RadioAlarms {
     private final ChannelTurns turns;
     private final WideRounds wideRounds;
     private final Map<String, Long> fullSinceUs = new HashMap<>();
-    private Map<String, Alarm> alarms = Map.of();
+    private Map<String, Alarm> alarms = new LinkedHashMap<>();
+    private boolean hasLooked;
     private long lookedUs = Long.MIN_VALUE / 2;
 
     RadioAlarms(Tenure tenure, Cells cells, ChannelTurns turns, WideRounds wideRounds) {
@@ -40,6 +45,7 @@ final class RadioAlarms {
         this.cells = cells;
         this.turns = turns;
         this.wideRounds = wideRounds;
+        tenure.state().notes().radioAlarms().forEach(alarm -> alarms.put(key(RADIO, alarm.getSubject()), alarm));
     }
 
     Collection<Alarm> list() {
@@ -51,27 +57,52 @@ final class RadioAlarms {
             lookedUs = tenure.steadyUs();
             Map<String, Alarm> standing = new LinkedHashMap<>();
             for (CellRow cell : cells.rows()) {
-                note(
-                        standing,
-                        "radio",
-                        cell.getName(),
-                        cells.hasLostRadio(cell.getName())
-                                ? "its gateway's radio is gone or sends nothing, so no device on it can be reached"
-                                : cells.hasOnlyItsWire(cell.getName())
-                                        ? "its gateway's radio is gone or sends nothing, so that runs only the wired equipment"
-                                        : null);
+                note(standing, RADIO, cell.getName(), whyWithoutRadio(cell.getName()));
                 note(standing, "crowded", cell.getName(), whyCrowded(cell));
             }
             for (SafetyRule rule : tenure.plan().source().getSafetyRulesList()) {
                 note(standing, "too-slow", rule.getName(), whyTooSlow(rule));
             }
             alarms = standing;
+            hasLooked = true;
+            if (tenure.clusterVersion() >= 3) {
+                logForTheNextLeader();
+            }
         }
+    }
+
+    /** An alarm stands until the cell's gateways have had the time to tell this leader otherwise. */
+    private @Nullable String whyWithoutRadio(String cell) {
+        if (cells.hasLostRadio(cell)) {
+            return "its gateway's radio is gone or sends nothing, so no device on it can be reached";
+        }
+        if (cells.hasOnlyItsWire(cell)) {
+            return "its gateway's radio is gone or sends nothing, so that runs only the wired equipment";
+        }
+        boolean isKnown =
+                hasLooked && (cells.isServed(cell) || tenure.state().notes().outage(cell) != null);
+        Alarm before = alarms.get(key(RADIO, cell));
+        return isKnown || before == null ? null : before.getText();
+    }
+
+    private void logForTheNextLeader() {
+        List<Alarm> logged = tenure.state().notes().radioAlarms();
+        Stream<Alarm> cleared = logged.stream()
+                .filter(alarm -> !alarms.containsKey(key(RADIO, alarm.getSubject())))
+                .map(alarm -> alarm.toBuilder().clearText().build());
+        Stream<Alarm> raised =
+                alarms.values().stream().filter(alarm -> alarm.getKind().equals(RADIO) && !logged.contains(alarm));
+        Stream.concat(cleared, raised)
+                .forEach(alarm -> tenure.log().recordLazily(Fact.newBuilder().setRadioAlarm(alarm)));
+    }
+
+    private static String key(String kind, String subject) {
+        return kind + " " + subject;
     }
 
     private void note(Map<String, Alarm> standing, String kind, String subject, @Nullable String text) {
         if (text != null) {
-            String key = kind + " " + subject;
+            String key = key(kind, subject);
             Alarm before = alarms.get(key);
             long sinceUs = before == null ? tenure.loop().wallUs() : before.getSinceUs();
             standing.put(key, DeviceAlarms.alarmSince(kind, subject, text, sinceUs));

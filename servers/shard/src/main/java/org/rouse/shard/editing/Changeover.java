@@ -3,6 +3,7 @@ package org.rouse.shard.editing;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,12 @@ public final class Changeover {
     private Set<TxnId> inDoubt = Set.of();
 
     /** {@code leaving} and {@code bags} have the names of the plan in force. */
-    private record Wanted(BuildingPlan plan, Set<String> bags, List<String> leaving, boolean needsVersion3) {}
+    private record Wanted(
+            BuildingPlan plan,
+            Set<String> bags,
+            List<String> leaving,
+            Map<String, String> renames,
+            boolean needsVersion3) {}
 
     public Changeover(Tenure tenure, Release release, Participant participant, Runnable onInstalled) {
         this.release = release;
@@ -69,6 +75,7 @@ public final class Changeover {
                 old.devices().keySet().stream()
                         .filter(name -> succession.heirOf(name) == null)
                         .toList(),
+                succession.renames(),
                 !succession.isClearBeforeVersion3() || GainedOwners.between(old.source(), plan));
         participant.sweeps().reopen();
         closedSinceUs = OPEN;
@@ -119,7 +126,11 @@ public final class Changeover {
                 participant.devices().drop(device, part, "the device left its building's site");
             }
         }
-        tenure.log().record(Fact.newBuilder().setInstalled(next.plan));
+        participant.devices().rename(next.renames);
+        tenure.log()
+                .record(Fact.newBuilder()
+                        .setInstalled(next.plan)
+                        .setRenamesHealth(!next.renames.isEmpty() && tenure.clusterVersion() >= 3));
         participant.sweeps().reopen();
         onInstalled.run();
     }

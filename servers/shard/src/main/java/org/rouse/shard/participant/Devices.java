@@ -101,6 +101,11 @@ public final class Devices implements Cells.Listener {
         earlySamples.keySet().removeAll(devices);
     }
 
+    /** Takes the new names by the old, before a new site gives them. */
+    public void rename(Map<String, String> renames) {
+        reach.rename(renames);
+    }
+
     /** Gives up a pending part, with an alarm. */
     public void drop(String device, PendingPart part, String why) {
         tenure.log()

@@ -117,6 +117,17 @@ final class Reach {
         tenure.log().afterCommit(() -> tenure.wakeups().signal(device.getName()));
     }
 
+    /** Silence goes with the hardware. A mere doubt is dropped. */
+    void rename(Map<String, String> renames) {
+        Map<String, Long> before = new HashMap<>(silentSince);
+        silentSince.keySet().removeAll(renames.keySet());
+        renames.forEach((from, to) -> {
+            silentSince.compute(to, (same, another) -> before.get(from));
+            unanswered.forget(from);
+            unanswered.forget(to);
+        });
+    }
+
     Map<String, Long> silentSince() {
         return silentSince;
     }

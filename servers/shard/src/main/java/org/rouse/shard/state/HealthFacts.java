@@ -1,8 +1,12 @@
 package org.rouse.shard.state;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceSpec;
@@ -12,6 +16,7 @@ import org.rouse.shard.proto.Diagnosed;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
+import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
 /** Keeps this building's share of the bag {@code health}. */
@@ -82,6 +87,35 @@ public final class HealthFacts {
             diagnose(
                     state,
                     Diagnosed.newBuilder().setEntry(saved).setSteadyUs(steadyUs).build());
+        }
+    }
+
+    /** The tuples that these devices have, as they would be under their new names, and by those. */
+    static Map<String, Tuple> underNewNames(ShardState state, Map<String, String> renames) {
+        Map<String, Tuple> tuples = new LinkedHashMap<>();
+        for (Entry entry : state.shelves.entries(state.plan.health())) {
+            String name = renames.get(((Value.Text) entry.tuple().get(0)).text());
+            if (name != null) {
+                tuples.put(
+                        name,
+                        new Tuple(
+                                Unjudged.isOne(entry)
+                                        ? List.of(Value.of(name))
+                                        : List.of(Value.of(name), entry.tuple().get(1))));
+            }
+        }
+        return tuples;
+    }
+
+    /** For devices that have none. Their ids count down from this one, past any that a restore has brought. */
+    static void putAll(ShardState state, Map<String, Tuple> tuples, long firstId) {
+        long id = firstId;
+        for (Map.Entry<String, Tuple> each : tuples.entrySet()) {
+            while (requireNonNull(state.shelves.bag(state.plan.health())).get(id) != null) {
+                id--;
+            }
+            state.shelves.add(state.plan.health(), new Entry(id--, each.getValue()));
+            state.device(each.getKey()).knowsShown = false;
         }
     }
 

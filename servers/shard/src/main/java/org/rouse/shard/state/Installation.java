@@ -14,14 +14,14 @@ import org.rouse.tuples.IndexedBag;
 final class Installation {
     private Installation() {}
 
-    static void install(ShardState state, Plan plan) {
+    static void install(ShardState state, Plan plan, boolean renamesHealth) {
         Map<String, IndexedBag> followed = new HashMap<>();
         if (state.factVersion >= 3) {
             state.highest = UnitCounters.highest(state);
             GainedOwners.carryOver(state, state.plan.source(), plan.source());
             state.plan.exported().forEach(bag -> followed.put(bag, state.shelves.bag(bag)));
         }
-        Plan old = Renames.carryOut(state, state.plan, plan);
+        Plan old = Renames.carryOut(state, state.plan, plan, renamesHealth);
         if (state.factVersion >= 3) {
             DroppedOutputs.note(state, old, plan);
         }
@@ -74,7 +74,7 @@ final class Installation {
     }
 
     /** Negative, so as not to meet a leader's ids, and different if the bag is dropped and made again. */
-    private static long firstId(Plan plan, int index) {
+    static long firstId(Plan plan, int index) {
         return -((plan.source().getVersion() << 24) + index + 1);
     }
 }

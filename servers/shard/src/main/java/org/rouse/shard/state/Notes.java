@@ -8,6 +8,7 @@ import org.rouse.messages.ActionLog;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Action;
 import org.rouse.messages.proto.Actions;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Recall;
@@ -19,12 +20,13 @@ import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LastChange;
 import org.rouse.shard.proto.StateImage;
 
-/** What a shard keeps for its operators: what they did, the disabled rules, the cells without a gateway, and what last changed each bag. */
+/** What a shard keeps for its operators: what they did, the disabled rules, the cells without a gateway or a radio, and what last changed each bag. */
 public final class Notes {
     private final Map<OrderKey, Disabled> disabled = new LinkedHashMap<>();
     private final Map<Long, RenameNotice> renameNotices = new LinkedHashMap<>();
     final BagMap<Change> changes = new BagMap<>();
     private final Map<String, CellOutage> outages = new LinkedHashMap<>();
+    private final Map<String, Alarm> radioAlarms = new LinkedHashMap<>();
     private final ActionLog actions = new ActionLog();
 
     /** {@code txn} is null for a device's own sample. {@code cause} is empty if the transaction's home is elsewhere. */
@@ -80,6 +82,18 @@ public final class Notes {
     /** Null unless the log says that no gateway serves the cell. */
     public @Nullable CellOutage outage(String cell) {
         return outages.get(cell);
+    }
+
+    public List<Alarm> radioAlarms() {
+        return List.copyOf(radioAlarms.values());
+    }
+
+    void noteRadio(Alarm alarm) {
+        if (alarm.getText().isEmpty()) {
+            radioAlarms.remove(alarm.getSubject());
+        } else {
+            radioAlarms.put(alarm.getSubject(), alarm);
+        }
     }
 
     void acted(Action action) {
@@ -171,12 +185,14 @@ public final class Notes {
         image.addAllDisabled(disabled.values())
                 .addAllRenameNotices(renameNotices.values())
                 .addAllCellOutages(outages.values())
+                .addAllRadioAlarms(radioAlarms.values())
                 .setActions(actions.image());
     }
 
     void readFrom(StateImage image) {
         actions.restore(image.getActions());
         image.getCellOutagesList().forEach(this::note);
+        image.getRadioAlarmsList().forEach(this::noteRadio);
         image.getRenameNoticesList().forEach(this::note);
         image.getDisabledList().forEach(order -> disabled.put(OrderKey.of(order), order));
         for (LastChange last : image.getLastChangesList()) {

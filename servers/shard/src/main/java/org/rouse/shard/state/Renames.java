@@ -9,6 +9,7 @@ import org.rouse.messages.CellAddress;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.tuples.IndexedBag;
+import org.rouse.tuples.Tuple;
 
 /** Moves what a shard knows of the devices that a new plan calls by other names. */
 final class Renames {
@@ -32,7 +33,7 @@ final class Renames {
      * Moves all that the shard knows of those devices, and gives the old plan as it would have been with their new names. A
      * device that had one of those names and has no other is gone.
      */
-    static Plan carryOut(ShardState state, Plan old, Plan plan) {
+    static Plan carryOut(ShardState state, Plan old, Plan plan, boolean withHealth) {
         Map<String, String> renames = state.factVersion >= 3
                 ? new Succession(old.source(), plan.source()).renames()
                 : byAddress(old.source().getDevicesList(), plan.source().getDevicesList());
@@ -50,6 +51,7 @@ final class Renames {
         }
         Map<String, DeviceState> devices = new LinkedHashMap<>();
         Map<String, IndexedBag> bags = new LinkedHashMap<>();
+        Map<String, Tuple> health = withHealth ? HealthFacts.underNewNames(state, renames) : Map.of();
         renames.forEach((from, to) -> {
             HealthFacts.forget(state, from);
             DeviceState left = state.device(from);
@@ -58,7 +60,9 @@ final class Renames {
                         ? part.toBuilder().setCommittedAs(from).build()
                         : part);
             }
-            devices.put(to, new DeviceState(left));
+            DeviceState moved = new DeviceState(left);
+            moved.heard(left.heardUs());
+            devices.put(to, moved);
             bags.put(to, state.shelves.bags.remove(from));
             left.pending.clear();
             left.expiries.clear();
@@ -66,6 +70,7 @@ final class Renames {
         });
         devices.forEach((name, device) -> device.holds = device.holds.on(name));
         state.devices.putAll(devices);
+        HealthFacts.putAll(state, health, Installation.firstId(plan, 0));
         state.shelves.bags.putAll(bags);
         if (state.factVersion < 3) {
             bags.keySet().stream().filter(old.exported()::contains).forEach(state::feedWhole);

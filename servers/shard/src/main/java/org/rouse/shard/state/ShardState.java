@@ -103,7 +103,8 @@ public final class ShardState {
                                     .build());
                 }
             }
-            case INSTALLED -> Installation.install(this, new Plan(fact.getInstalled(), plan.rules()));
+            case INSTALLED ->
+                Installation.install(this, new Plan(fact.getInstalled(), plan.rules()), fact.getRenamesHealth());
             case SERVED -> cells.put(fact.getServed().getCell(), fact.getServed());
             case JOINED -> DeviceFacts.join(this, fact.getJoined());
             case FITTED -> Fittings.fit(this, fact.getFitted());
@@ -152,6 +153,7 @@ public final class ShardState {
             case HANDED_OVER -> UnitCounters.handedOver(this, fact.getHandedOver());
             case ACTED -> notes.acted(fact.getActed());
             case CELL_OUTAGE -> notes.note(fact.getCellOutage());
+            case RADIO_ALARM -> notes.noteRadio(fact.getRadioAlarm());
             case MENDING -> MendingFacts.mend(this, fact.getMending());
             case FENCED ->
                 MendingFacts.fence(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,25 @@ class LostRadioTest {
         assertThat(played.commits("lag")).singleElement().matches(commit -> commit.decidedUs() < 40_000_000);
         assertThat(played.moves("a/lead")).containsExactly(2L);
         assertThat(after.join()).isEmpty();
+    }
+
+    @Test
+    void theAlarmStandsThroughAChangeOfLeaderAndClearsUnderTheNext() {
+        Stage stage = new Stage(folder)
+                .actuators("a/lead")
+                .rules(WATCH)
+                .at(10_000, campus -> campus.setRadioDead(Stage.CELL, Stage.CELL, true))
+                .request(11_000, "during", Priority.NORMAL, "put a/lead (\"v\", 1)")
+                .fault("at: 30s, do: kill, target: leader a, for: 20s")
+                .at(60_000, campus -> campus.setRadioDead(Stage.CELL, Stage.CELL, false));
+        List<CompletableFuture<List<String>>> during = IntStream.range(0, 80)
+                .mapToObj(look -> stage.alarmsAt(29_000 + look * 100))
+                .toList();
+        CompletableFuture<List<String>> after = stage.alarmsAt(90_000);
+        stage.play(95);
+
+        assertThat(during).allSatisfy(alarms -> assertThat(alarms.join()).contains("radio a/gw"));
+        assertThat(after.join()).doesNotContain("radio a/gw");
     }
 
     @Test
