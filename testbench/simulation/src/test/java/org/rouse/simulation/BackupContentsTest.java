@@ -100,6 +100,16 @@ class BackupContentsTest {
     }
 
     @Test
+    void aHoldOnAMomentaryPointIsAFindingSinceResumingEndsIt() {
+        shop.commit("hold b1/door (\"release\", 1) as client:permit");
+        shop.await(shop.repairs().pause(List.of("b1", "b2"), "ann", "a drill"));
+        assertThat(shop.findings()).containsExactly("b1/door HELD");
+
+        shop.resume();
+        assertThat(shop.holds()).isEmpty();
+    }
+
+    @Test
     void aNewClusterKeepsDisabledRulesOpenAlarmsAndTheAnswersForKeys() {
         shop.ask(
                 "b1",

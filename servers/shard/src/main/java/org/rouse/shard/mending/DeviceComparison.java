@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.ConditionData;
 import org.rouse.messages.proto.DeviceOp;
@@ -158,11 +159,16 @@ final class DeviceComparison {
         return questions;
     }
 
+    /** Of those that resuming would give it, and a momentary point is given none. */
     private long digestOfHolds(DeviceSpec device, PointSpec point) {
-        return HoldTerms.digest(tenure.state().device(device.getName()).holds().stream()
+        return HoldTerms.digest(point.getMomentary() ? LongStream.empty() : longHolds(device, point));
+    }
+
+    private LongStream longHolds(DeviceSpec device, PointSpec point) {
+        return tenure.state().device(device.getName()).holds().stream()
                 .filter(hold -> ActuatorHolds.point(hold).equals(point.getName())
                         && ActuatorHolds.outlastsAJoin(hold, tenure.steadyUs()))
-                .mapToLong(ActuatorHolds::id));
+                .mapToLong(ActuatorHolds::id);
     }
 
     private void startNext(String cell) {
@@ -212,7 +218,12 @@ final class DeviceComparison {
     private void answered(Inquiry inquiry, Vote.Answer answer) {
         DeviceOp question = inquiry.questions.remove();
         boolean isOfHolds = question.getEvent() != 0;
-        if (answer == Vote.Answer.NOK) {
+        PointSpec point = inquiry.device.getPoints(question.getPoint());
+        boolean endsAHoldUntold = isOfHolds
+                && answer == Vote.Answer.REFUSED
+                && point.getMomentary()
+                && longHolds(inquiry.device, point).findAny().isPresent();
+        if (answer == Vote.Answer.NOK || endsAHoldUntold) {
             differs(inquiry, question);
         } else if (answer != Vote.Answer.OK && !(isOfHolds && answer == Vote.Answer.REFUSED)) {
             // A device that has just answered for the value, and refuses only the holds, has firmware that cannot tell
