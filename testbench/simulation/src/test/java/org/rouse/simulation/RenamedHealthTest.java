@@ -63,6 +63,25 @@ class RenamedHealthTest {
         assertHealthStays("b1/fan", "ok", "b1/spare", "ok");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aUnitThatIsYetToBeFittedIsNotHealthyForTheWordOfTheLastOfItsName(boolean byARename) {
+        if (byARename) {
+            site.apply(
+                    FAN + SPARE + SPARE.replace("spare", "old"),
+                    RULES,
+                    Map.of("b1/old", "b1/spare", "b1/spare", "a new one"));
+        } else {
+            site.apply(FAN, RULES, Map.of());
+            site.apply(FAN + SPARE, RULES, Map.of("b1/spare", "a new one"));
+        }
+
+        for (int second = 0; second < 70; second++) {
+            assertThat(site.tuples("b1/health")).doesNotContain(tuple("b1/spare", "ok"));
+            site.pass(1);
+        }
+    }
+
     private void assertHealthStays(String one, String state, String other, String otherState) {
         for (int second = 0; second < 70; second++) {
             assertThat(site.tuples("b1/health")).containsExactlyInAnyOrder(tuple(one, state), tuple(other, otherState));

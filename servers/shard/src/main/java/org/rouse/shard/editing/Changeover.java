@@ -17,6 +17,7 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Participant;
 import org.rouse.shard.participant.Pending;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Fenced;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.state.GainedOwners;
 import org.rouse.shard.state.Plan;
@@ -127,12 +128,31 @@ public final class Changeover {
             }
         }
         participant.devices().rename(next.renames);
+        List<String> newcomers = newcomers(next);
         tenure.log()
                 .record(Fact.newBuilder()
                         .setInstalled(next.plan)
                         .setRenamesHealth(!next.renames.isEmpty() && tenure.clusterVersion() >= 3));
+        for (String device : newcomers) {
+            // The last word of a unit that had this name before must not pass for the new one's.
+            if (tenure.state().device(device).loggedSample() > 0) {
+                tenure.log()
+                        .record(Fact.newBuilder().setFenced(Fenced.newBuilder().setDevice(device)));
+            }
+        }
         participant.sweeps().reopen();
         onInstalled.run();
+    }
+
+    /** The devices that take over from none of the plan in force. */
+    private List<String> newcomers(Wanted next) {
+        Set<String> heirs = tenure.plan().devices().keySet().stream()
+                .map(name -> next.renames.getOrDefault(name, name))
+                .collect(Collectors.toSet());
+        return next.plan.getDevicesList().stream()
+                .map(DeviceSpec::getName)
+                .filter(name -> !heirs.contains(name))
+                .toList();
     }
 
     private boolean isAboutToApply(String device) {
