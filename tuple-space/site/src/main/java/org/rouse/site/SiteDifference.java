@@ -55,7 +55,12 @@ public record SiteDifference(
             SiteDevice old = before.device(device.name());
             for (Point point : old == null ? List.<Point>of() : device.points()) {
                 Point was = requireNonNull(old).point(point.name());
-                if (was != null && was.role() == point.role() && !Objects.equals(was.initial(), point.initial())) {
+                // An output that has never had a value is given its first.
+                boolean isFirst = was != null && was.initial() == null && was.role() == Point.Role.ACTUATOR;
+                if (was != null
+                        && !isFirst
+                        && was.role() == point.role()
+                        && !Objects.equals(was.initial(), point.initial())) {
                     edits.add(point.name() + " of " + device.name()
                             + " keeps its value, since initial is only where a point starts");
                 }

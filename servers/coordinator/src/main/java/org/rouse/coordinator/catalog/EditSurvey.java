@@ -15,12 +15,15 @@ import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.messages.proto.HoldRow;
 import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.Inspection;
+import org.rouse.messages.proto.ReadBag;
+import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.platform.Loop;
+import org.rouse.rules.Names;
 
 /**
  * Asks the shards, one after another, whether a change of the site is safe: that they have the version before it, and that it would
- * cut off no pending part and strand no hold. A rule may still commit between their answers and the change, and its shard then raises
+ * cut off no pending part, strand no hold and lose no event that never expires. A rule may still commit between their answers and the change, and its shard then raises
  * the alarm {@code dropped} or {@code orphan}.
  */
 final class EditSurvey {
@@ -55,6 +58,7 @@ final class EditSurvey {
                 .forEach(
                         building -> questions.add(() -> awaitParts(building, any -> true, loop.nowUs() + PATIENCE_US)));
         strandings.buildings().forEach(building -> questions.add(() -> askHolds(building, "")));
+        strandings.devicesWithEvents().forEach(device -> questions.add(() -> askEvents(device)));
     }
 
     void askNext() {
@@ -118,6 +122,28 @@ final class EditSurvey {
             } else {
                 askHolds(building, holds.get(holds.size() - 1).getDevice());
             }
+        });
+    }
+
+    private void askEvents(String device) {
+        String building = Names.building(device);
+        Question question = Question.newBuilder()
+                .setShard(ShardRequest.newBuilder().setRead(ReadBag.newBuilder().setBag(device)))
+                .build();
+        host.call(building, question, result -> {
+            ShardReply reply = result.getShard();
+            if (!reply.hasContents() && !reply.hasNotFound()) {
+                refusal.accept(LeaderCaller.unavailable(
+                        building + " has no leader to tell which events this change would lose"));
+                return;
+            }
+            stranded.addAll(strandings.amongEvents(
+                    device,
+                    reply.getContents().getBagsList().stream()
+                            .flatMap(bag -> bag.getEntriesList().stream())
+                            .map(entry -> entry.getTuple().getFields(0).getText())
+                            .toList()));
+            askNext();
         });
     }
 

@@ -20,6 +20,7 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.RegisterSpec;
 import org.rouse.rules.Names;
 import org.rouse.rules.Owners;
+import org.rouse.shard.state.Fittings;
 import org.rouse.shard.state.GainedOwners;
 import org.rouse.shard.state.Succession;
 import org.rouse.tuples.HoldTerms;
@@ -35,6 +36,9 @@ public final class Strandings {
     /** Why each of these devices must have no part pending. */
     private final Map<String, String> cutOff = new HashMap<>();
 
+    /** The points whose events never expire, by the devices that would join again. */
+    private final Map<String, List<String>> lastingEvents = new TreeMap<>();
+
     private final Map<String, Long> reseated = new TreeMap<>();
     private boolean needsVersion3;
 
@@ -44,9 +48,23 @@ public final class Strandings {
             return before.hasModbus() && (after == null || !after.getCell().equals(before.getCell()));
         }
 
-        /** Wired equipment joins again, as if it were wiped, when more than a deadband of its points changes. */
+        /**
+         * Wired equipment joins again, as if it were wiped, when more than a deadband of its points changes. A radio device does to
+         * take an output's first initial value, and when it fits the site again after a change of its points, by a rollback too.
+         */
         boolean joinsAgain() {
-            return before.hasModbus() && after != null && !mapping(before).equals(mapping(after));
+            if (after == null) {
+                return false;
+            }
+            return before.hasModbus()
+                    ? !mapping(before).equals(mapping(after))
+                    : Fittings.pointsDigest(before) != Fittings.pointsDigest(after)
+                            || after.getPointsList().stream().anyMatch(this::getsAFirstValue);
+        }
+
+        private boolean getsAFirstValue(PointSpec point) {
+            PointSpec was = actuator(before, point.getName());
+            return was != null && !was.hasInitial() && point.hasInitial();
         }
 
         private static DeviceSpec mapping(DeviceSpec device) {
@@ -71,6 +89,21 @@ public final class Strandings {
     /** Where such holds could be. */
     public NavigableSet<String> buildings() {
         return new TreeSet<>(changes.keySet().stream().map(Names::building).toList());
+    }
+
+    /** The devices that would lose any events that never expire. */
+    public Set<String> devicesWithEvents() {
+        return lastingEvents.keySet();
+    }
+
+    /** A sentence for each of the device's points that has such events, given the first fields of its bag's tuples. */
+    public List<String> amongEvents(String device, Collection<String> points) {
+        return lastingEvents.getOrDefault(device, List.of()).stream()
+                .filter(points::contains)
+                .map(point -> device + " has events of " + point
+                        + " that never expire, and a change of its points would lose them; take each first with: rouse txn 'get "
+                        + device + " (\"" + point + "\", _)'")
+                .toList();
     }
 
     /** Where such parts could be. */
@@ -127,6 +160,13 @@ public final class Strandings {
             } else if (change.leavesItsWire()) {
                 cutOff.put(before.getName(), "its present gateway could still write that after the move");
             }
+            List<String> lasting = before.getPointsList().stream()
+                    .filter(point -> point.getRole() == PointSpec.Role.EVENT && point.getExpiresMs() == 0)
+                    .map(PointSpec::getName)
+                    .toList();
+            if (!lasting.isEmpty() && change.joinsAgain()) {
+                lastingEvents.put(before.getName(), lasting);
+            }
             boolean hasOutputs =
                     before.getPointsList().stream().anyMatch(point -> point.getRole() == PointSpec.Role.ACTUATOR);
             if (hasOutputs
@@ -161,6 +201,9 @@ public final class Strandings {
         PointSpec is = actuator(after, hold.getPoint());
         if (was != null && (is == null || is.getType() != was.getType())) {
             return "that point would go or change its kind";
+        }
+        if (is != null && is.getMomentary() && change.joinsAgain()) {
+            return "a change of its points would end a hold on a momentary one";
         }
         if (hold.getUntilUs() != 0) {
             boolean isBrief = HoldTerms.isBrief((hold.getUntilUs() - hold.getSinceUs()) / 1_000);

@@ -99,6 +99,7 @@ public final class PlanCommand implements Callable<Integer> {
         list(lines, "Needs new credentials ('rouse init --site')", "gateway", plan.needSecrets.gateways());
         list(lines, "Cannot be applied until these have ended", "hold", plan.upheaval.strandedHolds());
         list(lines, "Cannot be applied while these stay pending", "part", plan.upheaval.pendingParts());
+        list(lines, "Cannot be applied until their events are taken", "point", plan.upheaval.lostEvents());
         list(lines, "Cannot be applied while these are disabled", "rule", plan.upheaval.strandedOrders());
         list(lines, "May strand holds where no leader answered", "building", plan.upheaval.unknownHolds());
         List<Forecast.Prospect> rules = plan.forecast.rules();

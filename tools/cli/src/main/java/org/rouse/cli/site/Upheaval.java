@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.rouse.cli.asking.ActiveHolds;
 import org.rouse.cli.asking.AllDevices;
+import org.rouse.client.Bag;
 import org.rouse.client.Device;
 import org.rouse.client.Hold;
 import org.rouse.client.RouseClient;
@@ -34,6 +35,7 @@ import org.rouse.wire.HardwareId;
  * @param strandedHolds a sentence for each hold that has to end first
  * @param unknownHolds the buildings that may have such holds, and did not answer
  * @param pendingParts a sentence for each part that has to be applied first
+ * @param lostEvents a sentence for each point whose events have to be taken first
  * @param strandedOrders a sentence for each disabled rule that could not stay so
  */
 record Upheaval(
@@ -43,9 +45,10 @@ record Upheaval(
         List<String> strandedHolds,
         List<String> unknownHolds,
         List<String> pendingParts,
+        List<String> lostEvents,
         List<String> strandedOrders) {
     static final Upheaval NONE =
-            new Upheaval(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+            new Upheaval(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
 
     private static final int OLDEST_LOCKS = 1_000;
     private static final int MOST_UNITS = 1_000;
@@ -98,6 +101,9 @@ record Upheaval(
                         .filter(strandings.buildings()::contains)
                         .toList(),
                 strandings.amongParts(locks),
+                strandings.devicesWithEvents().stream()
+                        .flatMap(device -> strandings.amongEvents(device, points(client.read(device, null))).stream())
+                        .toList(),
                 preview.strandedOrders(disabled(status)));
     }
 
@@ -115,12 +121,19 @@ record Upheaval(
         return orders;
     }
 
+    private static List<String> points(Bag device) {
+        return device.entries().stream()
+                .map(entry -> String.valueOf(entry.tuple().get(0)))
+                .toList();
+    }
+
     private static HoldRow row(Hold hold) {
         return HoldRow.newBuilder()
                 .setDevice(hold.device())
                 .setPoint(hold.point())
                 .setPriority(hold.priority())
                 .setOwner(Objects.requireNonNullElse(hold.owner(), ""))
+                .setSinceUs(Objects.requireNonNullElse(hold.sinceUs(), 0L))
                 .setUntilUs(Objects.requireNonNullElse(hold.untilUs(), 0L))
                 .build();
     }
