@@ -278,13 +278,16 @@ public final class Devices implements Cells.Listener {
     }
 
     private void raise(String kind, String device, String text) {
-        tenure.log()
-                .record(Fact.newBuilder()
-                        .setRaised(Alarm.newBuilder()
-                                .setKind(kind)
-                                .setSubject(device)
-                                .setText(text)
-                                .setSinceUs(tenure.loop().wallUs())));
+        tenure.log().record(alarm(kind, device, text));
+    }
+
+    private Fact.Builder alarm(String kind, String device, String text) {
+        return Fact.newBuilder()
+                .setRaised(Alarm.newBuilder()
+                        .setKind(kind)
+                        .setSubject(device)
+                        .setText(text)
+                        .setSinceUs(tenure.loop().wallUs()));
     }
 
     /**
@@ -349,6 +352,11 @@ public final class Devices implements Cells.Listener {
                     "overflow",
                     name,
                     "it ran out of room and lost some of what it sensed, so a rule may have missed a match");
+        }
+        if (state.overflows() > 0 && tenure.clusterVersion() >= 3) {
+            tenure.log()
+                    .record(alarm("overflow", name, "events were lost for lack of room")
+                            .setClearsOverflows(true));
         }
         if (sample.getNumber() == 1 && state.hasTakenItsSnapshot()) {
             tookSnapshot(device, state);

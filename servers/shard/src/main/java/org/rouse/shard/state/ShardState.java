@@ -143,7 +143,12 @@ public final class ShardState {
             case RENAME_NOTICE -> notes.note(fact.getRenameNotice());
             case FOLLOWED -> copies.follow(fact.getFollowed());
             case DIAGNOSED -> HealthFacts.diagnose(this, fact.getDiagnosed());
-            case RAISED -> alarms.raise(fact.getRaised(), factVersion);
+            case RAISED -> {
+                alarms.raise(fact.getRaised(), factVersion);
+                if (fact.getClearsOverflows()) {
+                    device(fact.getRaised().getSubject()).overflows = 0;
+                }
+            }
             case ROLLED -> tokens = fact.getRolled();
             case ACKNOWLEDGED -> {
                 alarms.acknowledge(fact.getAcknowledged().getAlarm());
