@@ -31,7 +31,8 @@ final class BagRoutes {
         if (pattern != null) {
             read.addAllPattern(Protos.data(RuleText.parsePattern(pattern)));
         }
-        List<String> buildings = Buildings.all(coordinator);
+        List<String> buildings =
+                bag.equals(Names.HEALTH) ? Buildings.allForSure(coordinator) : Buildings.all(coordinator);
         if (bag.equals(Names.HEALTH)) {
             readHealth(
                     call, read.build(), buildings, BagContents.Bag.newBuilder().setName(bag));

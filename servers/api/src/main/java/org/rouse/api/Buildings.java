@@ -22,6 +22,22 @@ final class Buildings {
         return buildings;
     }
 
+    /** The same, for an answer that would be wrong if it left one out. */
+    static List<String> allForSure(Coordinator coordinator) {
+        boolean inDoubt = coordinator.mayLackBuildings();
+        List<String> buildings = all(coordinator);
+        if (inDoubt) {
+            throw mayLackSome(coordinator);
+        }
+        return buildings;
+    }
+
+    static Rejection mayLackSome(Coordinator coordinator) {
+        return new Rejection(
+                Kind.UNAVAILABLE,
+                coordinator.name() + " has been out of touch, and may lack the latest site; ask again, or ask another");
+    }
+
     /** Those of the site and of earlier sites, whose shards still have their outcomes and keys. */
     static List<String> pastAndPresent(Coordinator coordinator) {
         return Stream.concat(coordinator.buildings().stream(), coordinator.formerBuildings().stream())
@@ -31,12 +47,16 @@ final class Buildings {
 
     /** The one that is named, which may be a former one, or else all. */
     static List<String> chosen(Coordinator coordinator, @Nullable String only) {
+        boolean inDoubt = coordinator.mayLackBuildings();
         List<String> all = all(coordinator);
         if (only != null
                 && !all.contains(only)
                 && !coordinator.formerBuildings().contains(only)) {
-            throw new Rejection(
-                    Kind.NOT_FOUND, "the site has no building " + Names.quoted(only) + Names.suggestion(only, all));
+            throw inDoubt
+                    ? mayLackSome(coordinator)
+                    : new Rejection(
+                            Kind.NOT_FOUND,
+                            "the site has no building " + Names.quoted(only) + Names.suggestion(only, all));
         }
         return only == null ? all : List.of(only);
     }

@@ -56,7 +56,7 @@ final class Explanations {
                     .setRule(fields.text("rule"))
                     .setForMs(fields.number("for_ms", 0, LONGEST_DISABLED_MS))
                     .setBy(token.name());
-            give(call, Buildings.all(coordinator), order, replies -> {
+            give(call, Buildings.allForSure(coordinator), order, replies -> {
                 List<String> rules = replies.values().stream()
                         .flatMap(reply -> reply.getExplanation().getFactsList().stream())
                         .toList();
@@ -106,7 +106,7 @@ final class Explanations {
     }
 
     private void askAll(Call call, ShardRequest.Builder request, Consumer<List<ShardReply>> then) {
-        new Poll(coordinator, call, Buildings.all(coordinator), request, Poll.USUAL_BYTES)
+        new Poll(coordinator, call, Buildings.allForSure(coordinator), request, Poll.USUAL_BYTES)
                 .then(replies -> then.accept(List.copyOf(replies.values())));
     }
 

@@ -68,6 +68,9 @@ final class HistoryRoutes {
         int limit = (int) query.number("limit", DEFAULT_ACTIONS, MOST_ACTIONS);
         Recall recall = recall(query).setLimit(limit).build();
         String only = query.optionalText("building");
+        if (only == null && coordinator.mayLackBuildings()) {
+            throw Buildings.mayLackSome(coordinator);
+        }
         List<String> buildings = only == null
                 ? Stream.concat(coordinator.buildings().stream(), coordinator.formerBuildings().stream())
                         .toList()

@@ -218,7 +218,9 @@ final class Inspections {
     }
 
     private void gather(Call call, RequestFields query, Inspect.Builder inspect, Consumer<Gathered> then) {
-        List<String> buildings = Buildings.chosen(coordinator, query.optionalText("building"));
+        String only = query.optionalText("building");
+        boolean inDoubt = only == null && coordinator.mayLackBuildings();
+        List<String> buildings = Buildings.chosen(coordinator, only);
         int firstBytes = FIRST_BYTES + inspect.getLimit() * USUAL_ROW_BYTES;
         new Poll(coordinator, call, buildings, ShardRequest.newBuilder().setInspect(inspect), firstBytes)
                 .within(PATIENCE_MS)
@@ -234,6 +236,9 @@ final class Inspections {
                             missing.add(building);
                         }
                     });
+                    if (inDoubt && missing.isEmpty()) {
+                        throw Buildings.mayLackSome(coordinator);
+                    }
                     if (all.getNowUs() == 0) {
                         all.setNowUs(System.currentTimeMillis() * 1000);
                     }

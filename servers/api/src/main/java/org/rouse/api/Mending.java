@@ -40,7 +40,7 @@ final class Mending {
             answer(
                     call,
                     building == null
-                            ? repairs.compareAll(Buildings.all(coordinator), afresh)
+                            ? repairs.compareAll(Buildings.allForSure(coordinator), afresh)
                             : repairs.compare(List.of(building), afresh));
         });
     }

@@ -50,10 +50,15 @@ final class Transactions {
         RequestFields query = call.query(List.of("key", "building"));
         String key = key(query);
         String named = query.optionalText("building");
+        boolean inDoubt = named == null && coordinator.mayLackBuildings();
         Buildings.all(coordinator);
         List<String> asked = named == null ? Buildings.pastAndPresent(coordinator) : List.of(named);
-        new Poll(coordinator, call, asked, ShardRequest.newBuilder().setLookUp(key), Poll.USUAL_BYTES)
-                .then(replies -> answerFromAny(call, key, new TreeMap<>(replies)));
+        new Poll(coordinator, call, asked, ShardRequest.newBuilder().setLookUp(key), Poll.USUAL_BYTES).then(replies -> {
+            if (inDoubt && replies.values().stream().allMatch(ShardReply::hasNotFound)) {
+                throw Buildings.mayLackSome(coordinator);
+            }
+            answerFromAny(call, key, new TreeMap<>(replies));
+        });
     }
 
     private void submit(Call call, TokenGrant token, RequestFields fields, String lines) {

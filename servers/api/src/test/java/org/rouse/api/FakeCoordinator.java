@@ -207,6 +207,21 @@ final class FakeCoordinator implements Coordinator {
     }
 
     @Override
+    public boolean mayLackBuildings() {
+        return cutOff;
+    }
+
+    @Override
+    public CompletableFuture<Map<String, Long>> planVersions() {
+        return completedFuture(Map.of());
+    }
+
+    @Override
+    public long siteVersion() {
+        return 1;
+    }
+
+    @Override
     public boolean isCutOff() {
         return cutOff;
     }

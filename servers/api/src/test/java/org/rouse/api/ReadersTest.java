@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -93,6 +94,21 @@ class ReadersTest extends ApiFixture {
                             .limit(4))
                     .containsExactly("event: missed", "id: b1=4,b2=9", "event: position", "id: b1=4,b2=9");
         }
+    }
+
+    @Test
+    void aNodeThatMayLackABuildingDisablesNoTemplateAndReadsNoHealth() throws Exception {
+        cluster.cutOff = true;
+        HttpRequest.Builder disable = request("admin", "/v1/rules/disable")
+                .header("Content-Type", "application/json")
+                .POST(HttpRequest.BodyPublishers.ofString("{\"rule\": \"purge\", \"for_ms\": 1000}"));
+
+        for (HttpRequest.Builder each : List.of(disable, request("viewer", "/v1/bags/health"))) {
+            var answer = HTTP.send(each.timeout(Duration.ofSeconds(30)).build(), BodyHandlers.ofString());
+            assertThat(answer.statusCode()).isEqualTo(503);
+            assertThat(answer.body()).contains("may lack the latest site");
+        }
+        assertThat(cluster.asked).isEmpty();
     }
 
     @Test

@@ -1,6 +1,7 @@
 package org.rouse.coordinator;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,12 @@ public interface Coordinator {
 
     /** The buildings of the site, in order, from this node's copy of the directory. */
     List<String> buildings();
+
+    /** Whether {@link #buildings} may be from before an edit that has been answered. Ask this first. */
+    boolean mayLackBuildings();
+
+    /** The version of the site that this node's copy of the directory is of. */
+    long siteVersion();
 
     /** Those that only an earlier site had. Their shards keep their history, and the alarms that nobody has acknowledged. */
     List<String> formerBuildings();
@@ -108,6 +115,9 @@ public interface Coordinator {
 
     /** For a backup: the units that have left their cells. */
     CompletableFuture<List<Unit>> departedUnits();
+
+    /** For a backup: the version of the site that last changed each building. A catalog's leader of release 0.2.0 names none. */
+    CompletableFuture<Map<String, Long>> planVersions();
 
     /** For a backup, from this node's copy. */
     Revocations revocations();

@@ -103,6 +103,16 @@ public final class CoordinatorNode implements Coordinator {
     }
 
     @Override
+    public boolean mayLackBuildings() {
+        return hosting.mayLackBuildings();
+    }
+
+    @Override
+    public long siteVersion() {
+        return hosting.directory().getSiteVersion();
+    }
+
+    @Override
     public List<String> formerBuildings() {
         return Directories.formerBuildings(hosting.directory());
     }
@@ -159,6 +169,9 @@ public final class CoordinatorNode implements Coordinator {
         ShardReply.Builder refusal = ShardReply.newBuilder();
         if (hosting.directory().getVersion() == 0) {
             refusal.setUnavailable(STARTING);
+        } else if (mayLackBuildings() || buildings().contains(building)) {
+            refusal.setUnavailable("this node knows no building " + Names.quoted(building)
+                    + ", but may lack the latest site; ask again, or ask another");
         } else {
             refusal.setNotFound(
                     "the site has no building " + Names.quoted(building) + Names.suggestion(building, buildings()));
@@ -238,7 +251,7 @@ public final class CoordinatorNode implements Coordinator {
         String hash = TokenGrant.hash(secret);
         StoredToken known = hosting.token(hash);
         if (known == null) {
-            if (hosting.mayBeBehind()) {
+            if (hosting.mayHaveMissedNews() || hosting.mayBeBehind()) {
                 throw new UnavailableException("this node has yet to catch up with the cluster's tokens; ask again");
             }
             // It may have caught up only just now.
@@ -285,6 +298,12 @@ public final class CoordinatorNode implements Coordinator {
     @Override
     public CompletableFuture<List<Unit>> departedUnits() {
         return ask(CatalogRequest.newBuilder().setVersions(true).setWithDeparted(true), CatalogReply::getDepartedList);
+    }
+
+    @Override
+    public CompletableFuture<Map<String, Long>> planVersions() {
+        return ask(
+                CatalogRequest.newBuilder().setVersions(true).setWithDeparted(true), CatalogReply::getPlanVersionsMap);
     }
 
     @Override

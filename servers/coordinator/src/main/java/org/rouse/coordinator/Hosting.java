@@ -214,6 +214,15 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         return disk.hangs() && mayBeBehind();
     }
 
+    /** Whether a newer directory could exist without this node hearing of it. */
+    boolean mayHaveMissedNews() {
+        return isOutOfTouch() || (peers.isWaking() && directory.getCoordinatorsCount() > 1);
+    }
+
+    boolean mayLackBuildings() {
+        return mayHaveMissedNews() || peers.knowsOfOtherBuildings(directory);
+    }
+
     private boolean isOutOfTouch() {
         List<Seat> seats = directory.getCoordinatorsList();
         List<Heartbeat> heard = seats.stream()

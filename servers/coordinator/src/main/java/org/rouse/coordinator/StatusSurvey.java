@@ -71,9 +71,16 @@ final class StatusSurvey {
         if (buildings.size() < directory.getShardsCount()) {
             return;
         }
+        if (!hosting.directory().getBuildingsList().equals(directory.getBuildingsList())) {
+            new StatusSurvey(hosting, done).ask();
+            return;
+        }
         Redundancy redundancy = new Redundancy(directory, hosting::heartbeat);
         // A routine move of a leader is waited out, so that it does not read as a cluster with nothing to spare.
-        if (redundancy.mayBeChangingLeader() && hosting.loop().nowUs() < dueUs) {
+        // So is a newer directory that is on its way.
+        boolean isAboutToChange =
+                redundancy.mayBeChangingLeader() || (!hosting.isCutOff() && hosting.mayLackBuildings());
+        if (isAboutToChange && hosting.loop().nowUs() < dueUs) {
             hosting.loop().after(LOOK_AGAIN_US, this::finishIfAllAnswered);
             return;
         }

@@ -9,9 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.coordinator.UnavailableException;
+import org.rouse.coordinator.mending.Backups;
+import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine.Target;
@@ -85,6 +90,27 @@ class UnitsTest {
 
         assertThat(after).isGreaterThan(before);
         site.commit("put b1/notes (1); put " + name + " (\"speed\", 99)");
+    }
+
+    @Test
+    void noBackupHasTheNewSiteWithTheOldDevices() {
+        EditedCampus site = new EditedCampus(FAN + SPARE, "");
+        site.commitBehindTheBackOf(
+                "b1/fan", Action.KILL, "b1/spare", "k", "put b1/fan (\"speed\", 1); put b1/spare (\"speed\", 1)");
+        var applied = site.apply(EditedCampus.files(SPARE + "b1/spare,token,slot,number,,1,\n", "", Map.of()), true);
+        site.passMs(500);
+        Backups backups = new Backups(site.node());
+        Supplier<Backup> backUp =
+                () -> site.await(backups.take(site.clock.wallUs(), page -> CompletableFuture.completedFuture(null)));
+
+        assertThatThrownBy(backUp::get)
+                .hasCauseInstanceOf(UnavailableException.class)
+                .hasMessageContaining("b1 has yet to install");
+
+        site.await(applied);
+        assertThat(backUp.get().getBuildings(0).getDevicesList())
+                .singleElement()
+                .matches(device -> device.getEntriesCount() == 2);
     }
 
     @Test

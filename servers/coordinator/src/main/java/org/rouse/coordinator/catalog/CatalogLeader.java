@@ -318,6 +318,7 @@ final class CatalogLeader {
         CatalogReply.Builder reply = CatalogReply.newBuilder();
         if (withDeparted) {
             reply.addAllDeparted(DepartedUnits.of(state.book()));
+            state.plans().forEach(plan -> reply.putPlanVersions(plan.getBuilding(), plan.getVersion()));
         }
         state.sites().forEach(site -> reply.addSites(site.toBuilder().clearSource()));
         return reply(reply);

@@ -64,6 +64,9 @@ public final class Backups {
             if (version == 0) {
                 throw new MistakeException("the cluster has no site, so there is nothing to back up");
             }
+            if (coordinator.mayLackBuildings() || coordinator.siteVersion() != version) {
+                throw new UnavailableException("this node has yet to catch up with the site; ask again");
+            }
             Backup.Builder backup = Backup.newBuilder().setTakenWallUs(wallUs).setSiteVersion(version);
             return coordinator
                     .source(version)
@@ -73,8 +76,10 @@ public final class Backups {
                     })
                     .thenCompose(departed -> {
                         backup.addAllDeparted(departed);
-                        return new Imaging(new Shards(coordinator, coordinator.buildings())).images();
+                        return coordinator.planVersions();
                     })
+                    .thenCompose(
+                            wanted -> new Imaging(new Shards(coordinator, coordinator.buildings())).imagesOf(wanted))
                     .thenCompose(images -> version().thenCompose(after -> {
                         if (!after.equals(version)) {
                             throw new UnavailableException("the site changed during the backup; ask again");

@@ -22,7 +22,21 @@ import org.rouse.messages.proto.Mended;
  * A home keeps its record of a branch until it hears that it was applied.
  */
 record Imaging(Shards shards) {
-    CompletableFuture<Map<String, Mended>> images() {
+    /** Takes the version of each building's plan in the catalog, which its shard installs only later. */
+    CompletableFuture<Map<String, Mended>> imagesOf(Map<String, Long> planVersions) {
+        return images().thenApply(images -> {
+            images.forEach((building, saved) -> {
+                long wanted = planVersions.getOrDefault(building, 0L);
+                if (saved.hasPlanVersion() && saved.getPlanVersion() < wanted) {
+                    throw new UnavailableException(building + " has yet to install version " + wanted
+                            + " of the site; ask again once 'rouse apply' has answered");
+                }
+            });
+            return images;
+        });
+    }
+
+    private CompletableFuture<Map<String, Mended>> images() {
         return shards.order(building -> Mend.newBuilder().setReadyCut(true))
                 .thenCompose(ready -> ready.values().stream().allMatch(answer -> answer.getTicket() != 0)
                         ? atACut(ready)

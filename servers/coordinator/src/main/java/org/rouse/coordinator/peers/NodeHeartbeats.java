@@ -17,6 +17,7 @@ import org.rouse.coordinator.proto.Leaderless;
 import org.rouse.coordinator.proto.Seat;
 import org.rouse.messages.Release;
 import org.rouse.platform.Loop;
+import org.rouse.shard.state.Hashes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +50,8 @@ public final class NodeHeartbeats {
     private long complainAtUs = Long.MIN_VALUE;
     private volatile long listenedUs = Long.MAX_VALUE;
     private volatile long inTouchUntilUs = Long.MIN_VALUE;
+    private volatile long tickedUs = Long.MAX_VALUE;
+    private volatile long awakeAgainUs = Long.MIN_VALUE;
     private volatile String whyApart = "";
     private volatile String apiUrl = "";
 
@@ -140,6 +143,28 @@ public final class NodeHeartbeats {
         return new PeerSurvey(node.directory(), node.mark(), others, loop.nowUs() >= listenedUs);
     }
 
+    /** Whether this node stood still for so long that the catalog may have gone on without it, and has yet to hear. Any thread may ask. */
+    public boolean isWaking() {
+        return hasStoodStill() || loop.nowUs() < awakeAgainUs;
+    }
+
+    /** Whether a node that is up has a newer directory than this one, with other buildings. Any thread may ask. */
+    public boolean knowsOfOtherBuildings(Directory own) {
+        return heard.keySet().stream()
+                .map(this::heartbeat)
+                .anyMatch(beat -> beat != null
+                        && beat.getDirectoryVersion() > own.getVersion()
+                        && (!beat.hasBuildings() || beat.getBuildings() != hashOfBuildings(own)));
+    }
+
+    private boolean hasStoodStill() {
+        return loop.nowUs() - DOWN_AFTER_US >= tickedUs;
+    }
+
+    private static long hashOfBuildings(Directory directory) {
+        return Hashes.of(directory.getShardsCount() + " " + directory.getBuildingsList());
+    }
+
     /** Empty unless this node's disk is of another cluster than most of its peers', or it has been removed. Any thread may ask. */
     public String whyApart() {
         return whyApart;
@@ -175,6 +200,10 @@ public final class NodeHeartbeats {
     }
 
     private void tick() {
+        if (hasStoodStill()) {
+            awakeAgainUs = loop.nowUs() + LISTEN_US;
+        }
+        tickedUs = loop.nowUs();
         beat();
         loop.after(BEAT_US, this::tick);
     }
@@ -197,6 +226,7 @@ public final class NodeHeartbeats {
         transport.setAllStarved(fitness.areAllStarved(loop.nowUs()));
         Gossip beat = Gossip.newBuilder()
                 .setHeartbeat(own.setDirectoryVersion(directory.getVersion())
+                        .setBuildings(hashOfBuildings(directory))
                         .setStopping(node.isStopping())
                         .setApiUrl(apiUrl)
                         .setRelease(node.release().name())

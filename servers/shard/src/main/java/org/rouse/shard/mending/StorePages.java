@@ -44,7 +44,7 @@ public final class StorePages {
     private long ticket;
     private long askedUs;
 
-    private record Taken(BuildingMoment moment, boolean isWhole, List<Iterator<Decided>> answers) {}
+    private record Taken(BuildingMoment moment, boolean isWhole, List<Iterator<Decided>> answers, long planVersion) {}
 
     public StorePages(
             Tenure tenure, ShardSender peers, Supplier<List<Iterator<Decided>>> answers, Predicate<String> knowsKey) {
@@ -117,7 +117,8 @@ public final class StorePages {
         return new Taken(
                 new BuildingMoment(tenure.state(), tenure.term(), tenure.steadyUs()),
                 isWhole,
-                isWhole ? answers.get() : List.of());
+                isWhole ? answers.get() : List.of(),
+                tenure.plan().source().getVersion());
     }
 
     /** Gives the building's image, and keeps its store bags in place of any earlier backup's. */
@@ -127,7 +128,10 @@ public final class StorePages {
                 tenure.building(), saved, then.answers, tenure.state().unapplied());
         ticket = tenure.uniqueId();
         askedUs = tenure.steadyUs();
-        answer.setImage(saved.image()).setTicket(ticket).setAgeUs(tenure.steadyUs());
+        answer.setImage(saved.image())
+                .setTicket(ticket)
+                .setAgeUs(tenure.steadyUs())
+                .setPlanVersion(then.planVersion);
         if (!then.isWhole) {
             answer.getImageBuilder().clearOversight();
         }

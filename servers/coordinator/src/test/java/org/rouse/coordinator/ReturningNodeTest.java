@@ -1,0 +1,90 @@
+package org.rouse.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.proto.BackupPiece;
+
+/** A node that may have missed a change of the directory denies nothing from its copy, and passes no part of the site for the whole. */
+class ReturningNodeTest {
+    private static final long NEVER_US = 3_600_000_000L;
+
+    private final TestOperator site = new TestOperator(3, 3, 1);
+
+    @Test
+    void oneThatIsCutOffDeniesNoBuildingOrToken() {
+        addABuildingBehindTheBackOfTheThird();
+
+        assertThat(site.put(3, "b2", "first").getUnavailable()).contains("may lack the latest site");
+        assertThatThrownBy(() -> site.cluster.node(3).token("a new one")).isInstanceOf(UnavailableException.class);
+
+        reconnect();
+        site.waitS(2);
+        assertThat(site.put(3, "b3", "first").getNotFound()).contains("no building");
+        assertThat(site.cluster.node(3).token("a wrong one")).isEmpty();
+    }
+
+    @Test
+    void itIsInDoubtAtEveryMomentUntilItHasTheBuilding() {
+        addABuildingBehindTheBackOfTheThird();
+        reconnect();
+
+        while (!site.cluster.node(3).buildings().contains("b2")) {
+            assertThat(site.cluster.node(3).mayLackBuildings()).isTrue();
+            site.cluster.clock.advance(100);
+        }
+        site.waitS(1);
+        assertThat(site.cluster.node(3).mayLackBuildings()).isFalse();
+    }
+
+    @Test
+    void soIsOneThatHasStoodStillThoughItBelievesThatItLeads() {
+        site.cluster.skippedUs += 2_000_000;
+        assertThat(site.cluster.node(1).mayLackBuildings()).isTrue();
+
+        site.waitS(5);
+        assertThat(site.cluster.node(1).mayLackBuildings()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200, 400, 600})
+    void aStatusThatItBeganMeanwhileHasTheBuilding(int waitedMs) {
+        addABuildingBehindTheBackOfTheThird();
+        CompletableFuture<ClusterStatus> status = site.cluster.node(3).status();
+        site.waitS(waitedMs / 1000.0);
+        reconnect();
+
+        assertThat(site.cluster.await(status).buildings()).hasSize(2);
+    }
+
+    @Test
+    void itTakesNoBackupThatLacksTheBuilding() {
+        addABuildingBehindTheBackOfTheThird();
+        site.cluster.withholdsDirectoryFrom = TestCluster.name(3);
+        reconnect();
+        site.waitS(2);
+        assertThatThrownBy(() -> site.backUp(3)).hasMessageContaining("yet to catch up");
+
+        site.cluster.withholdsDirectoryFrom = "";
+        site.waitS(2);
+        List<BackupPiece> backup = site.backUp(3);
+        assertThat(backup.get(backup.size() - 1).getRest().getBuildingsCount()).isEqualTo(2);
+    }
+
+    private void addABuildingBehindTheBackOfTheThird() {
+        site.cluster.losesTo = (node, mailbox) -> node.equals(TestCluster.name(3));
+        site.cluster.delayUs = (from, mailbox) -> from.equals(TestCluster.name(3)) ? NEVER_US : 0;
+        site.waitS(4);
+        site.apply(1, Sites.of(2, ""));
+    }
+
+    private void reconnect() {
+        site.cluster.losesTo = (node, mailbox) -> false;
+        site.cluster.delayUs = (from, mailbox) -> 0;
+    }
+}
