@@ -39,7 +39,8 @@ import org.rouse.tuples.Value;
  * What the new and changed rules of a site would do at once, by the bags as they are now.
  *
  * @param chargeUc what those firings are likely to cost, over all their devices
- * @param rules each rule that is new or changed, or reads a name that passes to another device, or a clock that moves to another zone
+ * @param rules each rule that is new or changed, or reads a name that passes to another device, or a clock that moves to another zone;
+ *     and each that a change of health sets off
  */
 record Forecast(long chargeUc, List<Prospect> rules) {
     private static final double SECONDS_A_DAY = 86_400;
@@ -56,9 +57,10 @@ record Forecast(long chargeUc, List<Prospect> rules) {
      *
      * @param renames the new names of the devices that keep their bags, by the old
      * @param disabled the rules of the new site that would be disabled
+     * @param mismatched the devices whose points would no longer be the site's
      */
-    record Before(List<Rule> rules, Map<String, String> renames, Set<String> disabled) {
-        static final Before NOTHING = new Before(List.of(), Map.of(), Set.of());
+    record Before(List<Rule> rules, Map<String, String> renames, Set<String> disabled, Set<String> mismatched) {
+        static final Before NOTHING = new Before(List.of(), Map.of(), Set.of(), Set.of());
     }
 
     static Forecast of(
@@ -70,11 +72,12 @@ record Forecast(long chargeUc, List<Prospect> rules) {
         Map<String, String> formerNames = new HashMap<>();
         before.renames.forEach((from, to) -> formerNames.put(to, from));
         boolean movesClock = difference.timeZone() != null;
+        HealthOutlook health = new HealthOutlook(site, difference, before);
+        Predicate<Rule> isTouched = rule -> names.contains(rule.name())
+                || watched(rule)
+                        .anyMatch(bag -> formerNames.containsKey(bag) || (movesClock && bag.equals(Names.CLOCK)));
         List<Rule> rules = site.rules().stream()
-                .filter(rule -> names.contains(rule.name())
-                        || watched(rule)
-                                .anyMatch(
-                                        bag -> formerNames.containsKey(bag) || (movesClock && bag.equals(Names.CLOCK))))
+                .filter(isTouched.or(rule -> watched(rule).anyMatch(health::mayChange)))
                 .toList();
         Set<String> added = new HashSet<>(difference.devices().added());
         before.renames.keySet().stream()
@@ -96,16 +99,20 @@ record Forecast(long chargeUc, List<Prospect> rules) {
         Map<String, List<Tuple>> now = new HashMap<>();
         Together.map(asked, bag -> Map.entry(bag, reader.apply(bag)))
                 .forEach(read -> now.put(read.getKey(), read.getValue()));
+        Map<String, List<Tuple>> after = new HashMap<>(now);
+        after.replaceAll(health::after);
         List<Prospect> prospects = new ArrayList<>();
         for (Rule rule : rules) {
             Map<String, Value> match = match(
                     rule,
-                    bag -> fresh.getOrDefault(bag, now.getOrDefault(formerNames.getOrDefault(bag, bag), List.of())));
+                    bag -> fresh.getOrDefault(bag, after.getOrDefault(formerNames.getOrDefault(bag, bag), List.of())));
             boolean isNew = match != null
                     && !(keepsItsMatch.test(rule)
                             && match.equals(match(rule, bag -> now.getOrDefault(bag, List.of()))));
-            prospects.add(
-                    prospect(site, rule, isNew && rule.dwell().isZero() && !before.disabled.contains(rule.name())));
+            boolean fires = isNew && rule.dwell().isZero() && !before.disabled.contains(rule.name());
+            if (fires || isTouched.test(rule)) {
+                prospects.add(prospect(site, rule, fires));
+            }
         }
         return new Forecast(
                 Math.round(PART_UC

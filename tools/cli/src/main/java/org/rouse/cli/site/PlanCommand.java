@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import org.rouse.cli.asking.ClusterOptions;
@@ -62,7 +63,10 @@ public final class PlanCommand implements Callable<Integer> {
         Forecast.Before before = inForce == null || preview == null
                 ? Forecast.Before.NOTHING
                 : new Forecast.Before(
-                        inForce.rules(), preview.renames(), preview.disabledRules(Upheaval.disabled(status)));
+                        inForce.rules(),
+                        preview.renames(),
+                        preview.disabledRules(Upheaval.disabled(status)),
+                        Set.copyOf(preview.otherPoints()));
         Plan plan = new Plan(
                 base,
                 difference,

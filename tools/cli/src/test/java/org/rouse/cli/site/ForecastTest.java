@@ -10,6 +10,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.rouse.coordinator.plans.SiteChangePreview;
 import org.rouse.rules.ClockFace;
+import org.rouse.rules.Fitness;
 import org.rouse.site.Site;
 import org.rouse.site.SiteDifference;
 import org.rouse.site.SiteFiles;
@@ -56,7 +57,7 @@ class ForecastTest {
         Forecast forecast = Forecast.of(
                 after,
                 SiteDifference.of(before, after),
-                new Forecast.Before(before.rules(), Map.of(), Set.of()),
+                new Forecast.Before(before.rules(), Map.of(), Set.of(), Set.of()),
                 Instant.EPOCH,
                 bag -> ClockFace.at(LocalDateTime.of(1970, 1, 1, 0, 0)));
 
@@ -64,6 +65,47 @@ class ForecastTest {
                 .filteredOn(Forecast.Prospect::firesAtOnce)
                 .extracting(Forecast.Prospect::rule)
                 .containsExactlyInAnyOrder("old-nine", "new-nine");
+    }
+
+    @Test
+    void rulesOnHealthAreJudgedAsTheEditLeavesIt() {
+        assertThat(firingOnHealth(fan("h/blower", "no", 100))).containsExactly("runs");
+        assertThat(firingOnHealth(fan("h/fan", "yes", 100))).containsExactly("lost");
+        assertThat(firingOnHealth(fan("h/fan", "no", 99))).containsExactly("lost");
+    }
+
+    private static List<String> firingOnHealth(Site after) {
+        Site before = fan("h/fan", "no", 100);
+        SiteChangePreview preview = new SiteChangePreview(before, after, List.of());
+        return Forecast.of(
+                        after,
+                        SiteDifference.of(before, after),
+                        new Forecast.Before(
+                                before.rules(), preview.renames(), Set.of(), Set.copyOf(preview.otherPoints())),
+                        Instant.EPOCH,
+                        bag -> List.of(Fitness.OK.tuple("h/fan")))
+                .rules()
+                .stream()
+                .filter(Forecast.Prospect::firesAtOnce)
+                .map(Forecast.Prospect::rule)
+                .toList();
+    }
+
+    private static Site fan(String name, String isOutOfService, int max) {
+        return SiteLoader.load(SiteFiles.of(Map.of(
+                "gateways.csv",
+                "gateway\nh/gw\n",
+                "devices.csv",
+                "device,gateway,wake_period_s,on_demand,hardware_id,out_of_service\n%s,h/gw,5,yes,00000000000000a1,%s\n"
+                        .formatted(name, isOutOfService),
+                "points.csv",
+                "device,point,role,type,max\n%s,v,sensor,number,%d\n".formatted(name, max),
+                "rules/a.rules",
+                """
+                bag h/log
+                rule runs; when; rd health ("%1$s", "ok"); do; put h/log (1); end
+                rule lost; when; none health ("%1$s", "ok"); do; put h/log (0); end
+                """.formatted(name))));
     }
 
     private static String atHours(String rule, String hours) {
@@ -92,8 +134,8 @@ class ForecastTest {
 
     private static List<String> firing(Site after, List<String> disabled) {
         SiteChangePreview preview = new SiteChangePreview(BEFORE, after, List.of());
-        Forecast.Before before =
-                new Forecast.Before(BEFORE.rules(), preview.renames(), preview.disabledRules(Map.of("h", disabled)));
+        Forecast.Before before = new Forecast.Before(
+                BEFORE.rules(), preview.renames(), preview.disabledRules(Map.of("h", disabled)), Set.of());
         Map<String, List<Tuple>> bags = Map.of(
                 "h/a/co2", List.of(Tuple.point("ppm", Value.of(1500))),
                 "h/b/co2", List.of(Tuple.point("ppm", Value.of(500))));
