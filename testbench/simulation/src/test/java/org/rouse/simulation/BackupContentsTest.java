@@ -53,6 +53,24 @@ class BackupContentsTest {
     }
 
     @Test
+    void soDoesOneThatHadUnderAMinuteLeft() {
+        shop.commit("hold b1/fan (\"speed\", 7) for 2m as client:permit");
+        shop.pass(80);
+        byte[] backup = shop.backUp();
+        shop.loseCoordinators(Action.WIPE);
+        shop.restore(backup);
+        shop.await(shop.repairs().compare(List.of("b1", "b2"), false))
+                .forEach((name, found) ->
+                        shop.await(shop.repairs().resume(name, found.getPause().getEpoch(), "ann")));
+
+        shop.pass(30);
+        assertThat(shop.moves()).containsOnly("b1/fan 7");
+        shop.pass(25);
+        assertThat(shop.holds()).isEmpty();
+        assertThat(shop.moves()).endsWith("b1/fan 0");
+    }
+
+    @Test
     void aHoldThatTheBackupLacksIsAFindingUntilTheBuildingResumes() {
         shop.commit("hold b1/lamp (\"on\", 1) for 1h as client:kept");
         byte[] backup = shop.backUp();

@@ -3,12 +3,14 @@ package org.rouse.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
+import org.rouse.site.SiteFiles;
 
 /** Health belongs to the hardware, whatever an edit calls it. */
 class RenamedHealthTest {
@@ -78,6 +80,35 @@ class RenamedHealthTest {
 
         for (int second = 0; second < 70; second++) {
             assertThat(site.tuples("b1/health")).doesNotContain(tuple("b1/spare", "ok"));
+            site.pass(1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeviceThatIsBackInServiceIsSilentUnlessItWasHeardMeanwhile(boolean isMended) {
+        SiteFiles inService = EditedCampus.files(FAN + SPARE, RULES, Map.of());
+        Map<String, String> marked = new TreeMap<>(inService.files());
+        marked.put(
+                SiteFiles.DEVICES,
+                String.valueOf(marked.get(SiteFiles.DEVICES))
+                        .replaceAll("(b1/fan.*)", "$1,yes")
+                        .replaceAll("(b1/spare.*)", "$1,no")
+                        .replace("hardware_id", "hardware_id,out_of_service"));
+        site.await(site.apply(SiteFiles.of(marked), false));
+        if (isMended) {
+            site.device("b1/fan", Action.KILL, false);
+        }
+        site.pass(20);
+        String leader = String.valueOf(site.campus.leaderOf("b1"));
+        site.campus.fault(Target.COORDINATOR, leader, Action.KILL, true);
+        site.pass(3);
+        site.campus.fault(Target.COORDINATOR, leader, Action.KILL, false);
+        site.pass(5);
+        site.await(site.apply(inService, false));
+
+        for (int second = 0; second < 70; second++) {
+            assertThat(site.tuples("b1/health")).contains(tuple("b1/fan", isMended ? "ok" : "silent"));
             site.pass(1);
         }
     }

@@ -168,9 +168,11 @@ public final class HealthBag implements Cells.Listener {
         Service service =
                 (device.hasModbus() ? services : radios).getOrDefault(device.getCell(), new Service(false, nowUs));
         long heardUs = state.heardUs();
+        boolean wasSilent =
+                shown == Fitness.SILENT || (shown == Fitness.OUT_OF_SERVICE && state.isSilentUnderItsMark());
         if (devices.silentSince().containsKey(device.getName())
                 || heartbeats.isOverdue(device)
-                || (shown == Fitness.SILENT && (heardUs == 0 || heardUs < state.diagnosedUs()))) {
+                || (wasSilent && (heardUs == 0 || heardUs < state.diagnosedUs()))) {
             return Fitness.SILENT;
         }
         if (!service.served && (shown == Fitness.UNREACHABLE || nowUs - service.sinceUs >= UNREACHABLE_AFTER_US)) {

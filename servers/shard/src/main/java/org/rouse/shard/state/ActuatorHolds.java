@@ -40,7 +40,7 @@ public record ActuatorHolds(List<Holding> all) {
     /** On the steady clock, as far as is known at {@code nowUs}. */
     public static long endsUs(Holding hold, long nowUs) {
         long sinceUs = hold.getUndated() ? nowUs : hold.getSinceSteadyUs();
-        return isTimed(hold) ? sinceUs + hold.getOp().getLastsMs() * 1000 : Long.MAX_VALUE;
+        return isTimed(hold) ? sinceUs + (hold.getOp().getLastsMs() - hold.getSurplusMs()) * 1000 : Long.MAX_VALUE;
     }
 
     /** A brief hold ends when its device joins again, as every device does after a pause. */
@@ -115,6 +115,12 @@ public record ActuatorHolds(List<Holding> all) {
         return with(hold -> id(hold) != id
                 ? hold
                 : hold.toBuilder().setSinceSteadyUs(steadyUs).clearUndated().build());
+    }
+
+    ActuatorHolds shortened(long id, int byMs) {
+        return with(hold -> id(hold) != id || byMs <= 0 || byMs >= hold.getOp().getLastsMs()
+                ? hold
+                : hold.toBuilder().setSurplusMs(byMs).build());
     }
 
     ActuatorHolds on(String device) {

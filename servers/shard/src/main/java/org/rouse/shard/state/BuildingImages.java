@@ -41,7 +41,28 @@ final class BuildingImages {
         oversight.setShownMinute((int) ClockFacts.shownMinute(state));
         state.rests.forEach((rule, sinceUs) ->
                 oversight.addRestingBuilder().setRule(rule).setForUs(steadyUs - Math.min(sinceUs, steadyUs)));
+        state.plan.devices().keySet().forEach(name -> addSurpluses(oversight, name, state.device(name), steadyUs));
         return oversight.build();
+    }
+
+    private static void addSurpluses(
+            BuildingImage.Oversight.Builder oversight, String name, DeviceState device, long steadyUs) {
+        for (Holding hold : device.holds()) {
+            if (ActuatorHolds.isTimed(hold) && ActuatorHolds.outlastsAJoin(hold, steadyUs)) {
+                long surplusMs = HoldTerms.leftOfLong(leftMs(hold, steadyUs)) - leftMs(hold, steadyUs);
+                if (surplusMs > 0) {
+                    oversight
+                            .addSurplusesBuilder()
+                            .setDevice(name)
+                            .setId(ActuatorHolds.id(hold))
+                            .setMs((int) surplusMs);
+                }
+            }
+        }
+    }
+
+    private static long leftMs(Holding hold, long steadyUs) {
+        return (ActuatorHolds.endsUs(hold, steadyUs) - steadyUs + 999) / 1000;
     }
 
     static BuildingImage.Builder of(ShardState state, long steadyUs) {
@@ -60,8 +81,7 @@ final class BuildingImages {
     private static Op remainder(Holding hold, long steadyUs) {
         return ActuatorHolds.isTimed(hold)
                 ? hold.getOp().toBuilder()
-                        .setLastsMs(
-                                HoldTerms.leftOfLong((ActuatorHolds.endsUs(hold, steadyUs) - steadyUs + 999) / 1000))
+                        .setLastsMs(HoldTerms.leftOfLong(leftMs(hold, steadyUs)))
                         .build()
                 : hold.getOp();
     }

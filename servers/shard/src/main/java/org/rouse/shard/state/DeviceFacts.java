@@ -97,6 +97,7 @@ final class DeviceFacts {
         DeviceState device = state.device(sampled.getDevice());
         Sample sample = sampled.getSample();
         device.loggedSample = sample.getNumber();
+        device.silentBeforeMark = false;
         // A device that has had power all along has timed its events itself. Of one that has not, nobody knows their
         // age.
         boolean lostCount = device.outageUs > 0 && DeviceState.followsARestart(sample);

@@ -32,6 +32,7 @@ public final class DeviceState {
     long sampledUs;
     Sample.Kind condition = Sample.Kind.FIT;
     long diagnosedUs;
+    boolean silentBeforeMark;
     long quietSinceUs;
     long overflows;
 
@@ -94,6 +95,7 @@ public final class DeviceState {
         sampledUs = other.sampledUs;
         condition = other.condition;
         diagnosedUs = other.diagnosedUs;
+        silentBeforeMark = other.silentBeforeMark;
         quietSinceUs = other.quietSinceUs;
         overflows = other.overflows;
         heardInPause = other.heardInPause;
@@ -123,6 +125,7 @@ public final class DeviceState {
         condition =
                 image.hasCondition() ? image.getCondition() : image.getUnfit() ? Sample.Kind.UNFIT : Sample.Kind.FIT;
         diagnosedUs = image.getDiagnosedSteadyUs();
+        silentBeforeMark = image.getSilentBeforeMark();
         quietSinceUs = image.getQuietSinceSteadyUs();
         overflows = image.getOverflows();
         heardInPause = image.hasHeardInPause() ? image.getHeardInPause() : null;
@@ -155,6 +158,7 @@ public final class DeviceState {
                 .setSampledSteadyUs(sampledUs)
                 .setCondition(condition)
                 .setDiagnosedSteadyUs(diagnosedUs)
+                .setSilentBeforeMark(silentBeforeMark)
                 .setQuietSinceSteadyUs(quietSinceUs)
                 .setOverflows(overflows)
                 .setOutageUs(outageUs)
@@ -250,6 +254,11 @@ public final class DeviceState {
     /** When its tuple in the bag {@code health} last changed, on the steady clock. */
     public long diagnosedUs() {
         return diagnosedUs;
+    }
+
+    /** Whether it was silent when it was marked out of service, as it still is, and has had no sample logged since. */
+    public boolean isSilentUnderItsMark() {
+        return silentBeforeMark;
     }
 
     /** The latest time from which the log lets its heartbeat count, or zero if no leader has watched it. */

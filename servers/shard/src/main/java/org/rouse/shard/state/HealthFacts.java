@@ -73,11 +73,13 @@ public final class HealthFacts {
     static void diagnose(ShardState state, Diagnosed diagnosed) {
         Entry entry = Protos.entry(diagnosed.getEntry());
         String device = ((Value.Text) entry.tuple().get(0)).text();
+        boolean wasSilent = state.factVersion >= 3 && shown(state, device) == Fitness.SILENT;
         forget(state, device);
         state.shelves.add(state.plan.health(), entry);
         DeviceState known = state.device(device);
         known.diagnosedUs = diagnosed.getSteadyUs();
         known.shown = Fitness.of(entry.tuple().get(1));
+        known.silentBeforeMark = wasSilent && known.shown == Fitness.OUT_OF_SERVICE;
     }
 
     /** What this shard has found for itself is newer than a backup's word, and stays. */

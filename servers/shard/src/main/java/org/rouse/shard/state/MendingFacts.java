@@ -162,6 +162,12 @@ final class MendingFacts {
                 load(state, device.getUnit().getDevice(), device, steadyUs);
             }
         }
+        for (BuildingImage.Surplus surplus : image.getOversight().getSurplusesList()) {
+            if (state.plan.devices().containsKey(surplus.getDevice())) {
+                DeviceState device = state.device(surplus.getDevice());
+                device.holds = device.holds.shortened(surplus.getId(), surplus.getMs());
+            }
+        }
         state.devices.values().forEach(device -> device.knowsShown = false);
         image.getOversight().getHealthList().forEach(entry -> HealthFacts.restore(state, entry, steadyUs));
         if (image.getOversight().hasHighestIncarnation()) {
