@@ -24,12 +24,20 @@ import org.rouse.wire.Downlink.Ack;
 final class OwedOutcomes {
     private static final long SOON_POLL_US = 200_000;
 
+    /** A device that listens for its outcome asks sooner than this, so a later sign of its lock may be a frame that was held up. */
+    private static final long ASKS_WITHIN_US = 500_000;
+
     private static final class Told {
         boolean blind = true;
         boolean inFull;
         boolean prompt;
         long firstUs = NEVER;
         long pollUs = NEVER;
+
+        /** When the very first copy went, and whether the device may have acted on that though it has since seemed locked. */
+        long earliestUs = NEVER;
+
+        boolean mayHaveActed;
     }
 
     /** What new outcomes ask of the radio, from least to most. */
@@ -124,6 +132,7 @@ final class OwedOutcomes {
             return Packed.NO_ROOM;
         }
         told.firstUs = Math.min(told.firstUs, nowUs);
+        told.earliestUs = Math.min(told.earliestUs, nowUs);
         firstToldUs = Math.max(firstToldUs, told.firstUs);
         return isShort ? Packed.SHORT : Packed.IN_FULL;
     }
@@ -137,6 +146,7 @@ final class OwedOutcomes {
         if (told == null || (told.blind && (told.firstUs == NEVER || nowUs < told.firstUs + crossingUs))) {
             return false;
         }
+        told.mayHaveActed |= told.earliestUs < nowUs - ASKS_WITHIN_US;
         told.blind = true;
         told.inFull = true;
         told.firstUs = NEVER;
@@ -179,7 +189,11 @@ final class OwedOutcomes {
                 told.blind = false;
                 long waitsUs = told.prompt ? SOON_POLL_US : contact.brief().ackMs() * 1_000L + SOON_POLL_US;
                 long fromUs = told.firstUs != NEVER ? told.firstUs : isLikelyDone(part) ? part.knownUs() : LONG_AGO;
-                told.pollUs = fromUs + waitsUs;
+                // Early polls would crowd a channel that is full, or on which frames can collide.
+                boolean hasRoom = !part.isOfCrowd()
+                        && contact.channel.timing().contention() == 0
+                        && !contact.channel.losesToCollisions();
+                told.pollUs = (told.mayHaveActed && !told.prompt && hasRoom ? told.earliestUs : fromUs) + waitsUs;
             }
             if (told != null && (!told.prompt || peer.silence().isSilent())) {
                 peer.released(part);
