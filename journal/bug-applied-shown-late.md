@@ -32,11 +32,14 @@ their 3.6 s, and so their airtime, and so do channels on which frames collide. T
 **Mended further.** With [reservations](bug-jammed-far-cell-misses-firings.md), a deep cell whose frames collide acknowledges within 1.4 s, and any device four hops out or more does so in two copies.
 Of 31 runs like seed 22, one now misses the 5 s. In `JammedCellTest`'s fuller cell the longest lags were 32 to 63 s. They are now 2.3 to 5.9 s, and four runs of nine still miss. Acknowledging within 0.7 s left the same number.
 
-**The check.** `rouse verify` now has `shown-in-time`. It leaves out the three cases above, which would fail it. Over the first 400 seeds it found a fourth: seed 287, where 82 rooms fire at once with bursts of loss and slow calls, has a lag of 6.0 s.
-That was not traced or mended, and radios with bursts are left out too. So are runs of real processes, whose machine may stall for longer than the bound has to spare. No number of tries makes the bound certain on a channel that loses frames at random, so a rare run may fail it elsewhere too.
+**The check.** `rouse verify` now has `shown-in-time`. It leaves out the three cases above, which would fail it. Over the first 400 seeds it found a fourth, seed 287, and for a time radios with bursts of loss were left out too.
+That was [another bug](bug-late-vote-puts-off-a-poll.md), and they are judged now. It also leaves out runs of real processes, whose machine may stall for longer than the bound has to spare. No number of tries makes the bound certain on a channel that loses frames at random, so a rare run may fail it elsewhere too.
 
 **Left to try.** Let a crowd's members repeat their acknowledgements until a floor confirms them.
 
 **Tests.** `AcknowledgementTest`: two that pass, and one that is expected to fail. `BoundsTest` has the check's own.
 
 **A fault of the check.** `shown-in-time` called a dropped part late, in seeds 9102823, 9104490 and 9104652 and in the script of [momentary-dropped](bug-momentary-dropped.md). It now leaves such parts out. `FailingSeedsTest` keeps the last seed.
+
+A sweep then failed seeds 9201264, 9202172, 9204003 and 9205895 in a like way. There a device had acted on a brief hold, and was wiped before its acknowledgement got through. Such a part rightly shows `dropped` from the device's next join,
+and the check waited for `applied`. It now holds that join to the same 5 s. `MomentaryWipeTest` has a history on each side of that.

@@ -62,6 +62,26 @@ class MomentaryWipeTest {
         acknowledge(10_000).breaks(Check.THEN_ORDER, "waited long");
     }
 
+    @Test
+    void aPartThatActedAndIsDroppedAtItsDevicesNextJoinIsPendingUntilThen() {
+        String txn = actAndJoinAgainAt(3_000);
+        story.breaks(Check.SHOWN_IN_TIME, FAN);
+        acknowledge(txn, 20_000).passes(Check.SHOWN_IN_TIME);
+    }
+
+    @Test
+    void soItIsLateIfThatJoinIs() {
+        acknowledge(actAndJoinAgainAt(9_000), 20_000).breaks(Check.SHOWN_IN_TIME, "8090 ms after " + FAN);
+    }
+
+    private String actAndJoinAgainAt(double ms) {
+        Story.Txn txn = story.txn(900).put(FAN, story.fresh(tuple("speed", 1))).commit();
+        story.line(new RecordLine.ShownApplied(us(100), "another", FAN))
+                .line(DeviceLine.wipe(us(ms - 100), FAN))
+                .line(DeviceLine.restore(us(ms), FAN, 2, List.of(REST)));
+        return txn.id;
+    }
+
     private void loseTheFirstStageAndRunTheNextAt(double ms) {
         List<RecordedOp> first = List.of(
                 new RecordedOp(RecordedOp.Verb.PUT, FAN, tuple("speed", 1), 5, null, 1),
@@ -83,7 +103,11 @@ class MomentaryWipeTest {
     }
 
     private Story acknowledge(double ms) {
+        return acknowledge(FIRST, ms);
+    }
+
+    private Story acknowledge(String txn, double ms) {
         return story.line(
-                new RecordLine.Acknowledged(us(ms), "a", 1, "dropped", FAN, "its part of " + FIRST + " is lost", 1));
+                new RecordLine.Acknowledged(us(ms), "a", 1, "dropped", FAN, "its part of " + txn + " is lost", 1));
     }
 }

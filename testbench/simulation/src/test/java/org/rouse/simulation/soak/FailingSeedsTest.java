@@ -33,6 +33,11 @@ class FailingSeedsTest {
         assertHolds(9_104_652);
     }
 
+    @Test
+    void norIsOneThatActedBeforeItWasDropped() {
+        assertHolds(9_204_003);
+    }
+
     private static void assertHolds(long seed) {
         List<String> failures = new ArrayList<>();
         Sweep.Totals totals = Sweep.run(seed, 1, 1, verdict -> verdict.failures()

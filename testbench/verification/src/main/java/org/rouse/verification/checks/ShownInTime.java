@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine;
 import org.rouse.record.RecordLine;
 import org.rouse.scenario.Settings;
@@ -16,7 +17,7 @@ import org.rouse.verification.history.Times;
 
 /**
  * A part shows as applied soon after its device has acted. The time starts afresh after an outage or a failover. The known bug
- * {@code applied-shown-late} is not judged: a radio whose frames collide or are lost in bursts, a cell with a crowd, and a path of over three hops.
+ * {@code applied-shown-late} is not judged: a radio whose frames collide, a cell with a crowd, and a path of over three hops.
  */
 final class ShownInTime {
     private static final long BOUND_US = 5 * Times.SECOND_US;
@@ -39,6 +40,7 @@ final class ShownInTime {
                 .disturbing(FaultLine.Target.COORDINATOR)
                 .union(history.outages().disturbing(FaultLine.Target.GATEWAY));
         Set<String> crowded = cellsWithCrowds(history);
+        DroppedParts dropped = new DroppedParts(history);
         for (DeviceHistory device : history.devices()) {
             if (crowded.contains(device.spec().cell())
                     || history.scenario().link(device.name()).hops() > MOST_HOPS) {
@@ -49,7 +51,8 @@ final class ShownInTime {
                 if (!part.writes() || !part.applied() || part.lost()) {
                     continue;
                 }
-                long lagUs = excused.longestGapUs(part.appliedUs(), shownUs.getOrDefault(part, history.endUs()));
+                long untilUs = shownUs.getOrDefault(part, dropped.has(part) ? rejoinedUs(part) : history.endUs());
+                long lagUs = excused.longestGapUs(part.appliedUs(), untilUs);
                 if (lagUs > BOUND_US + history.slackUs()) {
                     findings.add(
                             "a part still showed as pending " + Times.text(lagUs) + " after " + device.name()
@@ -60,12 +63,19 @@ final class ShownInTime {
         }
     }
 
+    /** A part whose device was wiped before it could say that it had acted may show as dropped, from the device's next join. */
+    private static long rejoinedUs(CommittedPart part) {
+        return part.device().restores().stream()
+                .filter(restore -> restore.number() > part.number())
+                .mapToLong(DeviceLine::atUs)
+                .min()
+                .orElseThrow();
+    }
+
     /** The record of real processes cannot tell a late part from a machine that was short of time for a second. */
     private static boolean isJudged(History history) {
         Settings.Radio radio = history.scenario().settings().radio();
-        return history.record().run().mode().equals("sim")
-                && radio.access() == Settings.Access.QUEUE
-                && radio.burst().isZero();
+        return history.record().run().mode().equals("sim") && radio.access() == Settings.Access.QUEUE;
     }
 
     private static Set<String> cellsWithCrowds(History history) {
