@@ -160,7 +160,7 @@ final class Driver {
             return failures == 1 ? 0 : WATCHFUL_PERIOD_US * 2;
         }
         if (outputs.owes() && !outputs.isOverridden() && lease.permits(open.get())) {
-            return outputs.next() != null ? 0 : READ_BACK_PERIOD_US;
+            return nextWrite() != null ? 0 : READ_BACK_PERIOD_US;
         }
         return watchful ? WATCHFUL_PERIOD_US : IDLE_PERIOD_US;
     }
@@ -174,16 +174,23 @@ final class Driver {
         answeredUs = begunUs;
         askingUs = 0;
         hurried = false;
-        Write write = outputs.next();
-        if (write != null && watched && write.afterRound <= roundsEnded && lease.permits(open.get())) {
+        Write write = nextWrite();
+        if (write != null && watched && write.afterRound <= roundsEnded) {
             outputs.begin(write, () -> send(write));
         } else {
             survey();
         }
     }
 
+    /** A refused write needs a lease unless it ends a hold, or a gateway that has lost its equipment could try it for ever. */
+    private @Nullable Write nextWrite() {
+        boolean needsLeaseToRetry = writeRefusal != null && !outputs.owesOnlyEndsOfHolds();
+        boolean watchingIsEnough = !needsLeaseToRetry && open.get() != Outputs.Open.COMMITTED;
+        return outputs.next(write -> lease.permits(write.endsHold || watchingIsEnough));
+    }
+
     private void send(Write write) {
-        if (write != outputs.next() || !lease.permits(open.get())) {
+        if (write != nextWrite()) {
             survey();
             return;
         }
@@ -246,9 +253,9 @@ final class Driver {
                 words = result.words();
                 readUs = loop.nowUs();
             }
-            judge(result.words(), outputs.surveyed(result.words(), loop.nowUs(), afterGap, open.get()), unread);
-            boolean needsLeaseToRetry = writeRefusal != null && !outputs.owesOnlyEndsOfHolds();
-            lease.surveyed(!needsLeaseToRetry && !outputs.isOverridden(), isLongAgo(watchedUs));
+            List<Integer> changed = outputs.surveyed(result.words(), loop.nowUs(), afterGap, open.get());
+            judge(result.words(), changed, unread);
+            lease.surveyed(changed.isEmpty() && !outputs.isOverridden(), isLongAgo(watchedUs));
             watchedUs = loop.nowUs();
         }
         onRound.run();

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.KnownOutput;
@@ -169,8 +170,8 @@ final class Outputs {
 
     /** A point that changed unseen may have been set at the panel, and only a commit is written over that. */
     @Nullable
-    Write next() {
-        return isOverridden() ? null : owed.next(point -> !forgotten.containsKey(point));
+    Write next(Predicate<Write> isPermitted) {
+        return isOverridden() ? null : owed.next(point -> !forgotten.containsKey(point), isPermitted);
     }
 
     /** Calls back once the disk says that the write may be sent. */

@@ -135,11 +135,12 @@ final class OwedWrites {
      * stuck. If it is stuck too, they take turns.
      */
     @Nullable
-    Write next(IntPredicate mayPassAt) {
+    Write next(IntPredicate mayPassAt, Predicate<Write> isPermitted) {
         List<Write> unseen = writes.stream().filter(write -> !write.seen).toList();
         boolean passes = isStuck();
         return unseen.stream()
                 .filter(write -> write == unseen.get(0) || (passes && write.endsHold && mayPassAt.test(write.point)))
+                .filter(isPermitted)
                 .min(Comparator.comparingLong(write -> write.endsHold && !write.isStuck() ? -1 : write.triedIn))
                 .filter(write -> write.sentUs == UNSENT)
                 .orElse(null);

@@ -62,9 +62,11 @@ final class WriteLease {
     }
 
     boolean permits(Outputs.Open open) {
-        return !needed
-                || loop.nowUs() < untilUs
-                || (open != Outputs.Open.COMMITTED && watchedSinceUs < untilUs && isWatching());
+        return permits(open != Outputs.Open.COMMITTED);
+    }
+
+    boolean permits(boolean watchingIsEnough) {
+        return !needed || loop.nowUs() < untilUs || (watchingIsEnough && watchedSinceUs < untilUs && isWatching());
     }
 
     /** Asks for a lease if a write may be near or the watch has been broken, and whenever the shard lacks what has been written. */

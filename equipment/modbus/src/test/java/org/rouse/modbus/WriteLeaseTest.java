@@ -1,11 +1,14 @@
 package org.rouse.modbus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.modbus.WiredRig.RUN;
 import static org.rouse.modbus.WiredRig.SPEED;
 import static org.rouse.modbus.WiredRig.hold;
 import static org.rouse.modbus.WiredRig.put;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gateway that cannot reach its shard does not know whether its equipment is still its own. */
 class WriteLeaseTest {
@@ -49,6 +52,35 @@ class WriteLeaseTest {
         rig.pass(2_000);
 
         assertThat(rig.writes).containsExactly("speed 0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHoldEndsWithoutALeaseBehindAStuckWriteWhichWaitsForOne(boolean isRefused) {
+        rig.perform(hold(RUN, 1, 30_000));
+        rig.fixedWhileRunning = isRefused;
+        rig.deafAt = isRefused ? -1 : SPEED;
+        rig.perform(put(SPEED, 30));
+        rig.grantsLeases = false;
+        rig.pass(30_000);
+        assertThat(rig.writes).containsExactly("run 1", "run 0");
+
+        rig.writes.clear();
+        rig.deafAt = -1;
+        assertWaitsForALease("speed 30");
+    }
+
+    @Test
+    void itDoesNotIfSomebodyElseHasMadeThatWrite() {
+        rig.perform(hold(RUN, 1, 30_000));
+        rig.fixedWhileRunning = true;
+        rig.perform(put(SPEED, 30));
+        rig.grantsLeases = false;
+        rig.pass(15_000);
+        rig.registers[SPEED] = 30;
+        rig.pass(30_000);
+
+        assertThat(rig.writes).containsExactly("run 1");
     }
 
     @Test
