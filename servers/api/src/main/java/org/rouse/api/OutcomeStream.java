@@ -95,7 +95,7 @@ final class OutcomeStream {
         }
         leftWaiting.removeAll(cursors.keySet());
         fromNow.addAll(leftWaiting);
-        if (cursors.isEmpty()) {
+        if (cursors.isEmpty() && leftWaiting.isEmpty()) {
             fromNow.addAll(only == null ? Buildings.pastAndPresent(coordinator) : List.of(only));
         }
         response = call.begin(200, EVENTS).setChunked(true);
@@ -111,7 +111,7 @@ final class OutcomeStream {
         // This node may have yet to hear of a building, so its place is kept. A place that is made up costs only its
         // own reader.
         if (only != null) {
-            cursors.keySet().retainAll(buildings);
+            cursors.keySet().removeIf(name -> !buildings.contains(name) && !name.equals(UNPLACED + only));
         }
         if (!streams.tryAcquire()) {
             throw new Rejection(Kind.UNAVAILABLE, "this node has all the streams that it allows; ask another");

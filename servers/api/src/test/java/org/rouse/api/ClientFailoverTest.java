@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.rouse.api.FakeCoordinator.Asked;
+import org.rouse.client.Answer;
 import org.rouse.client.NoAnswerException;
 import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
@@ -238,6 +239,28 @@ class ClientFailoverTest extends ApiFixture {
 
         watching.get();
         assertThat(resumed.request().getWatch().getCursor()).isEqualTo(6);
+    }
+
+    @Test
+    void aStreamThatBrokeBeforeItHadAnyIdTellsOfAGap() throws Exception {
+        List<String> told = new ArrayList<>();
+        var watching = CompletableFuture.runAsync(() -> client.watch("b2", new RouseClient.Watcher() {
+            @Override
+            public boolean outcome(Answer answer) {
+                return !told.add("outcome");
+            }
+
+            @Override
+            public boolean missed(String building, long count) {
+                return told.add("missed " + building);
+            }
+        }));
+        cluster.asked.take();
+        cluster.cutOff = true;
+        second.asked.take().answer(decisions("purge", 7, 0));
+
+        watching.get();
+        assertThat(told).containsExactly("missed b2", "outcome");
     }
 
     @Test

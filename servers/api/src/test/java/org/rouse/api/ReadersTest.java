@@ -112,6 +112,19 @@ class ReadersTest extends ApiFixture {
     }
 
     @Test
+    void aReaderThatResumesForAnAwaitedBuildingAloneIsToldOfTheGap() throws Exception {
+        HttpRequest resume = request("viewer", "/v1/outcomes?building=b2")
+                .header("Last-Event-ID", "b1=4,%3Fb2=0")
+                .build();
+        try (Stream<String> lines = HTTP.send(resume, BodyHandlers.ofLines()).body()) {
+            cluster.asked.take().answer(page(9, 0, 0));
+
+            assertThat(lines.filter(line -> line.startsWith("event")).findFirst())
+                    .contains("event: missed");
+        }
+    }
+
+    @Test
     void anEventSourceThatReconnectsToANodeThatIsCutOffIsNotMadeToGiveUp() throws Exception {
         cluster.cutOff = true;
         HttpRequest.Builder resume = request("viewer", "/v1/outcomes").header("Last-Event-ID", "b1=4,b2=9");

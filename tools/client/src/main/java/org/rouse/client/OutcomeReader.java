@@ -26,6 +26,7 @@ final class OutcomeReader {
     private final String path;
     private final RouseClient.Watcher watcher;
     private String lastId = "";
+    private boolean hasOpened;
 
     /** For another server, which reaches a building that the present one does not. */
     private CompletableFuture<Optional<Server>> search = CompletableFuture.completedFuture(Optional.empty());
@@ -66,6 +67,9 @@ final class OutcomeReader {
     }
 
     private boolean read(BufferedReader lines, Server server, Failover failover) throws IOException {
+        // Without an id the server takes this for a new reader, and cannot tell it of a gap.
+        boolean followsGap = hasOpened && lastId.isEmpty();
+        hasOpened = true;
         List<BooleanSupplier> held = new ArrayList<>();
         String event = "";
         for (String line = lines.readLine(); line != null; line = lines.readLine()) {
@@ -86,6 +90,9 @@ final class OutcomeReader {
                 held.add(() -> watcher.missed(gap.building(), gap.missed()));
             } else if (line.startsWith("data:") && event.equals("position")) {
                 Place place = Json.read(value.getBytes(UTF_8), Place.class);
+                if (followsGap) {
+                    held.add(() -> watcher.missed(place.building(), 1));
+                }
                 held.add(() -> watcher.following(place.building()));
             } else if (line.startsWith("data:") && event.equals("unreachable")) {
                 unreachable.add(Json.read(value.getBytes(UTF_8), Place.class).building());
