@@ -10,6 +10,8 @@
 | The notice of a refused outcome was refused too, and dropped. | Notices are added up for each building, and repeated each second until one is taken. |
 | A refused deletion counted as done. | It is repeated every 10 s. |
 
+A second tester found that the first version could still believe in a limit: a whole list that was taken after a refusal used up the second try of the next refusal (`mqtt-second-refusal-cuts-the-alarm-list`). Only a shortened list begins that try now.
+
 **Cost.** A broker with a limit on size refuses each too long list twice as often.
 
 **Test.** `PassingRefusalTest`.

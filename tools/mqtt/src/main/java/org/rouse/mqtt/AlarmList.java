@@ -62,6 +62,7 @@ final class AlarmList {
         shownMost = most;
         List<OpenAlarm> listed = open.values().stream().limit(shownMost).toList();
         byte[] payload = Payloads.write(new Alarms(open.size(), listed));
+        int total = open.size();
         long connection = broker.connection();
         broker.publish("alarms", payload, true, fate -> {
             // Messages that one connection loses together count once.
@@ -69,7 +70,7 @@ final class AlarmList {
                     && payload.length > LARGE_BYTES
                     && brokenConnection.getAndSet(connection) != connection;
             if (fate == Broker.Fate.TAKEN) {
-                taken();
+                taken(listed.size() < total);
             } else if (fate == Broker.Fate.REFUSED && listed.isEmpty()) {
                 rechecks = false;
                 shown = null;
@@ -82,9 +83,9 @@ final class AlarmList {
         });
     }
 
-    private void taken() {
+    private void taken(boolean wasCut) {
         breaks.set(0);
-        rechecks = refused && !rechecks;
+        rechecks = wasCut && refused && !rechecks;
         refused = false;
         if (rechecks) {
             most = MOST;

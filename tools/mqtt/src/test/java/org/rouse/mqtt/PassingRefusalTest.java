@@ -59,6 +59,21 @@ class PassingRefusalTest {
         assertThat(taken).last().asString().contains("b1/d7");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void soTheyAreAfterASecondRefusal(int firstRefusedLooks) throws Exception {
+        AlarmList alarms = new AlarmList(broker);
+        repeat(firstRefusedLooks, () -> alarms.show(alarms(1)));
+        mostBytes = Integer.MAX_VALUE;
+        repeat(3, () -> alarms.show(alarms(1)));
+        mostBytes = -1;
+        repeat(1, () -> alarms.show(alarms(8)));
+        mostBytes = Integer.MAX_VALUE;
+        repeat(3, () -> alarms.show(alarms(8)));
+
+        assertThat(taken).last().asString().contains("b1/d7");
+    }
+
     @Test
     void aListThatIsTooLargeStillComesToRest() throws Exception {
         AlarmList alarms = new AlarmList(broker);
