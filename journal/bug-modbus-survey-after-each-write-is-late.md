@@ -11,4 +11,7 @@
 - Between writes, read only the register that was just written. That meets the bound here, but widens the time in which an override is written over.
 - Between writes, read only the actuators. That is safe if the sensors are still read every 3 s, which by arithmetic leaves about 10 s for this part and up to 8 s for the hold.
 
+The second was looked at again, once the actuators could be read alone. To fit this part into the bound, the sensors would be read every 2.9 s where it is now 1.9 s, so a `when for` timer would miss longer dips.
+And it does nothing for a drive whose scattered registers are actuators. So either the look for an override or the sensors' freshness must give, and both are worth more than the lateness.
+
 **Test.** `WiredMetersTest.eightWritesToADriveOfThirtyScatteredRegistersOnASerialLineAreMadeInTime`, which is expected to fail.

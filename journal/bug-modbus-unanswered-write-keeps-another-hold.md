@@ -6,11 +6,11 @@
 
 **Cause.** The end of a hold passed only a write that had been refused with an exception.
 
-**Fix.** It also passes one that has gone unanswered three times, each after a survey that was answered. A hold in that write's own part begins its time then.
+**Fix.** It also passes one that has gone unanswered three times, each after a survey that was answered.
 By reading, an end that was itself refused once was never tried again behind a write that stayed refused. Now they take turns.
 
-Each unanswered write leaves the registers unwatched, so a change at the panel then looks like a restart of the drive. An end does not pass at a point that has so changed.
+The first version brought [two](bug-modbus-hold-end-starts-an-overridden-fan.md) [bugs](bug-modbus-pump-starts-after-its-valve-has-closed.md).
 
 **Cost.** Each try takes a second, so the end may come that much late, or three seconds after the first try.
 
-**Test.** `HoldsOnFaultyEquipmentTest`, its first four.
+**Test.** `HoldsOnFaultyEquipmentTest`.

@@ -143,11 +143,9 @@ final class Outputs {
     }
 
     /** Whether the point has its value, while the rest of what is owed may never follow. */
-    boolean standsAheadOfAStuckWrite(int point) {
-        return owed.isStuck()
-                && owed.lastAt(point)
-                        .filter(write -> write.seen || (write.stood && !write.isStuck()))
-                        .isPresent();
+    boolean standsAheadOfARefusal(int point) {
+        return owed.isRefused()
+                && owed.lastAt(point).filter(write -> write.seen).isPresent();
     }
 
     boolean owes(int point) {
@@ -171,7 +169,7 @@ final class Outputs {
     /** A point that changed unseen may have been set at the panel, and only a commit is written over that. */
     @Nullable
     Write next(Predicate<Write> isPermitted) {
-        return isOverridden() ? null : owed.next(point -> !forgotten.containsKey(point), isPermitted);
+        return isOverridden() ? null : owed.next(forgotten.isEmpty(), isPermitted);
     }
 
     /** Calls back once the disk says that the write may be sent. */
@@ -248,14 +246,21 @@ final class Outputs {
         if (open == Open.NOTHING) {
             forgotten.clear();
         }
+        forgotten.keySet().removeIf(point -> !mayBeTakenForRestarted(point));
         List<Integer> changed = actuators.stream()
-                .filter(point -> differs(point, words.get(point), afterGap && open != Open.NOTHING))
+                .filter(point -> differs(
+                        point, words.get(point), afterGap && open != Open.NOTHING && mayBeTakenForRestarted(point)))
                 .toList();
         confirmTogether(words);
         if (owed.all().size() != owedBefore || !written.build().equals(before)) {
             save();
         }
         return changed;
+    }
+
+    /** Each try of an ignored write leaves a gap, for as long as that lasts. It must not hide every change at the panel. */
+    private boolean mayBeTakenForRestarted(int point) {
+        return !owed.isIgnored() || owed.hasPartAt(point);
     }
 
     private void readBack(List<List<Integer>> words, long nowUs, boolean afterGap) {

@@ -7,7 +7,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.tuples.Value;
@@ -126,6 +125,15 @@ final class OwedWrites {
         return writes.stream().anyMatch(write -> write.refused);
     }
 
+    /** Whether one is stuck for want of an answer. */
+    boolean isIgnored() {
+        return writes.stream().anyMatch(write -> write.isStuck() && !write.refused);
+    }
+
+    boolean hasPartAt(int point) {
+        return writes.stream().anyMatch(write -> write.point == point && !write.endsHold);
+    }
+
     boolean isStuck() {
         return writes.stream().anyMatch(Write::isStuck);
     }
@@ -135,11 +143,11 @@ final class OwedWrites {
      * stuck. If it is stuck too, they take turns.
      */
     @Nullable
-    Write next(IntPredicate mayPassAt, Predicate<Write> isPermitted) {
+    Write next(boolean mayPass, Predicate<Write> isPermitted) {
         List<Write> unseen = writes.stream().filter(write -> !write.seen).toList();
-        boolean passes = isStuck();
+        boolean passes = mayPass && isStuck();
         return unseen.stream()
-                .filter(write -> write == unseen.get(0) || (passes && write.endsHold && mayPassAt.test(write.point)))
+                .filter(write -> write == unseen.get(0) || (passes && write.endsHold))
                 .filter(isPermitted)
                 .min(Comparator.comparingLong(write -> write.endsHold && !write.isStuck() ? -1 : write.triedIn))
                 .filter(write -> write.sentUs == UNSENT)

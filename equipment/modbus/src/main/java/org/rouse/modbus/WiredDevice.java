@@ -391,8 +391,7 @@ final class WiredDevice {
     private void timeHolds() {
         Map<Integer, Stored> held = new HashMap<>();
         memory.holds().all().forEach(hold -> held.computeIfAbsent(hold.op().point(), memory::output));
-        holdTimers.tick(hold -> awaitsWrites(hold.id())
-                && !outputs.standsAheadOfAStuckWrite(hold.op().point()));
+        holdTimers.tick(hold -> awaitsWrites(hold.id()) && !beginsAheadOfARefusal(hold));
         held.forEach((point, before) -> {
             Stored now = memory.output(point);
             if (now != null && !now.equals(before) && !awaitsWrites(now.id())) {
@@ -400,6 +399,15 @@ final class WiredDevice {
                         point, equipment.registers().get(point).clamp(now.value())));
             }
         });
+    }
+
+    /** The holds of one part begin together, or a pump could start after its valve has closed. */
+    private boolean beginsAheadOfARefusal(Change.Holding hold) {
+        return outputs.standsAheadOfARefusal(hold.op().point())
+                && memory.holds().all().stream()
+                        .filter(other -> DeviceTupleIds.partNumber(other.id()) == DeviceTupleIds.partNumber(hold.id()))
+                        .map(other -> other.op().point())
+                        .allMatch(point -> !outputs.owes(point) || outputs.standsAheadOfARefusal(point));
     }
 
     private boolean awaitsWrites(long tupleId) {

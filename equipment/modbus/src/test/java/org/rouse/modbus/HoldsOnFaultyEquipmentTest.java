@@ -36,29 +36,36 @@ class HoldsOnFaultyEquipmentTest {
         assertThat(rig.isApplied(part)).isTrue();
     }
 
-    @Test
-    void aHoldEndsAlthoughTheRestOfItsOwnPartGetsNoAnswer() {
-        rig.deafAt = RUN;
-        rig.perform(hold(SPEED, 100, 10_000), put(RUN, 1));
-        rig.pass(9_000);
-        assertThat(rig.registers[SPEED]).isEqualTo(100);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theHoldsOfOnePartStandTogetherThoughTheLaterIsStuckAtFirst(boolean isRefused) {
+        rig.fixedWhileRunning = isRefused;
+        rig.deafAt = isRefused ? -1 : SPEED;
+        rig.perform(hold(RUN, 1, 10_000), hold(SPEED, 100, 10_000));
+        rig.pass(18_000);
+        rig.fixedWhileRunning = false;
+        rig.deafAt = -1;
+        rig.pass(8_000);
+        assertThat(rig.registers).containsExactly(1, 100);
 
-        rig.pass(7_000);
-        assertThat(rig.registers[SPEED]).isZero();
-        rig.writes.clear();
-        rig.pass(20_000);
-        assertThat(rig.writes).isEmpty();
+        rig.pass(5_000);
+        assertThat(rig.registers).containsExactly(0, 0);
     }
 
-    @Test
-    void itsEndDoesNotPassThatWriteToUndoAChangeAtThePanel() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5_000})
+    void aChangeAtThePanelMeanwhileIsAnOverride(int afterMs) {
         rig.perform(hold(SPEED, 100, 10_000));
         rig.deafAt = RUN;
         rig.perform(put(RUN, 1));
+        rig.pass(afterMs);
         rig.registers[SPEED] = 55;
         rig.pass(30_000);
+        rig.deafAt = -1;
+        rig.pass(5_000);
 
-        assertThat(rig.registers[SPEED]).isEqualTo(55);
+        assertThat(rig.writes).containsExactly("speed 100");
+        assertThat(rig.member.getOverridden()).isTrue();
     }
 
     @Test
