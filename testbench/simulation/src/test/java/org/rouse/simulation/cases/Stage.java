@@ -219,10 +219,16 @@ final class Stage {
 
     /** Fails unless every check of the verifier passes. */
     Played play(long durationS) {
+        Played played = playUnjudged(durationS);
+        assertThat(Verifier.verify(played.scenario(), played.record()).violations())
+                .isEmpty();
+        return played;
+    }
+
+    Played playUnjudged(long durationS) {
         Scenario scenario = scenario(durationS);
         RunRecord record = Simulation.run(
                 scenario, Protocol.WAKE_AWARE, progress -> {}, campus -> cues.forEach(cue -> cue.accept(campus)));
-        assertThat(Verifier.verify(scenario, record).violations()).isEmpty();
         return new Played(scenario, record);
     }
 
