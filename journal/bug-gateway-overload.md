@@ -43,7 +43,7 @@ These are `--peak --blackouts --seed 9201` cut down to 12 cores of a busy machin
 One process with 100 cells and 1,000 firings a second, which is three times its load at the peak, caught up within 50 s after a pause of 10 s. Some limits were varied during that run.
 
 The whole `--peak --blackouts --seed 9201`, at a6698c85 on 32 cores of which tests used three, committed **1,906** firings a second over 289 s of faults, and kept the bound on actions. It passed 39 of 44;
-[the list of runs](independent-check.md#after-their-finds-were-mended) has the other five. It has not been run on 16 cores.
+[the list of runs](independent-check.md#after-their-finds-were-mended) has the other five.
 
 ## What was tried and not kept
 
@@ -74,4 +74,20 @@ After an abort a busy rule needs eleven commits to be back at twelve firings. De
 
 ## Still open
 
-At 930cd4c3 the peak passed all 44 checks on 32 cores. On 16 cores of an otherwise overloaded machine it fell to 591 firings a second, missed the time bounds and never settled ([the run](independent-check.md#after-those-finds-were-mended)). It has not been run on 16 cores of an idle machine.
+At 930cd4c3 the peak passed all 44 checks on 32 cores. On 16 cores it failed twice, at 591 and 566 firings a second, missed the time bounds and never settled.
+The second run, seed 9301, committed 148 a second in the ten seconds before its first fault, and never 1,400 while its load lasted. [Neither run shows a wrong answer](independent-check.md#the-two-peak-runs-on-16-cores).
+
+**Why it did not settle.** Two things, one after the other.
+
+1. The presses that could not be served wait in their buttons. With seed 9202 they drained at up to 2,800 a second, and most were gone two minutes after the load ended. Seed 9301 was stopped while it was still draining.
+2. Rules stayed paced. With seed 9202, 588 of the 5,700 buttons' rules still committed more than 220 s after the load had ended, and one was "held back for 1254 s".
+   The two whose records were read had failed many times: a vote did not come, a shard did not answer, the leader changed, or they gave way at the counter. Each round that woke a device was real waste.
+
+`Troubles` keeps a rule from waking devices while a rival lasts or its cell is crowded. By reading, a round that lacks a vote only because a node is slow, at a moment when the cell reports no strain, looks like one on a lossy path, and counts against the rule.
+On the virtual clock, with the gateway and all coordinators on a tenth of a core for two minutes, 14 of 60 rules, whose fans have 2 µA, were still turned away with `budget` half a minute later.
+Pacing is not the only delay. With allowances that paced nobody, every rule had committed again within 22 s in one run, but at a later commit eight had not within 40 s, while the backlog drained. That was not traced.
+
+**Not mended.** Forgiving that waste would break the battery table, as in [long-lockout](bug-long-lockout.md#still-open-and-why-no-fix-is-possible). It has to be avoided instead: a rule would wake nobody while any node of its rounds is short of time.
+That needs a sign from every shard and gateway of the round, and would also stop work that a slow cluster now does. It was not built.
+
+`ShortOfTimeTest.noRuleIsHeldBackForABatteryHalfAMinuteAfterItsEnd` is the expected failure. It shows the pacing. No test in the build shows the late locks and actions.

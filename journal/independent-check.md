@@ -266,11 +266,28 @@ Loads and checkers of the testers' own passed too: four runs of matches and requ
 | 930cd4c3 | `--peak --blackouts --seed 9202` | 16, with the other 16 overloaded | 34 passed, 10 failed, at 591 firings a second: `explicit-result`, `exactly-its-part`, `action-bound`, `locks-end`, `no-match-forgotten`, `then-order`, `true-history`, `keeps-serving`, `enough-commits`, `recovers` |
 | 6e74580d | `--seed 9103 --coordinators 5 --long --every-fault` | 6, shared | 42 passed, 2 failed: `keeps-serving`, `rules-resume` |
 
-The run on 16 cores is [gateway-overload](bug-gateway-overload.md). Its samples were 426 ms late at p99, and it never settled. The cases of `exactly-its-part` and `then-order` that were read are commits of its last seconds, and `true-history` was read while they went on. The rest were not read.
+The run on 16 cores is [gateway-overload](bug-gateway-overload.md). Its samples were 426 ms late at p99, and it never settled.
 
 In the second long run the cluster settled. It served 345 of 410 presses in time on far links, and 81 of 92 after `no-coordinators`, and three rules took over 15 s after starved gateways. Those were not traced.
 
 The first long run's failures are [far-device-locks-its-rule-out](bug-far-device-locks-its-rule-out.md). For those of seed 32101, see [gateway-overload](bug-gateway-overload.md).
+
+### The two peak runs on 16 cores
+
+The second was `--peak --blackouts --seed 9301` at e1e4aa4f, on 16 cores of its own. It committed 566 firings a second, and its samples were 135 ms late at p99. 29 checks passed, 10 failed and 5 were not judged.
+It did not settle, and was cut short when leaders took over 30 s to return from the last power cut. Every case of a promise of safety in both records was then dated by a script.
+
+| seed | promise | cases | when |
+|---|---|---|---|
+| 9202 | `exactly-its-part` | 838 | All are parts that no device had printed, of commits decided 2 to 6 s after the last line that was read from any device. |
+| 9202 | `then-order` | 2 | One commit, among those. |
+| 9202 | `true-history` | 1,260 commits in 11 buildings | Each was decided after the reading of history began, and after the newest commit that it listed. |
+| 9301 | `exactly-its-part` | 184 | All are parts not yet applied, of commits of the record's last 3.1 s. |
+| 9301 | `then-order` | 148 | All are stages still owed, of commits from the 2 s before the last power cut or the 8 s in which leaders came back. The run ended there. |
+| 9301 | `act-only-after-commit` | 836 | All are from the last 2.7 s, and the streams had yet to bring their 319 commits. |
+
+For the last row the coordinators were started again on their disks, with no gateway. 830 of the changes had their commit's receipt in its bag. The other six were of rules that put it after `then`, and their presses had been taken.
+So all of it was work that had not ended. The check is unchanged, and both runs stay failed.
 
 ## The last runs for 0.2.0
 
