@@ -11,6 +11,7 @@
 **Cost.** Such a commit logs its watched writes again. It needs cluster version 3.
 
 **What is left.** The rule's home knows nothing of a commit that another building decided until the feed brings it. If that is slower than the client's next commit, the order is still wrong.
+For a rule without alternatives that only affects the record of a brief match. Two random loads of 40 s on real processes left 3 matches without any record, beside 2,941 commits. They were not traced.
 
 | way | why not |
 |---|---|

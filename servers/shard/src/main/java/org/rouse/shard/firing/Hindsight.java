@@ -236,9 +236,9 @@ final class Hindsight {
                 boolean mayEndLate = line.mayComeLate() && line.mayHold(line.last());
                 keptUs = Math.min(keptUs, mayEndLate ? line.last().atUs : line.knownUntilUs());
             }
-            for (LinePast line : lines) {
-                line.forgetBefore(keptUs - 2 * blurUs(keptUs));
-            }
+            long forgottenUs = keptUs - 2 * blurUs(keptUs);
+            keepOnRecordPast(forgottenUs);
+            lines.forEach(line -> line.forgetBefore(forgottenUs));
             recordedUs.headSet(knownSinceUs()).clear();
             firedMatch.forgetBefore(knownSinceUs());
         }
@@ -339,6 +339,14 @@ final class Hindsight {
 
     private boolean counts(long beganUs, long endUs) {
         return endUs >= Math.max(beganUs, installedUs) + Math.max(dwellUs(), BLUR_US) && isUnrecorded(beganUs, endUs);
+    }
+
+    /** What will be left of a match that is on record stays so, when the steps before this time are forgotten. */
+    private void keepOnRecordPast(long forgottenUs) {
+        Long knownUs = recordedUs.isEmpty() ? null : times().floor(forgottenUs);
+        if (knownUs != null && recordedUs.first() < knownUs && isOnRecord(knownUs)) {
+            noteRecorded(knownUs);
+        }
     }
 
     /** Whether a match stood at this time, and is on record. */

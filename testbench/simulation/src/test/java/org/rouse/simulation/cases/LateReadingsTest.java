@@ -286,6 +286,30 @@ class LateReadingsTest {
         assertOutcome(stage, List.of("missed"), List.of("missed purge"));
     }
 
+    @Test
+    void aMatchThatFiredIsNotMissedOnceItsBeginningIsForgotten() {
+        Stage stage = new Stage(folder)
+                .device("a/smoke-1", "sensor", "0")
+                .device("a/smoke-2", "sensor", "0")
+                .device("a/hood", "sensor", "0")
+                .actuators("a/fan")
+                .rules(
+                        "rule purge; priority safety; when; rd a/hood (\"v\", 1); rd any a/smoke-* (\"v\", 1); do; put a/fan (\"v\", 1); end")
+                .sample(5_000, "a/hood", 1, "")
+                .sample(10_000, "a/smoke-1", 1, "")
+                .fault("at: 30s, do: jam, target: device a/smoke-2, for: 25s")
+                .sample(34_000, "a/smoke-2", 1, "")
+                .sample(37_000, "a/smoke-2", 0, "")
+                .sample(50_000, "a/smoke-1", 0, "")
+                .sample(70_000, "a/smoke-2", 1, "")
+                .sample(75_000, "a/hood", 0, "")
+                .fault("at: 80s, do: jam, target: device a/smoke-1, for: 20s")
+                .sample(85_000, "a/smoke-1", 1, "")
+                .sample(95_000, "a/smoke-2", 0, "");
+
+        assertOutcome(stage, Collections.nCopies(2, null), List.of());
+    }
+
     private Stage threeDetectors() {
         return threeDetectors("when");
     }
