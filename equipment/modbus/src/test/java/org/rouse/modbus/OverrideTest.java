@@ -309,6 +309,18 @@ class OverrideTest {
     }
 
     @Test
+    void soDoesOneWhoseShardKnowsOfTheOverrideButOfNoOutputs() {
+        stopAtThePanel();
+        rig.pass(2_000);
+        rig.outputs = WrittenOutputs.getDefaultInstance();
+        rig.member.clearOutputs();
+        rig.restartWithBlankFlash();
+        rig.pass(5_000);
+
+        assertStopped();
+    }
+
+    @Test
     void aValueThatTheDriveCapsIsNoOtherWritersSoItsHoldStillEnds() {
         rig.ceiling = 90;
         rig.perform(hold(SPEED, 100, 20_000));

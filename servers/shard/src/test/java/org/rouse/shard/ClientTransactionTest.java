@@ -328,6 +328,18 @@ class ClientTransactionTest {
                 .noneMatch(item -> item.startsWith("prepare") || item.startsWith("release"));
     }
 
+    @Test
+    void aDeviceOfAHaltedCellIsRefusedForThatReason() {
+        campus.backupGateway = "spare/gw";
+        campus.install();
+        campus.pass(1_000);
+        showMoreThanTheLog();
+        List<ShardReply> put = campus.submit("put a/fan (\"v\", 1)");
+        campus.pass(6_000);
+
+        assertThat(decision(put).getDetail()).contains("its cell a/gw is halted");
+    }
+
     private void showMoreThanTheLog() {
         for (String device : List.of("a/fan", "a/lamp", "a/slot")) {
             campus.gateway("a")

@@ -89,6 +89,16 @@ class RationTest {
     }
 
     @Test
+    void soIsOneWhosePartsOverlapTheOthers() {
+        for (int attempt = 0; attempt < 50; attempt++) {
+            fail(new Spender(attempt, false, false, 5 * SECOND_US), 5_000);
+            pass(50);
+            ration.failed(RULE, next(), 60_000, Listening.USUAL, 0, true);
+        }
+        assertThat(ration.rule(RULE, null).waitUs()).isPositive();
+    }
+
+    @Test
     void theRoundsOfFiringsThatOverlapAreWorkOnceTheyCommit() {
         for (int pair = 0; pair < 20; pair++) {
             TxnId first = next();
