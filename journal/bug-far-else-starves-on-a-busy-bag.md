@@ -16,6 +16,6 @@ For an `else` only the trials need it. An attempt that then runs out of time han
 **Weighed and not built.** Playing rounds again by value: each new load still needs a round, so a faster writer wins. Swapping the lines of the trial: no help if both bags are busy, or for a join.
 
 **Cost.** Writers of such a bag wait for one search, about 200 ms for 50 tuples at a round trip of 4 ms on the virtual clock. One whose deadline is shorter aborts, and its result says why.
-`safety` writers are never kept out, so a bag that they change during every search still starves it. So does a device's own bag.
+`safety` writers are never kept out, so a bag that they change during every search still starves it. A sensor's readings are [another bug](bug-far-else-starves-on-a-changing-reading.md).
 
 **Tests.** `PassedChoicesTest.anElseAcrossBuildingsCommitsThoughItsFirstBagKeepsChanging` and `BusyBagsTest`.

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Urgency;
 
@@ -94,6 +95,56 @@ class BusyBagsTest {
         campus.pass(2_000);
 
         assertAllChangesCommitted(campus);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, b, 50", "b, a, 50", "a, b, 400"})
+    void anElseCommitsThoughASensorInItsGuardKeepsReporting(String near, String far, int size) {
+        assertElseOutrunsTheSensor(near, far, size, 0);
+    }
+
+    @Test
+    @KnownBug(name = "far-else-starves-on-a-changing-reading", failsWith = "while the reading changes")
+    void alsoIfBothBagsHaveManyTuples() {
+        assertElseOutrunsTheSensor("a", "b", 50, 50);
+    }
+
+    @Test
+    void aTrialInTheOtherOrderStillFindsTheChoiceThatMakesTheIfTrue() {
+        TestCampus campus = withASensor("a", "b", 50, 0);
+        campus.submit("put a/store (99, 1)");
+        for (int turn = 0; turn < 40; turn++) {
+            campus.gateway("a").sample("a/co2", 2 + turn);
+            campus.pass(BETWEEN_CHANGES_MS);
+        }
+        campus.pass(2_000);
+
+        assertThat(campus.tuples("a/count")).containsExactly("(\"n\", 0)", "(1)");
+    }
+
+    private static void assertElseOutrunsTheSensor(String near, String far, int size, int moreLimits) {
+        TestCampus campus = withASensor(near, far, size, moreLimits);
+        for (int turn = 0; turn < 100; turn++) {
+            campus.gateway(near).sample(near + "/co2", 2 + turn);
+            campus.pass(2 * BETWEEN_CHANGES_MS);
+        }
+
+        assertThat(campus.tuples("a/count")).as("while the reading changes").contains("(2)");
+    }
+
+    private static TestCampus withASensor(String near, String far, int size, int moreLimits) {
+        TestCampus campus = filled(
+                near + "/store",
+                far + "/store",
+                size,
+                "rule r; when; get a/tokens (\"ask\"); do; rd " + near + "/co2 (\"v\", ?more); rd " + near
+                        + "/store (?room, ?load); rd " + far + "/store (?most); if ?load + ?more < ?most;"
+                        + " put a/count (1); else; put a/count (2); end");
+        IntStream.range(0, moreLimits).forEach(limit -> campus.submit("put " + far + "/store (" + limit + ")"));
+        campus.gateway(near).sample(near + "/co2", 1);
+        campus.pass(100);
+        campus.submit("put a/tokens (\"ask\")");
+        return campus;
     }
 
     private static TestCampus asking(String rooms, String limits, int size, String otherwise) {

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.ShardReply;
 
@@ -139,6 +140,26 @@ class LanguageTest {
                         "(\"22\", \"refused\")",
                         "(true, \"refused\")",
                         "(23, \"set\")");
+    }
+
+    @Test
+    void dividingByTheOldestTuplesZeroAbortsInAnotherBuilding() {
+        assertDivisionAborts("b/count");
+    }
+
+    @Test
+    @KnownBug(name = "search-passes-over-a-fault", failsWith = "the quotients")
+    void andInItsOwn() {
+        assertDivisionAborts("a/count");
+    }
+
+    private void assertDivisionAborts(String bag) {
+        campus = new TestCampus();
+        run("put a/store (0); put a/store (5)");
+        campus.submit("get a/store (?n); put " + bag + " (10 / ?n)");
+        campus.pass(500);
+
+        assertThat(campus.tuples(bag)).as("the quotients").containsExactly("(\"n\", 0)");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package org.rouse.shard.home;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.rouse.shard.proto.Progress;
 
 /**
@@ -54,8 +55,22 @@ final class Caution {
         return stillness.forElse() && course == work.program() ? List.of() : stillness.bags();
     }
 
-    void searchWasUndone(List<Refutation> refutations, Program course) {
-        stillness = Stillness.after(refutations, course != work.program());
+    void searchWasUndone(List<Refutation> refutations, Program course, Predicate<String> isDevice) {
+        stillness = stillness.after(refutations, course != work.program(), isDevice);
+    }
+
+    void readingUndidSearch(List<Refutation> refutations) {
+        stillness = stillness.afterAReading(refutations);
+    }
+
+    /** The search of {@code do} would be as long as the trial's was. If the trial passes, {@code do} follows it. */
+    Program firstCourse() {
+        Program trial = work.program().fallback;
+        return stillness.turned() && trial != null && trial.turned != null ? trial.turned : work.program();
+    }
+
+    Program inItsOrder(Program course) {
+        return stillness.turned() && course.turned != null ? course.turned : course;
     }
 
     /** It may be a writer that it waits for. */

@@ -250,7 +250,11 @@ public final class HomeTransaction {
         worthRecording |= !inWhen || why.getStatus() == Progress.Status.UNREADY;
         caution.stopped(script, why, step, takes() != null);
         if (why.getFailedRoundDiffers()) {
-            caution.searchWasUndone(backtracking.refutations(), course);
+            caution.searchWasUndone(backtracking.refutations(), course, home.meanings::isDevice);
+        } else if (why.getStatus() == Progress.Status.LOST
+                && why.getReason() == Reason.NOK
+                && home.meanings.isDevice(why.getBag())) {
+            caution.readingUndidSearch(backtracking.refutations());
         }
         obstacle = course.trial && !inWhen && why.getStatus() == Progress.Status.UNMET ? obstacle : why;
         if (why.getStatus() == Progress.Status.FAILED) {
@@ -331,7 +335,7 @@ public final class HomeTransaction {
 
     private void turnTo(Program other) {
         backtracking.reset();
-        nextCourse = other;
+        nextCourse = caution.inItsOrder(other);
         start();
     }
 
@@ -360,7 +364,7 @@ public final class HomeTransaction {
 
     private void beginRound() {
         boolean afresh = nextCourse == null;
-        Program wanted = requireNonNullElse(nextCourse, work.program());
+        Program wanted = requireNonNullElse(nextCourse, caution.firstCourse());
         nextCourse = null;
         if (ended || round != null) {
             return;
@@ -377,7 +381,7 @@ public final class HomeTransaction {
         if (afresh) {
             backtracking.rewind();
         }
-        if (wanted == work.program()) {
+        if (afresh || wanted == work.program()) {
             found = Map.of();
             backtracking.forgetTheIf();
             caution.takeWhatWasLeftOver();

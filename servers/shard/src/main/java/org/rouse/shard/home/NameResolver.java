@@ -66,6 +66,14 @@ public final class NameResolver {
         tenure.wakeups().signal(building);
     }
 
+    /** As far as it has heard. */
+    boolean isDevice(String bag) {
+        Heard known = heard.get(bag);
+        return known != null
+                ? !known.meaning.getStore()
+                : tenure.plan().devices().containsKey(bag);
+    }
+
     Result lookUp(Program program) {
         long version = tenure.plan().source().getVersion();
         if (program.script != null && program.siteVersion == version) {

@@ -1,5 +1,6 @@
 package org.rouse.shard.home;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Line;
+import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 
 /** The lines of a rule or of a client's transaction. It keeps their script for as long as the site stays the same. */
@@ -25,6 +27,10 @@ public final class Program {
 
     /** Of an {@code else}: whether other values of its trial could let its own lines be met. */
     boolean dependsOnChoices;
+
+    /** Of a trial whose values are not kept: the same question with its last building's lines first, if that order is as good. */
+    @Nullable
+    Program turned;
 
     @Nullable
     Script script;
@@ -56,6 +62,8 @@ public final class Program {
                 otherwise = new Program(when, Rule.failed(guard), null, true, otherwise);
             }
             trials = new Program(when, guard, otherwise, true, trials);
+            List<Line> turned = lastBuildingFirst(guard);
+            trials.turned = turned.equals(guard) ? null : new Program(when, turned, otherwise, true, trials.sequel);
         }
         return new Program(when, rule.actions(), trials, false, null);
     }
@@ -67,6 +75,26 @@ public final class Program {
         this.fallback = fallback;
         this.trial = trial;
         this.sequel = sequel;
+    }
+
+    /** Whether some choice meets the lines does not depend on their order, but for that of a {@code none} and of each bag's own. */
+    private static List<Line> lastBuildingFirst(List<Line> guard) {
+        List<Line.Seek> seeks = guard.stream()
+                .filter(Line.Seek.class::isInstance)
+                .map(Line.Seek.class::cast)
+                .filter(seek -> !Names.belongsToNoBuilding(seek.bag()))
+                .toList();
+        String last = seeks.isEmpty()
+                ? ""
+                : Names.building(seeks.get(seeks.size() - 1).bag());
+        List<Line> moved = new ArrayList<>(seeks.stream()
+                .filter(seek -> Names.building(seek.bag()).equals(last))
+                .toList());
+        if (!moved.stream().allMatch(line -> line.is(Line.Verb.RD) || line.is(Line.Verb.GET))) {
+            return guard;
+        }
+        moved.addAll(guard.stream().filter(line -> !moved.contains(line)).toList());
+        return moved;
     }
 
     /** An {@code else} takes nothing for its guard, so it could read one tuple twice where the second is missing. */
