@@ -67,6 +67,27 @@ class BusyBagsTest {
     }
 
     @Test
+    void aSearchThatSafetyWritersKeepUndoingDoesNotKeepTheOthersOut() {
+        TestCampus campus = filled(
+                "a/store",
+                "b/store",
+                150,
+                "rule r; when; get a/tokens (\"ask\"); do; rd a/count (\"n\", ?more); rd a/store (?room, ?load);"
+                        + " rd b/store (?most); if ?load + ?more < ?most; put b/count (?room); end");
+        campus.submit("put a/store (150, 0); put a/tokens (\"ask\")");
+        for (int turn = 1; turn <= 40; turn++) {
+            campus.submit("demand-" + turn, "set a/count (\"n\", " + turn + ")", Urgency.SAFETY);
+            campus.submit("change-" + ++changes, "put a/store (" + (1_000 + turn) + ", 300)", Urgency.NORMAL);
+            campus.pass(400);
+
+            assertThat(campus.decisions).filteredOn(BusyBagsTest::isAChange).hasSizeGreaterThan(changes - 4);
+        }
+        campus.pass(3_000);
+
+        assertAllChangesCommitted(campus);
+    }
+
+    @Test
     void aJoinThatFindsNothingLetsInTheWriterOfItsTuple() {
         TestCampus campus = filled("a/store", "b/store", 50);
         campus.submit("put a/store (98, 1)");

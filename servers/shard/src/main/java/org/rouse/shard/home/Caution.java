@@ -26,6 +26,9 @@ final class Caution {
 
     private Stillness stillness = Stillness.NONE;
 
+    /** A search has had to start again though its bags were still. Writers are not kept waiting for another. */
+    private boolean stilledInVain;
+
     Caution(LateFailures lateFailures, Work work) {
         this.lateFailures = lateFailures;
         this.work = work;
@@ -52,7 +55,11 @@ final class Caution {
 
     /** The bags that a round of this course asks to be kept still. */
     List<String> stills(Program course) {
-        return stillness.forElse() && course == work.program() ? List.of() : stillness.bags();
+        return stilledInVain || (stillness.forElse() && course == work.program()) ? List.of() : stillness.bags();
+    }
+
+    void lostARound(Program course) {
+        stilledInVain |= !stills(course).isEmpty();
     }
 
     void searchWasUndone(List<Refutation> refutations, Program course, Predicate<String> isDevice) {
@@ -80,7 +87,7 @@ final class Caution {
 
     /** A search that takes over half the deadline has no time to start again, so the next attempt begins where this one ends. */
     void ranOutOfTime() {
-        if (differences > 0) {
+        if (differences > 0 && !stilledInVain) {
             work.program().leftOver = stillness;
         }
     }

@@ -249,6 +249,9 @@ public final class HomeTransaction {
         boolean inWhen = step >= 0 && script.steps().get(step).when();
         worthRecording |= !inWhen || why.getStatus() == Progress.Status.UNREADY;
         caution.stopped(script, why, step, takes() != null);
+        if (why.getStatus() == Progress.Status.LOST) {
+            caution.lostARound(course);
+        }
         if (why.getFailedRoundDiffers()) {
             caution.searchWasUndone(backtracking.refutations(), course, home.meanings::isDevice);
         } else if (why.getStatus() == Progress.Status.LOST
