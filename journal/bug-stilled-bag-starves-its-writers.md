@@ -13,4 +13,6 @@ The fix for [far-else-starves-on-a-busy-bag](bug-far-else-starves-on-a-busy-bag.
 **Cost.** A search that loses a round by chance is unprotected until its rule's next attempt. Writers still wait for that one search.
 In one run of the bug's script, on cores shared with a soak, no plain put aborted and the longest took 3.5 s, but 2 of 40 with a deadline of 2 s aborted.
 
+**What is left.** In a second run, without the soak, 1 of those 40 aborted and the longest wait was 4 s. That is longer than one search, and was not traced for lack of time.
+
 **Test.** `BusyBagsTest.aSearchThatSafetyWritersKeepUndoingDoesNotKeepTheOthersOut`.
