@@ -107,6 +107,36 @@ class RestoredDevicesTest {
         assertThat(shop.tuples("b2/notes")).containsExactly("(\"standby\")");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOutputThatIsPutBackKeepsItsLastCommand(boolean withItsBuilding) {
+        shop.commit("put b1/fan (\"speed\", 7); put b1/door (\"mode\", 3); put b2/valve (\"open\", 5)");
+        shop.apply(
+                withItsBuilding
+                        ? shop.edited(
+                                "b2/valve,b2/gw,2,no\nb2/shelf,b1/gw,5,yes\n", "",
+                                "b2/valve,open,actuator,number,0,\nb2/shelf,box,slot,number,,\n", "",
+                                "b2/gw,\n", "",
+                                "bag b2/notes\n", "")
+                        : shop.edited(
+                                "b1/fan,b1/gw,5,yes\n", "",
+                                "b1/fan,speed,actuator,number,0,\n", "",
+                                "b1/door,mode,actuator,number,0,\n", ""));
+        byte[] backup = shop.backUp();
+        shop.loseCoordinators(Action.WIPE);
+        shop.restore(backup);
+        shop.await(shop.repairs().compare(shop.node().buildings(), false))
+                .forEach((name, found) ->
+                        shop.await(shop.repairs().resume(name, found.getPause().getEpoch(), "ann")));
+        shop.pass(30);
+
+        shop.apply(shop.files());
+        shop.pass(60);
+
+        assertThat(shop.moves()).containsOnly("b1/fan 7", "b1/door 3", "b2/valve 5");
+        shop.assertServes();
+    }
+
     @Test
     void aRuleOnTheHealthOfAWholeBuildingWaitsForItsLastDevice() {
         shop.apply(shop.edited("bag b1/purges\n", """

@@ -148,6 +148,11 @@ final class BackupCheck {
                         .allMatch(rest -> rest.getForUs() >= 0 && rest.getForUs() < Long.MAX_VALUE / 4),
                 "the time since a firing is out of range");
         checkHealth(image);
+        require(
+                image.getOversight().getStandingList().stream()
+                        .flatMap(device -> device.getCommandsList().stream())
+                        .allMatch(command -> Protos.tuple(command).size() == 2),
+                image.getBuilding() + " has a last command that is no output's");
         image.getFiredList()
                 .forEach(fired -> fired.getSignature().getFieldsList().forEach(Protos::value));
     }

@@ -119,13 +119,14 @@ public final class Backups {
                         ? nothing
                         : page(saved.get(), 0)
                                 .thenCompose(first -> first.getAnswersCount() == 0
-                                                && saved.get()
-                                                                .getImage()
-                                                                .getOversight()
-                                                                .getAlarmsCount()
-                                                        == 0
+                                                && !hasRemains(
+                                                        saved.get().getImage().getOversight())
                                         ? nothing
                                         : fetch(saved.get(), 0, pages).thenApply(Optional::of)));
+    }
+
+    private static boolean hasRemains(BuildingImage.Oversight oversight) {
+        return oversight.getAlarmsCount() > 0 || oversight.getStandingCount() > 0;
     }
 
     private static int formatOf(Collection<Mended> images) {

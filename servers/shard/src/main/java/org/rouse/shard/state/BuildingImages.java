@@ -34,6 +34,7 @@ final class BuildingImages {
                     .setBy(order.getBy());
         }
         state.alarms.writeTo(oversight);
+        DroppedOutputs.writeTo(state, oversight);
         state.shelves.entries(state.plan.health()).stream()
                 .filter(entry -> !Unjudged.isOne(entry))
                 .forEach(entry -> oversight.addHealth(Protos.data(entry)));

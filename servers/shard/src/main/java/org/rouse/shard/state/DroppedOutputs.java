@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.tuples.Entry;
@@ -28,13 +30,34 @@ final class DroppedOutputs {
                 Stream<Tuple> commands = state.shelves.entries(before.getName()).stream()
                         .map(Entry::tuple)
                         .filter(tuple -> old.role(before.getName(), tuple) == PointSpec.Role.ACTUATOR);
-                Map<List<?>, Tuple> newest = new LinkedHashMap<>();
-                Stream.concat(device.leftStanding.stream(), commands)
-                        .forEach(tuple ->
-                                newest.put(List.of(tuple.get(0), tuple.get(1).getClass()), tuple));
-                device.leftStanding = List.copyOf(newest.values());
+                device.leftStanding = newest(device.leftStanding.stream(), commands);
             }
         }
+    }
+
+    static void writeTo(ShardState state, BuildingImage.Oversight.Builder oversight) {
+        state.devices.forEach((name, device) -> {
+            if (!device.leftStanding.isEmpty()) {
+                oversight
+                        .addStandingBuilder()
+                        .setDevice(name)
+                        .addAllCommands(
+                                device.leftStanding.stream().map(Protos::data).toList());
+            }
+        });
+    }
+
+    /** What this shard has seen an output left at is newer than a backup's word, and stays. */
+    static void restore(ShardState state, BuildingImage.Standing saved) {
+        DeviceState device = state.devices.computeIfAbsent(saved.getDevice(), any -> DeviceState.unheard());
+        device.leftStanding = newest(saved.getCommandsList().stream().map(Protos::tuple), device.leftStanding.stream());
+    }
+
+    private static List<Tuple> newest(Stream<Tuple> earlier, Stream<Tuple> later) {
+        Map<List<?>, Tuple> newest = new LinkedHashMap<>();
+        Stream.concat(earlier, later)
+                .forEach(tuple -> newest.put(List.of(tuple.get(0), tuple.get(1).getClass()), tuple));
+        return List.copyOf(newest.values());
     }
 
     /** Null unless the point is an actuator that has been dropped, and still takes that kind of value. */

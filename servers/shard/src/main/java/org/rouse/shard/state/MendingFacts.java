@@ -162,6 +162,7 @@ final class MendingFacts {
                 load(state, device.getUnit().getDevice(), device, steadyUs);
             }
         }
+        image.getOversight().getStandingList().forEach(saved -> DroppedOutputs.restore(state, saved));
         for (BuildingImage.Surplus surplus : image.getOversight().getSurplusesList()) {
             if (state.plan.devices().containsKey(surplus.getDevice())) {
                 DeviceState device = state.device(surplus.getDevice());
