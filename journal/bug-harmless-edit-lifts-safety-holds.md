@@ -10,6 +10,6 @@
 
 **Not taken.** Sparing the join: a device can be given a first value only in a snapshot, and the shard passes over its samples in a mismatch. Refusing for events that expire would make an edit of any busy reader a matter of luck; those are lost, as the manual says.
 
-**Cost.** Such an edit waits for up to a minute, for a `release` or a `get`, or needs `--abandon-holds`.
+**Cost.** Such an edit waits for up to a minute, for a `release` or a `get`, or needs `--abandon-holds`. It is also refused while the building has no leader to ask.
 
 **Test.** `JoiningEditTest`.
