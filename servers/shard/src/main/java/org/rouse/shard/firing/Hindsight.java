@@ -98,6 +98,10 @@ final class Hindsight {
                 lines.add(new LinePast(
                         tenure,
                         line,
+                        seeks.stream()
+                                        .filter(other -> other.bag().equals(line.bag()))
+                                        .count()
+                                > 1,
                         index < past.getLinesCount() ? past.getLines(index).getStepsList() : List.of()));
                 turn = Math.max(turn, lines.get(index).last().turn);
             }

@@ -25,6 +25,7 @@ final class LinePast {
     private final Tenure tenure;
     private final Pattern pattern;
     private final boolean hasVariables;
+    private final boolean sharesItsBag;
     private final List<Step> steps = new ArrayList<>(2);
     private Notes.@Nullable Change lastChange;
     private long loggedTurn = -1;
@@ -69,12 +70,17 @@ final class LinePast {
         }
     }
 
-    /** It goes on from the {@code logged} steps, if there are any. */
-    LinePast(Tenure tenure, Line.Seek line, List<RulePast.Step> logged) {
+    /**
+     * It goes on from the {@code logged} steps, if there are any.
+     *
+     * @param sharesItsBag another line is tried on its tuples too, so an old one cannot stand for a newer that also fits
+     */
+    LinePast(Tenure tenure, Line.Seek line, boolean sharesItsBag, List<RulePast.Step> logged) {
         this.tenure = tenure;
         this.line = line;
         pattern = new Pattern(line.fields().stream().map(Line.Field::condition).toList());
         hasVariables = !line.variables().isEmpty();
+        this.sharesItsBag = sharesItsBag;
         lastChange = tenure.state().notes().lastChange(line.bag());
         boolean isBuiltIn = line.bag().equals(Names.CLOCK)
                 || line.bag().equals(tenure.plan().health());
@@ -196,7 +202,7 @@ final class LinePast {
         if (one == null || other == null) {
             return one == null && other == null;
         }
-        return hasVariables ? one.equals(other) : one.size() == other.size();
+        return (hasVariables || sharesItsBag) ? one.equals(other) : one.size() == other.size();
     }
 
     /** One tuple stands for all if the line asks nothing more of it. */
