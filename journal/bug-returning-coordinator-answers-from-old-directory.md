@@ -11,7 +11,8 @@ got a list or a status without the building, and nothing said so. `rouse disable
 so that the directory's many other changes refuse nobody. In doubt it denies no token or building, and a request for all buildings that began then gets 503, unless its answer names some as missing.
 A status begins again if the buildings have changed under it. A backup also needs the node's directory to be of the catalog's site.
 
-**Not covered.** A minority that is cut off together with the leaders of all the buildings that it knows is not in doubt. It cannot tell that from a catalog that is down, through which buildings must go on.
+**Not covered.** A minority that is cut off together with the leaders of all the buildings that it knows gives lists and disables rules by its own directory. It cannot tell that from a catalog that is down, through which buildings must go on.
+It [denies no token or building](bug-minority-with-one-leader-denies-a-token-and-a-key.md).
 
 **Cost.** A wrong token or building gets 503 from a node that is cut off. Beside a node of 0.2.0, any change of the directory is a moment of doubt.
 

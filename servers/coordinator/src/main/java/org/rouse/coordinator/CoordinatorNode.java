@@ -169,7 +169,7 @@ public final class CoordinatorNode implements Coordinator {
         ShardReply.Builder refusal = ShardReply.newBuilder();
         if (hosting.directory().getVersion() == 0) {
             refusal.setUnavailable(STARTING);
-        } else if (mayLackBuildings() || buildings().contains(building)) {
+        } else if (!hosting.mayDeny() || mayLackBuildings() || buildings().contains(building)) {
             refusal.setUnavailable("this node knows no building " + Names.quoted(building)
                     + ", but may lack the latest site; ask again, or ask another");
         } else {
@@ -251,7 +251,7 @@ public final class CoordinatorNode implements Coordinator {
         String hash = TokenGrant.hash(secret);
         StoredToken known = hosting.token(hash);
         if (known == null) {
-            if (hosting.mayHaveMissedNews() || hosting.mayBeBehind()) {
+            if (!hosting.mayDeny() || hosting.mayBeBehind()) {
                 throw new UnavailableException("this node has yet to catch up with the cluster's tokens; ask again");
             }
             // It may have caught up only just now.

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -215,7 +216,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     }
 
     /** Whether a newer directory could exist without this node hearing of it. */
-    boolean mayHaveMissedNews() {
+    private boolean mayHaveMissedNews() {
         return isOutOfTouch() || (peers.isWaking() && directory.getCoordinatorsCount() > 1);
     }
 
@@ -223,7 +224,16 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         return mayHaveMissedNews() || peers.knowsOfOtherBuildings(directory);
     }
 
+    /** Whether it may say that a token or building does not exist. The leaders of buildings cannot vouch for that. */
+    boolean mayDeny() {
+        return !mayHaveMissedNews() && hearsAMajorityOr(lead -> lead.getGroup().equals(Directories.CATALOG));
+    }
+
     private boolean isOutOfTouch() {
+        return !hearsAMajorityOr(lead -> true);
+    }
+
+    private boolean hearsAMajorityOr(Predicate<Lead> leader) {
         List<Seat> seats = directory.getCoordinatorsList();
         List<Heartbeat> heard = seats.stream()
                 .map(Seat::getNode)
@@ -231,9 +241,9 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
                 .map(peers::heartbeat)
                 .filter(Objects::nonNull)
                 .toList();
-        return 2 * (heard.size() + 1) <= seats.size()
-                && leads().isEmpty()
-                && heard.stream().allMatch(beat -> beat.getLeadsCount() == 0);
+        return 2 * (heard.size() + 1) > seats.size()
+                || leads().stream().anyMatch(leader)
+                || heard.stream().flatMap(beat -> beat.getLeadsList().stream()).anyMatch(leader);
     }
 
     Revocations revocations() {

@@ -30,6 +30,24 @@ class ReturningNodeTest {
     }
 
     @Test
+    void norDoesAMinorityThatLeadsABuilding() {
+        TestOperator five = new TestOperator(5, 3, 6);
+        String kept = five.cluster.node(5).buildings().stream()
+                .filter(building -> five.cluster
+                        .node(5)
+                        .membersOf(building)
+                        .containsAll(List.of(TestCluster.name(4), TestCluster.name(5))))
+                .findFirst()
+                .orElseThrow();
+        five.kill(1, 2, 3);
+        five.waitS(10);
+        five.commit(5, kept, "served");
+
+        assertThat(five.put(5, "b7", "first").getUnavailable()).contains("may lack the latest site");
+        assertThatThrownBy(() -> five.cluster.node(5).token("a new one")).isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
     void itIsInDoubtAtEveryMomentUntilItHasTheBuilding() {
         addABuildingBehindTheBackOfTheThird();
         reconnect();
