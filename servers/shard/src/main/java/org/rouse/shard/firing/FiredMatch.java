@@ -91,12 +91,27 @@ final class FiredMatch {
         return mark;
     }
 
-    /** How long the next match had better wait for the readings that may show it to be this one. */
+    /** How long the next match had better wait for the readings that may show it to be this one. One that began after the late news does not. */
     long doubtUs() {
-        boolean isOpen = ended != null
-                && doubtedUntilUs > tenure.steadyUs()
-                && hindsight.lines().stream().anyMatch(line -> line.knownUntilUs() < endedUs);
+        if (ended == null || doubtedUntilUs <= tenure.steadyUs()) {
+            return 0;
+        }
+        long changedUs = hindsight.lines().stream()
+                .mapToLong(line -> line.last().atUs)
+                .max()
+                .orElseThrow();
+        boolean isOpen = changedUs < doubtedUntilUs - OTHERS_REPORT_US
+                && hindsight.lines().stream().anyMatch(line -> line.knownUntilUs() < changedUs);
         return isOpen ? doubtedUntilUs - tenure.steadyUs() : 0;
+    }
+
+    /** Whether {@link #isBroken} could undo a resumption, if the next late reading shows a break after all. */
+    boolean canBreakAgain() {
+        long firedUs = ended == null ? 0 : ended.getFiredSteadyUs();
+        return firedUs != 0
+                && hindsight.lines().stream()
+                        .flatMap(line -> line.steps().stream())
+                        .allMatch(step -> step.isDated || step.atUs <= firedUs);
     }
 
     void forgetBefore(long atUs) {

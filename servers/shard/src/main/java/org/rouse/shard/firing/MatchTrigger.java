@@ -227,7 +227,10 @@ final class MatchTrigger extends Trigger {
             endMatch(mark);
             return null;
         }
-        Mark unbroken = served ? null : hindsight.firedMatch.resume();
+        boolean isAnotherUnderWay = mark != null || owed != null;
+        Mark unbroken = served || (isAnotherUnderWay && !hindsight.firedMatch.canBreakAgain())
+                ? null
+                : hindsight.firedMatch.resume();
         if (unbroken == null) {
             return mark;
         }

@@ -310,6 +310,51 @@ class LateReadingsTest {
         assertOutcome(stage, Collections.nCopies(2, null), List.of());
     }
 
+    @Test
+    void aFireThatBeginsAfterALateEndWasHeardDoesNotWait() {
+        Stage stage = threeDetectors()
+                .fault("at: 30s, do: jam, target: device a/smoke-1, for: 10s")
+                .sample(32_000, "a/smoke-1", 0, "")
+                .request(40_010, "calls", 5_000, "rd a/smoke-1 (\"v\", _)")
+                .sample(41_000, "a/smoke-2", 1, "")
+                .sample(43_000, "a/smoke-2", 0, "");
+
+        assertOutcome(stage, Collections.nCopies(2, null), List.of());
+    }
+
+    @Test
+    void aLateEndBreaksNoMatchAheadOfTheRestOfItsBacklog() {
+        Stage stage = new Stage(folder)
+                .device("a/smoke-1", "sensor", "0")
+                .device("a/smoke-2", "sensor", "0")
+                .rules("bag a/log")
+                .rules("rule purge; when; rd any a/smoke-* (\"v\", 1); do; put a/log (1); end")
+                .sample(10_000, "a/smoke-1", 1, "")
+                .sample(12_000, "a/smoke-2", 1, "")
+                .fault("at: 30s, do: jam, target: device a/smoke-1, for: 40s");
+        for (int reading = 0; reading < 30; reading++) {
+            stage.sample(32_000 + 200L * reading, "a/smoke-1", 2 + reading, "");
+        }
+        stage.sample(45_000, "a/smoke-1", 1, "")
+                .sample(50_000, "a/smoke-2", 0, "")
+                .sample(60_000, "a/smoke-2", 1, "");
+
+        assertOutcome(stage, Collections.nCopies(1, null), List.of());
+    }
+
+    @Test
+    void aLateBeginningDoesNotSwallowAMatchWhoseTimerRuns() {
+        Stage stage = threeDetectors("when for 20s")
+                .fault("at: 35s, do: kill, target: coordinators, for: 2s")
+                .fault("at: 60s, do: jam, target: device a/smoke-2, for: 25s")
+                .sample(62_000, "a/smoke-2", 1, "")
+                .sample(66_000, "a/smoke-1", 0, "")
+                .sample(70_000, "a/smoke-2", 0, "")
+                .sample(80_000, "a/smoke-1", 1, "");
+
+        assertThat(stage.play(250).commits("purge")).hasSize(2);
+    }
+
     private Stage threeDetectors() {
         return threeDetectors("when");
     }
