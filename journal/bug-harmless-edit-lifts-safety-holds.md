@@ -8,6 +8,9 @@
 
 **Fix.** `apply` and `rollback` refuse either edit while the device has such a hold, or an event that never expires, and `plan` names them. It no longer lists a first `initial` as having no effect.
 
+**A second look.** A tester of this fix lost the same by a slip in a radio device's `gateway` or `hardware_id`, which was rolled back. Those are now refused likewise, so a dead unit with such a hold
+or event needs `--abandon-holds` to get a new id. `rouse replace` is not refused.
+
 **Not taken.** Sparing the join: a device can be given a first value only in a snapshot, and the shard passes over its samples in a mismatch. Refusing for events that expire would make an edit of any busy reader a matter of luck; those are lost, as the manual says.
 
 **Cost.** Such an edit waits for up to a minute, for a `release` or a `get`, or needs `--abandon-holds`. It is also refused while the building has no leader to ask.

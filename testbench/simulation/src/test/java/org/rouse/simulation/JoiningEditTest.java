@@ -3,6 +3,7 @@ package org.rouse.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -42,7 +43,7 @@ class JoiningEditTest {
             value = {"9,,|9,0,", "100,60|99,60"})
     void soItIsUnderAHoldOnAMomentaryPoint(String was, String is) {
         site.commit("hold b1/door (\"release\", 1)");
-        assertRefused(was, is, "a hold on a momentary one");
+        assertRefused(was, is, "a hold on a momentary point");
 
         site.commit("release b1/door (\"release\")");
         site.await(site.apply(files(was, is), false));
@@ -58,6 +59,18 @@ class JoiningEditTest {
 
         site.commit("get b1/door (\"call\", _)");
         site.await(site.apply(files(was, is), false));
+    }
+
+    @Test
+    void anotherGatewayOrHardwareIdIsSuchAnEditToo() {
+        site.commit("hold b1/door (\"release\", 1)");
+        for (String slip : List.of("b1/door,b1/gw-2,5,yes,$1", "b1/door,b1/gw,5,yes,00000000000000a1")) {
+            Map<String, String> files = new TreeMap<>(files("", "").files());
+            files.replaceAll((file, rows) -> rows.replaceAll("b1/door,b1/gw,5,yes,(.*)", slip));
+
+            assertThatThrownBy(() -> site.await(site.apply(SiteFiles.of(files), false)))
+                    .hasMessageContaining("a hold on a momentary point");
+        }
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.StoredPlan;
+import org.rouse.messages.Units;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.HoldClaim;
@@ -50,7 +51,7 @@ public final class Strandings {
 
         /**
          * Wired equipment joins again, as if it were wiped, when more than a deadband of its points changes. A radio device does to
-         * take an output's first initial value, and when it fits the site again after a change of its points, by a rollback too.
+         * take an output's first initial value, and when it fits the site again after a change of its points, cell or id, by a rollback too.
          */
         boolean joinsAgain() {
             if (after == null) {
@@ -58,8 +59,15 @@ public final class Strandings {
             }
             return before.hasModbus()
                     ? !mapping(before).equals(mapping(after))
-                    : Fittings.pointsDigest(before) != Fittings.pointsDigest(after)
+                    : !after.getCell().equals(before.getCell())
+                            || listsAnotherUnit(after)
+                            || Fittings.pointsDigest(before) != Fittings.pointsDigest(after)
                             || after.getPointsList().stream().anyMatch(this::getsAFirstValue);
+        }
+
+        /** {@code rouse replace} lists none, and says that the old unit is gone. */
+        private boolean listsAnotherUnit(DeviceSpec next) {
+            return before.getHardwareId() != next.getHardwareId() && Units.hardwareId(before) != Units.hardwareId(next);
         }
 
         private boolean getsAFirstValue(PointSpec point) {
@@ -101,7 +109,7 @@ public final class Strandings {
         return lastingEvents.getOrDefault(device, List.of()).stream()
                 .filter(points::contains)
                 .map(point -> device + " has events of " + point
-                        + " that never expire, and a change of its points would lose them; take each first with: rouse txn 'get "
+                        + " that never expire, and joining again after this change would lose them; take each first with: rouse txn 'get "
                         + device + " (\"" + point + "\", _)'")
                 .toList();
     }
@@ -203,11 +211,11 @@ public final class Strandings {
             return "that point would go or change its kind";
         }
         if (is != null && is.getMomentary() && change.joinsAgain()) {
-            return "a change of its points would end a hold on a momentary one";
+            return "joining again after this change would end a hold on a momentary point";
         }
         if (hold.getUntilUs() != 0) {
             boolean isBrief = HoldTerms.isBrief((hold.getUntilUs() - hold.getSinceUs()) / 1_000);
-            return isBrief && change.joinsAgain() ? "a change of its points would end so brief a hold" : null;
+            return isBrief && change.joinsAgain() ? "joining again after this change would end so brief a hold" : null;
         }
         Predicate<HoldClaim> itsOwn = claim -> claim.getPoint().equals(hold.getPoint())
                 && claim.getPriority().name().equalsIgnoreCase(hold.getPriority())
