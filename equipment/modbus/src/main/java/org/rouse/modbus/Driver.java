@@ -29,6 +29,9 @@ final class Driver {
     /** The first failure may be an old connection's. */
     private static final int FAILURES_FOR_SILENCE = 2;
 
+    static final String GIVEN_UP =
+            "a hold ran out before the rest of its part could be written; check the equipment, then run `rouse replace`";
+
     private final String name;
     private final Loop loop;
     private final Bus bus;
@@ -54,6 +57,9 @@ final class Driver {
     private long answeredUs;
     /** What this round's answers took, up to the limit for each. */
     private long askingUs;
+
+    /** Whether this round's write got no answer. */
+    private boolean lostAWrite;
 
     private boolean endedBlindTime;
     private long roundsBegun;
@@ -173,6 +179,7 @@ final class Driver {
         begunUs = loop.nowUs();
         answeredUs = begunUs;
         askingUs = 0;
+        lostAWrite = false;
         hurried = false;
         Write write = nextWrite();
         if (write != null && watched && write.afterRound <= roundsEnded) {
@@ -202,6 +209,7 @@ final class Driver {
             if (reply instanceof Bus.Unanswered) {
                 write.unanswered++;
                 write.ignored++;
+                lostAWrite = true;
                 endRound(new RegisterPoll.Result(reply, List.of()), null);
                 return;
             }
@@ -239,7 +247,10 @@ final class Driver {
         watched = result.last() instanceof Bus.Done;
         endedBlindTime = watched && unread == null && !words.isEmpty() && isLongAgo(readUs);
         if (result.last() instanceof Bus.Unanswered unanswered) {
-            outputs.sendAllAgain();
+            // A write alone that gets no answer is no sign of a restart. The survey that follows will tell.
+            if (!lostAWrite) {
+                outputs.sendAllAgain();
+            }
             if (++failures == FAILURES_FOR_SILENCE) {
                 outputs.fellSilent();
                 LOG.warn("{} does not answer: {}", name, unanswered.why());
@@ -278,6 +289,8 @@ final class Driver {
         }
         if (unread != null) {
             become(BoardCondition.FAULT, "it refuses to be read: " + unread.why());
+        } else if (outputs.isGivenUp()) {
+            become(BoardCondition.FAULT, GIVEN_UP);
         } else if (writeRefusal != null) {
             become(BoardCondition.FAULT, writeRefusal);
         } else if (!changed.isEmpty()) {

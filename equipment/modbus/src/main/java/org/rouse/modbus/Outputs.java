@@ -56,6 +56,7 @@ final class Outputs {
         actuators = equipment.actuators();
         WrittenOutputs stored = store.readOutputs();
         written = WrittenOutputs.newBuilder().setAdopting(stored.getAdopting());
+        owed.setGivenUp(stored.getGivenUp());
         Map<String, Output> known = new HashMap<>();
         logged.forEach(output -> known.put(output.getPoint(), recalled(output)));
         known.putAll(stored.getByPointMap());
@@ -143,9 +144,27 @@ final class Outputs {
     }
 
     /** Whether the point has its value, while the rest of what is owed may never follow. */
-    boolean standsAheadOfARefusal(int point) {
-        return owed.isRefused()
-                && owed.lastAt(point).filter(write -> write.seen).isPresent();
+    boolean standsAheadOfAStuckWrite(int point) {
+        return owed.isStuck() && owed.lastAt(point).filter(write -> write.seen).isPresent();
+    }
+
+    /** Whether the point has yet to show the value that a part has for it. */
+    boolean isHeldUp(int point) {
+        return owed.lastAt(point)
+                .filter(write -> !write.seen && !write.endsHold)
+                .isPresent();
+    }
+
+    /** A part can no longer stand whole. This lasts until a new join. */
+    void giveUp() {
+        if (!owed.isGivenUp()) {
+            owed.setGivenUp(true);
+            save();
+        }
+    }
+
+    boolean isGivenUp() {
+        return owed.isGivenUp();
     }
 
     boolean owes(int point) {
@@ -162,6 +181,7 @@ final class Outputs {
     /** Every write so far has been read back, and the disk knows it. */
     boolean isSettled() {
         return owed.isEmpty()
+                && !owed.isGivenUp()
                 && unsaved == 0
                 && written.getByPointMap().values().stream().allMatch(Output::getConfirmed);
     }
@@ -200,6 +220,7 @@ final class Outputs {
             }
         }
         owed.clear();
+        owed.setGivenUp(false);
         save();
     }
 
@@ -260,7 +281,7 @@ final class Outputs {
 
     /** Each try of an ignored write leaves a gap, for as long as that lasts. It must not hide every change at the panel. */
     private boolean mayBeTakenForRestarted(int point) {
-        return !owed.isIgnored() || owed.hasPartAt(point);
+        return !owed.isGivenUp() && (!owed.isIgnored() || owed.hasPartAt(point));
     }
 
     private void readBack(List<List<Integer>> words, long nowUs, boolean afterGap) {
@@ -298,7 +319,9 @@ final class Outputs {
                 owed.remove(write);
                 put(
                         write.point,
-                        unconfirmed(write.value).addAllInstead(write.seen ? List.of() : words.get(write.point)));
+                        unconfirmed(write.value)
+                                .setOverridden(write.seen)
+                                .addAllInstead(write.seen ? List.of() : words.get(write.point)));
             }
         }
         if (owed.all().stream().allMatch(write -> write.seen)) {
@@ -389,7 +412,7 @@ final class Outputs {
     }
 
     private void save(Runnable then) {
-        WrittenOutputs.Builder all = written.build().toBuilder();
+        WrittenOutputs.Builder all = written.build().toBuilder().setGivenUp(owed.isGivenUp());
         owed.all().forEach(write -> all.addOwedBuilder()
                 .setPoint(nameOf(write.point))
                 .setValue(Protos.data(write.value))

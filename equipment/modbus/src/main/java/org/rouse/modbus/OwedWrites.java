@@ -16,10 +16,18 @@ import org.rouse.tuples.Value;
  *
  * <pre>
  * unsent --accepted--> sent --a survey shows it--> seen
- * sent or seen --a request goes unanswered--> unsent, since the equipment may have restarted
+ * sent or seen --the equipment may have restarted--> unsent
  * unsent --a survey shows it, after a try with no answer and with all before it seen--> seen
  * unsent --three tries with no answer, from equipment that answers surveys--> sent
  * </pre>
+ *
+ * <p>While a write is refused or ignored:
+ *
+ * <ol>
+ *   <li>A line that has been seen is not sent again for that, and a change to it is an override.
+ *   <li>Once one timed hold of a part stands, the time of them all runs, and their ends pass the write.
+ *   <li>If one ends before its part has stood whole, the part is given up: nothing but ends is written, and nothing is acknowledged.
+ * </ol>
  */
 final class OwedWrites {
     static final long UNSENT = Long.MAX_VALUE;
@@ -28,6 +36,7 @@ final class OwedWrites {
     private static final int STUCK_AFTER_TRIES = 3;
 
     private final List<Write> writes = new ArrayList<>();
+    private boolean givenUp;
 
     /** One value for one point. */
     static final class Write {
@@ -104,6 +113,14 @@ final class OwedWrites {
         writes.clear();
     }
 
+    void setGivenUp(boolean now) {
+        givenUp = now;
+    }
+
+    boolean isGivenUp() {
+        return givenUp;
+    }
+
     Optional<Write> lastAt(int point) {
         return writes.stream().filter(write -> write.point == point).reduce((earlier, later) -> later);
     }
@@ -135,7 +152,7 @@ final class OwedWrites {
     }
 
     boolean isStuck() {
-        return writes.stream().anyMatch(Write::isStuck);
+        return givenUp || writes.stream().anyMatch(Write::isStuck);
     }
 
     /**
@@ -147,7 +164,7 @@ final class OwedWrites {
         List<Write> unseen = writes.stream().filter(write -> !write.seen).toList();
         boolean passes = mayPass && isStuck();
         return unseen.stream()
-                .filter(write -> write == unseen.get(0) || (passes && write.endsHold))
+                .filter(write -> (write == unseen.get(0) && !givenUp) || (passes && write.endsHold))
                 .filter(isPermitted)
                 .min(Comparator.comparingLong(write -> write.endsHold && !write.isStuck() ? -1 : write.triedIn))
                 .filter(write -> write.sentUs == UNSENT)
@@ -169,7 +186,11 @@ final class OwedWrites {
         }
     }
 
+    /** Not behind an ignored write, whose tries may silence the equipment again and again. */
     void sendAllAgain() {
+        if (givenUp || isIgnored()) {
+            return;
+        }
         for (Write write : writes) {
             write.sentUs = UNSENT;
             write.seen = false;

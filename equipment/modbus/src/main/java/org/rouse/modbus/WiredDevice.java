@@ -70,6 +70,7 @@ final class WiredDevice {
     private final Voter voter;
     private final Sampler sampler;
     private final HoldTimers holdTimers;
+    private final PartHolds partHolds;
     private final ShardTalk talk;
     private final TreeMap<Long, Asked> asked = new TreeMap<>();
     private final Map<Integer, Reading> sensed = new HashMap<>();
@@ -116,6 +117,7 @@ final class WiredDevice {
         sampler = new Sampler(board, memory, journal, voter, owed);
         holdTimers = new HoldTimers(board, memory, journal, sampler);
         holdTimers.reportEveryEnd();
+        partHolds = new PartHolds(equipment, memory, outputs, holdTimers, this::awaitsWrites);
         talk = new ShardTalk(board, memory, journal, sampler, driver, outputs, share, shard);
         nonce = random.nextLong();
     }
@@ -391,7 +393,7 @@ final class WiredDevice {
     private void timeHolds() {
         Map<Integer, Stored> held = new HashMap<>();
         memory.holds().all().forEach(hold -> held.computeIfAbsent(hold.op().point(), memory::output));
-        holdTimers.tick(hold -> awaitsWrites(hold.id()) && !beginsAheadOfARefusal(hold));
+        partHolds.tick();
         held.forEach((point, before) -> {
             Stored now = memory.output(point);
             if (now != null && !now.equals(before) && !awaitsWrites(now.id())) {
@@ -399,15 +401,6 @@ final class WiredDevice {
                         point, equipment.registers().get(point).clamp(now.value())));
             }
         });
-    }
-
-    /** The holds of one part begin together, or a pump could start after its valve has closed. */
-    private boolean beginsAheadOfARefusal(Change.Holding hold) {
-        return outputs.standsAheadOfARefusal(hold.op().point())
-                && memory.holds().all().stream()
-                        .filter(other -> DeviceTupleIds.partNumber(other.id()) == DeviceTupleIds.partNumber(hold.id()))
-                        .map(other -> other.op().point())
-                        .allMatch(point -> !outputs.owes(point) || outputs.standsAheadOfARefusal(point));
     }
 
     private boolean awaitsWrites(long tupleId) {

@@ -8,6 +8,7 @@ import static org.rouse.modbus.WiredRig.put;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.Vote;
 
@@ -36,20 +37,103 @@ class HoldsOnFaultyEquipmentTest {
         assertThat(rig.isApplied(part)).isTrue();
     }
 
+    @Test
+    void aHoldEndsAlthoughTheRestOfItsOwnPartGetsNoAnswer() {
+        rig.deafAt = RUN;
+        rig.perform(hold(SPEED, 100, 10_000), put(RUN, 1));
+        rig.pass(9_000);
+        assertThat(rig.registers[SPEED]).isEqualTo(100);
+
+        rig.pass(7_000);
+        assertThat(rig.registers[SPEED]).isZero();
+        rig.writes.clear();
+        rig.pass(20_000);
+        assertThat(rig.writes).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void theHoldsOfOnePartStandTogetherThoughTheLaterIsStuckAtFirst(boolean isRefused) {
-        rig.fixedWhileRunning = isRefused;
-        rig.deafAt = isRefused ? -1 : SPEED;
-        rig.perform(hold(RUN, 1, 10_000), hold(SPEED, 100, 10_000));
-        rig.pass(18_000);
-        rig.fixedWhileRunning = false;
-        rig.deafAt = -1;
-        rig.pass(8_000);
-        assertThat(rig.registers).containsExactly(1, 100);
-
+    void theHoldsOfOnePartStandAndEndTogetherThoughTheLaterIsStuckAtFirst(boolean isRefused) {
+        stickAtSpeed(isRefused);
+        long part = rig.perform(hold(RUN, 1, 10_000), hold(SPEED, 100, 10_000));
         rig.pass(5_000);
+        recover();
+        rig.pass(3_000);
+        assertThat(rig.registers).containsExactly(1, 100);
+        assertThat(rig.isApplied(part)).isTrue();
+
+        rig.pass(isRefused ? 1_500 : 4_500);
         assertThat(rig.registers).containsExactly(0, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aPartWhoseHoldRunsOutBeforeItsNextLineIsWrittenIsGivenUp(boolean isRefused, boolean nextIsAHold) {
+        stickAtSpeed(isRefused);
+        long part = rig.perform(hold(RUN, 1, 10_000), nextIsAHold ? hold(SPEED, 100, 20_000) : put(SPEED, 100));
+        rig.pass(8_500);
+        assertThat(rig.registers).containsExactly(1, 0);
+        rig.pass(isRefused ? 1_500 : 5_500);
+        assertThat(rig.registers).containsExactly(0, 0);
+
+        recover();
+        rig.pass(3_000);
+        rig.restart();
+        rig.pass(40_000);
+        assertThat(rig.writes).containsOnlyOnce("run 1").doesNotContain("speed 100");
+        assertThat(rig.isApplied(part)).isFalse();
+        assertThat(rig.vote(rig.prepare(put(SPEED, 5)))).isEqualTo(Vote.Answer.REFUSED);
+
+        rig.restartWithBlankFlash();
+        rig.pass(2_000);
+        assertThat(rig.isApplied(rig.perform(put(SPEED, 5)))).isTrue();
+    }
+
+    @Test
+    void aPartThatStoodWholeIsNotGivenUpForTheNextOne() {
+        rig.fixedWhileRunning = true;
+        long first = rig.prepare(hold(RUN, 1, 10_000));
+        long second = rig.prepare(put(SPEED, 30));
+        rig.commit(first);
+        rig.commit(second);
+        rig.pass(12_000);
+
+        assertThat(rig.writes).containsExactly("run 1", "run 0", "speed 30");
+        assertThat(rig.isApplied(second)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"500, 0", "500, 20000", "1500, 20000", "7300, 0", "7300, 20000"})
+    void aStopAtThePanelIsNotUndoneWhileALaterLineIsIgnored(int afterMs, int ignoredForMs) {
+        rig.deafAt = SPEED;
+        long part = rig.prepare(put(RUN, 1), put(SPEED, 50));
+        rig.commit(part);
+        rig.pass(afterMs);
+        rig.registers[RUN] = 0;
+        rig.pass(ignoredForMs);
+        recover();
+        rig.pass(5_000);
+        rig.restart();
+        rig.pass(5_000);
+
+        assertThat(rig.writes).containsExactly("run 1");
+        assertThat(rig.member.getOverridden()).isTrue();
+        assertThat(rig.isApplied(part)).isFalse();
+    }
+
+    @Test
+    void norIsItIfTheDriveFallsSilentMeanwhile() {
+        rig.deafAt = SPEED;
+        rig.perform(put(RUN, 1), put(SPEED, 50));
+        rig.pass(5_000);
+        rig.answers = false;
+        rig.registers[RUN] = 0;
+        rig.pass(4_000);
+        rig.answers = true;
+        rig.pass(10_000);
+
+        assertThat(rig.writes).containsExactly("run 1");
+        assertThat(rig.member.getOverridden()).isTrue();
     }
 
     @ParameterizedTest
@@ -122,6 +206,16 @@ class HoldsOnFaultyEquipmentTest {
 
         assertThat(rig.writes).containsExactly("speed 100");
         assertThat(rig.member.getOverridden()).isTrue();
+    }
+
+    private void stickAtSpeed(boolean isRefused) {
+        rig.fixedWhileRunning = isRefused;
+        rig.deafAt = isRefused ? -1 : SPEED;
+    }
+
+    private void recover() {
+        rig.fixedWhileRunning = false;
+        rig.deafAt = -1;
     }
 
     private void fitAProbe() {
