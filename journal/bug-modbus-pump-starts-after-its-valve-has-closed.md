@@ -6,8 +6,10 @@
 
 **Cause.** A hold began its time once its own register stood ahead of a stuck write. For a refused write that was older. That fix had extended it to an unanswered one.
 
-**Fix.** The extension is undone. Ahead of a refusal, a hold begins only if the other holds of its part stand too.
+**Tried.** A hold began only once the other holds of its part stood too. That [kept a pump on](bug-modbus-refused-second-hold-keeps-the-pump-on.md).
 
-**Cost.** Such a hold's value stays in its register for as long as the rest of its part is stuck. The part is `overdue` then, with an alarm.
+**Fix.** The holds of a part begin together, and a part whose hold runs out before it has stood whole is given up. The pump then never starts.
 
-**Test.** `HoldsOnFaultyEquipmentTest.theHoldsOfOnePartStandTogetherThoughTheLaterIsStuckAtFirst`.
+**Cost.** See that bug.
+
+**Test.** `HoldsOnFaultyEquipmentTest.theHoldsOfOnePartStandAndEndTogetherThoughTheLaterIsStuckAtFirst` and `aPartWhoseHoldRunsOutBeforeItsNextLineIsWrittenIsGivenUp`.

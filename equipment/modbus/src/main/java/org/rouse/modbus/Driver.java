@@ -30,7 +30,8 @@ final class Driver {
     private static final int FAILURES_FOR_SILENCE = 2;
 
     static final String GIVEN_UP =
-            "a hold ran out before the rest of its part could be written; check the equipment, then run `rouse replace`";
+            "a hold ran out before the rest of its part could be written. `rouse replace` takes it back,"
+                    + " and writes every output that is listed, the part's own too: make sure first that this is safe";
 
     private final String name;
     private final Loop loop;
