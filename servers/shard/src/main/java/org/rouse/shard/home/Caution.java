@@ -24,7 +24,7 @@ final class Caution {
     /** How often a round that had failed would have gone otherwise by the time of the one that rested on it. */
     private int differences;
 
-    private Stillness stillness = Stillness.NONE;
+    private Stilling stillness = Stilling.NONE;
 
     /** A search has had to start again though its bags were still. Writers are not kept waiting for another. */
     private boolean stilledInVain;
@@ -82,7 +82,7 @@ final class Caution {
 
     /** It may be a writer that it waits for. */
     void waits() {
-        stillness = Stillness.NONE;
+        stillness = Stilling.NONE;
     }
 
     /** A search that takes over half the deadline has no time to start again, so the next attempt begins where this one ends. */
@@ -95,7 +95,7 @@ final class Caution {
     void takeWhatWasLeftOver() {
         if (!work.program().leftOver.bags().isEmpty()) {
             stillness = work.program().leftOver;
-            work.program().leftOver = Stillness.NONE;
+            work.program().leftOver = Stilling.NONE;
         }
     }
 

@@ -38,7 +38,7 @@ public final class Program {
     long siteVersion;
 
     /** What an attempt that ran out of time has left to the next. */
-    Stillness leftOver = Stillness.NONE;
+    Stilling leftOver = Stilling.NONE;
 
     public Program(List<Line> when, List<Line> actions) {
         this(when, actions, null, false, null);

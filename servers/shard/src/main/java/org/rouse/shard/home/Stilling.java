@@ -10,21 +10,21 @@ import java.util.function.Predicate;
  * @param turned whether its trials take their buildings in the other order. Nothing keeps a device's bag still, so a long search
  *     through one can only try to be shorter.
  */
-record Stillness(List<String> bags, boolean forElse, boolean turned) {
-    static final Stillness NONE = new Stillness(List.of(), false, false);
+record Stilling(List<String> bags, boolean forElse, boolean turned) {
+    static final Stilling NONE = new Stilling(List.of(), false, false);
 
     private static final int FEW_ROUNDS = 8;
 
     /** A new reading has stopped a round, and the search that it was part of. */
-    Stillness afterAReading(List<Refutation> undone) {
-        return new Stillness(bags, forElse, turned != (undone.size() > FEW_ROUNDS));
+    Stilling afterAReading(List<Refutation> undone) {
+        return new Stilling(bags, forElse, turned != (undone.size() > FEW_ROUNDS));
     }
 
-    Stillness after(List<Refutation> undone, boolean ofAnElse, Predicate<String> isDevice) {
+    Stilling after(List<Refutation> undone, boolean ofAnElse, Predicate<String> isDevice) {
         List<String> chosenFrom =
                 undone.stream().flatMap(Refutation::bagsChosenFrom).distinct().toList();
         boolean turns =
                 ofAnElse && undone.size() > FEW_ROUNDS && chosenFrom.stream().anyMatch(isDevice);
-        return new Stillness(chosenFrom, ofAnElse, turned != turns);
+        return new Stilling(chosenFrom, ofAnElse, turned != turns);
     }
 }
