@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Vote;
 
 /** A fault at one register does not keep a timed hold at another. */
@@ -87,6 +88,20 @@ class HoldsOnFaultyEquipmentTest {
         rig.restartWithBlankFlash();
         rig.pass(2_000);
         assertThat(rig.isApplied(rig.perform(put(SPEED, 5)))).isTrue();
+    }
+
+    @Test
+    @KnownBug(name = "replace-writes-a-given-up-put", failsWith = "speed 100")
+    void takingTheEquipmentBackWritesNothingOfThatPart() {
+        stickAtSpeed(true);
+        rig.perform(hold(RUN, 1, 10_000), put(SPEED, 100));
+        rig.pass(12_000);
+        recover();
+        rig.snapshot[SPEED] = 100;
+        rig.restartWithBlankFlash();
+        rig.pass(5_000);
+
+        assertThat(rig.writes).doesNotContain("speed 100");
     }
 
     @Test
