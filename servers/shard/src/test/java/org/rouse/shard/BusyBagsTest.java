@@ -12,6 +12,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Submit;
 import org.rouse.messages.proto.Urgency;
 
 /** A search takes a round for each room, while clients keep setting the rooms' loads. Both have to get through. */
@@ -81,6 +83,33 @@ class BusyBagsTest {
             campus.pass(400);
 
             assertThat(campus.decisions).filteredOn(BusyBagsTest::isAChange).hasSizeGreaterThan(changes - 4);
+        }
+        campus.pass(3_000);
+
+        assertAllChangesCommitted(campus);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"150, 2000", "400, 2000", "400, 1000", "150, 300"})
+    void norDoesAnyOfThemWaitOutItsDeadline(int size, int deadlineMs) {
+        TestCampus campus = filled(
+                "a/store",
+                "b/store",
+                size,
+                "rule r; when; get a/tokens (\"ask\"); do; rd a/count (\"n\", ?more); rd a/store (?room, ?load);"
+                        + " rd b/store (?most); if ?load + ?more < ?most; put b/count (?room); end");
+        campus.submit("put a/store (999, 0); put a/tokens (\"ask\")");
+        for (int turn = 1; turn <= 50; turn++) {
+            campus.submit("demand-" + turn, "set a/count (\"n\", " + turn + ")", Urgency.SAFETY);
+            for (String home : List.of("a", "b")) {
+                Submit.Builder put = Submit.newBuilder()
+                        .setKey("change-" + ++changes)
+                        .setLines("put " + home + "/tokens (1); put a/store (" + (1_000 + changes) + ", 300)")
+                        .setUrgency(Urgency.NORMAL)
+                        .setDeadlineMs(deadlineMs);
+                campus.ask(home, ShardRequest.newBuilder().setSubmit(put));
+            }
+            campus.pass(400);
         }
         campus.pass(3_000);
 

@@ -37,6 +37,9 @@ final class Admission {
 
     private static final long MOST_PATIENCE_FOR_THE_LOG_US = 1_500_000;
 
+    /** A transaction that has had more rounds is likely to be searching, with a round for each choice. */
+    private static final int FEW_ROUNDS = 8;
+
     final Crossings crossings;
     private final Tenure tenure;
     private final BagClaims claims;
@@ -112,7 +115,10 @@ final class Admission {
         }
     }
 
-    /** The next convoy starts only once this shard's own users are through, with those that each of them sets off. */
+    /**
+     * The next convoy starts only once this shard's own users are through, with those that each of them sets off. But a search
+     * would have the bag again by then, round after round.
+     */
     private void serve(String bag, boolean atEnd) {
         TreeSet<Branch> queue = queues.get(bag);
         Branch passer = queue == null ? null : convoys.passer(queue, bag);
@@ -120,7 +126,7 @@ final class Admission {
             attempt(passer);
         }
         if (queue != null && !queue.isEmpty() && (passer == null || queue.contains(passer))) {
-            if (!atEnd && convoys.wouldLead(queue.first())) {
+            if (!atEnd && !queue.first().behindASearch && convoys.wouldLead(queue.first())) {
                 tenure.agenda().atEnd(() -> serve(bag, true));
             } else {
                 attempt(queue.first());
@@ -182,6 +188,7 @@ final class Admission {
             queues.computeIfAbsent(bag, any -> new TreeSet<>(Comparator.comparing((Branch queued) -> queued.rank)))
                     .add(branch);
         }
+        branch.behindASearch = obstacles.stream().anyMatch(other -> other.request.getRound() > FEW_ROUNDS);
         crossings.queued(branch, obstacles);
         displaceYounger(branch, obstacles);
     }

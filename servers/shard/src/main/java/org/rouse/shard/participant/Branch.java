@@ -123,6 +123,9 @@ final class Branch {
     /** It has lost patience, and made a younger branch give way. */
     boolean hasDisplaced;
 
+    /** It is queued behind a transaction that begins one round straight after another. */
+    boolean behindASearch;
+
     Loop.@Nullable Timer patience;
 
     Branch(TxnId txn, int round, long token, long rankUs, Urgency urgency) {
