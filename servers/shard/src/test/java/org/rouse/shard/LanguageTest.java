@@ -8,10 +8,13 @@ import static org.rouse.shard.TestCampus.decision;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.Urgency;
 
 /** Valid lines in the corners of the language. */
 class LanguageTest {
@@ -148,9 +151,67 @@ class LanguageTest {
     }
 
     @Test
-    @KnownBug(name = "search-passes-over-a-fault", failsWith = "the quotients")
     void andInItsOwn() {
         assertDivisionAborts("a/count");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, 'if 10 / ?n > 1'",
+        "'\"five\"', 'put a/count (?n + 1)'",
+        "99999999999999999999, 'put a/store (?n + 1)'",
+        "0, 'put a/fan (\"v\", 10 / ?n)'",
+        "0, 'rd b/count (_, ?more); rd a/count (_, ?most); if 10 / ?n > ?more + ?most'"
+    })
+    void soDoesAnyLineThatCannotBeWorkedOutWithIt(String oldest, String lines) {
+        assertAbortsOn(oldest, lines);
+    }
+
+    @Test
+    @KnownBug(name = "search-passes-over-a-fault", failsWith = "what is left")
+    void alsoOneThatIsBoundBeforeAnIfAboveIt() {
+        assertAbortsOn("0", "rd a/count (_, ?least); if ?n >= ?least; put a/fan (\"v\", 10 / ?n)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "if ?n != 0; put a/count (10 / ?n)",
+                "rd b/count (_, ?least); if ?n > ?least; put a/count (10 / ?n)",
+                "rd a/count (_, ?least); if ?n > ?least; put a/fan (\"v\", 10 / ?n)",
+                "rd b/count (_, ?least); if ?n > ?least; put a/fan (\"v\", 10 / ?n)",
+                "none b/count (_, ?n); put a/fan (\"v\", 10 / ?n)"
+            })
+    void aZeroThatALineAboveRulesOutAbortsNothing(String lines) {
+        takeFromTwo("0", lines);
+
+        assertThat(campus.tuples("a/store")).containsExactly("(0)");
+    }
+
+    @Test
+    void aWhenIsNotStuckBehindAZero() {
+        campus = new TestCampus("rule r; when; get a/store (?n); if 10 / ?n > 1; do; put a/count (?n); end");
+        run("put a/store (0); put a/store (5)");
+        campus.pass(2_000);
+
+        assertThat(campus.tuples("a/count")).containsExactly("(\"n\", 0)", "(5)");
+    }
+
+    private void assertAbortsOn(String oldest, String lines) {
+        takeFromTwo(oldest, lines);
+
+        assertThat(campus.tuples("a/store")).as("what is left").containsExactly("(" + oldest + ")", "(5)");
+        assertThat(campus.decisions)
+                .filteredOn(each -> each.getKey().equals("taker"))
+                .extracting(Decision::getReason)
+                .containsExactly(Reason.NOK);
+    }
+
+    private void takeFromTwo(String oldest, String lines) {
+        campus = new TestCampus();
+        run("put a/store (" + oldest + "); put a/store (5)");
+        campus.submit("taker", "get a/store (?n); " + lines, Urgency.NORMAL);
+        campus.pass(500);
     }
 
     private void assertDivisionAborts(String bag) {

@@ -127,6 +127,7 @@ final class RoundRequests {
         if (step >= 0) {
             request.addAllBindings(values.toBindWith(goal))
                     .setSkip(transaction.backtracking.skip(step))
+                    .setEndsAtAFault(!transaction.isOnTrial() && script.endsAtAFault(step))
                     .addAllExact(script.exact())
                     .addAllSent(script.sent());
             if (!share.isHome()) {

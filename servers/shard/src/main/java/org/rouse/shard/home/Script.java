@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -188,6 +189,33 @@ record Script(
                 .filter(index -> !steps.get(index).when && steps.get(index).hasChoice())
                 .boxed()
                 .toList();
+    }
+
+    /**
+     * Whether a choice with which a line of this step cannot be worked out aborts the transaction. In {@code when} it is just no
+     * match. Nor may it abort while an {@code if} that is written above, but bound later, could still rule that choice out.
+     */
+    boolean endsAtAFault(int index) {
+        Step step = steps.get(index);
+        if (step.when) {
+            return false;
+        }
+        Set<Line> laterIfs = Collections.newSetFromMap(new IdentityHashMap<>(0));
+        for (Step later : steps.subList(index + 1, steps.size())) {
+            later.lines.stream().filter(Line.If.class::isInstance).forEach(laterIfs::add);
+        }
+        if (laterIfs.isEmpty()) {
+            return true;
+        }
+        Set<Line> left = Collections.newSetFromMap(new IdentityHashMap<>());
+        step.lines.stream().filter(line -> !(line instanceof Line.Seek)).forEach(left::add);
+        for (Line line : lines) {
+            left.remove(line);
+            if (laterIfs.contains(line)) {
+                break;
+            }
+        }
+        return left.isEmpty();
     }
 
     /** Whether a step from this index on lies in the building. */

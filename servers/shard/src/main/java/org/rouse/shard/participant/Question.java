@@ -11,16 +11,19 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.tuples.Value;
 
 /** What a branch's request asks of the bags. It stays the same from one look to the next. */
-record Question(List<Line> lines, Map<String, Value> given, int skip, long siteVersion) {
+record Question(List<Line> lines, Map<String, Value> given, int skip, boolean endsAtAFault, long siteVersion) {
     static Question of(Branch branch, Tenure tenure) {
         return new Question(
                 branch.unbound,
                 Bindings.read(branch.request.getBindingsList()),
                 branch.request.getSkip(),
+                branch.request.getEndsAtAFault(),
                 tenure.plan().source().getVersion());
     }
 
     Matcher.Result solve(Bags bags, Consumer<DeadEnd> deadEnds) {
-        return Matcher.solve(lines, given, bags, skip, deadEnds);
+        return endsAtAFault
+                ? Matcher.solveUpToAFault(lines, given, bags, skip, deadEnds)
+                : Matcher.solve(lines, given, bags, skip, deadEnds);
     }
 }

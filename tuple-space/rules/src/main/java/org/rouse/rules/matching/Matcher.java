@@ -76,15 +76,24 @@ public final class Matcher {
     /** Also tells of each place at which it turns back. */
     public static Result solve(
             List<Line> lines, Map<String, Value> bound, Bags bags, int skip, Consumer<DeadEnd> deadEnds) {
-        Matcher search = new Matcher(lines, bound, bags, skip, deadEnds);
-        if (search.run()) {
-            return new Solution(search.effects, search.bindings);
+        return new Matcher(lines, bound, bags, skip, deadEnds).result(false);
+    }
+
+    /** Ends at the first choice with which a line cannot be worked out. {@link #solve} goes on to the next. */
+    public static Result solveUpToAFault(
+            List<Line> lines, Map<String, Value> bound, Bags bags, int skip, Consumer<DeadEnd> deadEnds) {
+        return new Matcher(lines, bound, bags, skip, deadEnds).result(true);
+    }
+
+    private Result result(boolean endsAtAFault) {
+        if (run(endsAtAFault)) {
+            return new Solution(effects, bindings);
         }
-        return search.fault != null ? new Fault(search.furthest, search.fault) : new Unmet(search.furthest);
+        return fault != null ? new Fault(furthest, fault) : new Unmet(furthest);
     }
 
     // It keeps a stack of its own: the longest transaction would not fit on a thread's.
-    private boolean run() {
+    private boolean run(boolean endsAtAFault) {
         ArrayDeque<Step> path = new ArrayDeque<>();
         for (int index = 0; ; index = path.element().last + 1) {
             if (index < lines.size()) {
@@ -94,6 +103,10 @@ public final class Matcher {
                 return true;
             }
             while (!path.isEmpty() && !path.element().meetAnotherWay()) {
+                if (endsAtAFault && fault != null) {
+                    furthest = path.element().last;
+                    return false;
+                }
                 path.pop();
             }
             if (tries > MOST_TRIES || work > MOST_WORK) {
