@@ -124,9 +124,9 @@ class BusyBagsTest {
         campus.pass(100);
         campus.submit("undoes it", "set a/store (3, 300)", Urgency.SAFETY);
         campus.pass(200);
-        campus.submit("takes its match", "get a/store (98, 1)", Urgency.SAFETY);
+        campus.submit("takes its match", "get b/store (100); put b/store (1)", Urgency.SAFETY);
         campus.pass(500);
-        campus.submit("put a/store (99, 1)");
+        campus.submit("put a/store (99, 0)");
         campus.pass(1_500);
 
         assertThat(campus.decisions)
