@@ -1,12 +1,20 @@
-# A part is `overdue` too soon if its commit waited for a majority (open)
+# A part is `overdue` too soon if its commit waited for a majority (narrowed to under a second)
 
 **Found by.** The author of the fix for [stage-is-superseded-too-soon](bug-stage-is-superseded-too-soon.md), in a search for others of its kind.
 
 **Showed.** A commit waited 8 s for a majority, and its fan had died. The part showed `overdue` within 8 s of the commit, where its bound is 15 s. It was truly pending, so the alarm is early and not false.
 
-**Cause.** `Pending.dueUs` counts from the time in the decision's fact, which is when it was proposed.
+**Cause.** `Pending.dueUs` counted from the time in the decision's fact, which is when it was proposed.
 
-**No fix was tried,** for lack of time. Dating each pending part would cost a fact for most commits. Counting from each new leader's start would clear true alarms at every failover.
-A new leader could instead log, once, that the parts of its predecessor's last entries count from its own start, if there was a time without a majority between.
+**Fix.** `SlowCommits` logs `PartsDated` (cluster version 3), and a dated part counts from that date. A part is dated only once.
+A leader dates the parts of an entry of its own that took a second or more to commit.
+A new leader dates the parts that it did not see committed within a second, if they were proposed in the last 5 s of the log. No bound is under 10 s, so these had no alarm when the log ended.
 
-**Test.** `EarlyOverdueTest` is the expected failure.
+**Not chosen.** Dating each pending part would cost a fact for most commits. Counting from each new leader's start would clear true alarms at every failover.
+
+**Cost.** At most one fact for each slow entry, and one for a change of leader. If the old leader had committed a part and its successor had not heard so, the alarm is late by the time between them.
+
+**Left.** A wait of under a second is not logged, so a part can still be `overdue` that much too soon.
+By the code, and not tested: nor is a wait logged in a paused shard, or for a part that was proposed more than 5 s before the last entry of a leader that never committed it.
+
+**Tests.** `EarlyOverdueTest`. Its case of under a second is the expected failure.

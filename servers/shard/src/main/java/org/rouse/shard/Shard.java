@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -227,6 +228,7 @@ public final class Shard implements Replica.Machine {
         long steadyOffsetUs = ledger.clock().nowUs() - loop.nowUs();
         Consumer<LogEntry> log = entry -> runner.handBack(() -> propose(term, entry));
         Loop own = runner.loop();
+        OptionalLong slowFromUs = ledger.clock().slowFromUs();
         runner.open(
                 () -> new ShardLeader(
                         building,
@@ -246,6 +248,7 @@ public final class Shard implements Replica.Machine {
                         logMishap(term);
                     }
                 });
+        slowFromUs.ifPresent(fromUs -> runner.tell(leader -> leader.dateInherited(fromUs)));
     }
 
     @Override

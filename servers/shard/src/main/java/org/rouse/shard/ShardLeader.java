@@ -36,6 +36,7 @@ import org.rouse.shard.home.Home;
 import org.rouse.shard.inspect.Inspector;
 import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.ShardSender;
+import org.rouse.shard.leading.SlowCommits;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.mending.Mender;
 import org.rouse.shard.mending.Overhaul;
@@ -163,6 +164,10 @@ final class ShardLeader {
             followPlan();
             tick();
         });
+    }
+
+    void dateInherited(long fromUs) {
+        tenure.agenda().run(() -> SlowCommits.dateInherited(tenure, fromUs));
     }
 
     void stop() {

@@ -1,7 +1,9 @@
 package org.rouse.shard;
 
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.rouse.platform.Loop;
+import org.rouse.shard.leading.SlowCommits;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.SnapshotHeader;
@@ -12,6 +14,9 @@ import org.rouse.shard.proto.TookOver;
  * an unknown time if the replica has it only from old entries, as after a power cut.
  */
 final class SteadyClock {
+    /** Half the least bound of a part, so no leader that wrote the last entry has found such a part overdue. */
+    private static final long LAST_ENTRIES_US = 5_000_000;
+
     private final Loop loop;
     private final BooleanSupplier timesAHold;
     private long offsetUs;
@@ -19,6 +24,10 @@ final class SteadyClock {
     private boolean keptUp = true;
     /** What the date and time were ahead of the steady clock at the last entry. */
     private long wallAheadUs;
+
+    private long lastEntryUs;
+    /** The time of the last entry that this replica saw committed soon after it was proposed. */
+    private long promptEntryUs;
 
     SteadyClock(Loop loop, BooleanSupplier timesAHold) {
         this.timesAHold = timesAHold;
@@ -38,6 +47,17 @@ final class SteadyClock {
         keptUp &= hasRun && !isNewClock;
         hasRun = true;
         wallAheadUs = entry.getWallUs() - entry.getSteadyUs();
+        lastEntryUs = entry.getSteadyUs();
+        if (nowUs() - lastEntryUs < SlowCommits.SLOW_US) {
+            promptEntryUs = lastEntryUs;
+        }
+    }
+
+    /** What was proposed from this time on may have waited for a majority, with no leader left to log how long. */
+    OptionalLong slowFromUs() {
+        return promptEntryUs == lastEntryUs
+                ? OptionalLong.empty()
+                : OptionalLong.of(Math.max(promptEntryUs, lastEntryUs - LAST_ENTRIES_US));
     }
 
     void restore(SnapshotHeader header) {
@@ -45,6 +65,8 @@ final class SteadyClock {
         keptUp = false;
         hasRun = true;
         wallAheadUs = header.getWallUs() - header.getSteadyUs();
+        lastEntryUs = header.getSteadyUs();
+        promptEntryUs = lastEntryUs;
     }
 
     /** The last entry came from a leader that was still at work. */

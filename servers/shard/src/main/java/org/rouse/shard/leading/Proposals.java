@@ -156,6 +156,9 @@ public final class Proposals {
         tenure.lateness().note(lagUs());
         Batch batch = proposed.getFirst();
         times.note(tenure.steadyUs(), tenure.steadyUs() - Math.min(batch.dueUs, batch.entry.getSteadyUs()));
+        if (lagUs() >= SlowCommits.SLOW_US) {
+            SlowCommits.dateOwn(tenure, batch.entry.getFactsList());
+        }
         for (int index = 0; index < batch.waiting.size(); index++) {
             batch.waiting.get(index).run();
         }

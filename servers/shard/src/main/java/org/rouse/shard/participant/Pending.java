@@ -49,7 +49,7 @@ public final class Pending {
 
     /** When the part becomes overdue, on the steady clock. */
     public static long dueUs(Tenure tenure, String device, PendingPart part) {
-        return part.getSinceSteadyUs()
+        return (part.hasCommittedSteadyUs() ? part.getCommittedSteadyUs() : part.getSinceSteadyUs())
                 + requireNonNull(tenure.plan().devices().get(device)).getWakePeriodMs() * 1000L
                 + GRACE_US;
     }

@@ -12,12 +12,14 @@ import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
+import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.proto.Expired;
 import org.rouse.shard.proto.Fitting;
 import org.rouse.shard.proto.HeardInPause;
 import org.rouse.shard.proto.HoldDated;
 import org.rouse.shard.proto.Joined;
 import org.rouse.shard.proto.Numbered;
+import org.rouse.shard.proto.PartsDated;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Sampled;
 import org.rouse.shard.proto.TookOver;
@@ -256,6 +258,20 @@ final class DeviceFacts {
         state.pending
                 .computeIfAbsent(part.getTxn(), txn -> new LinkedHashSet<>())
                 .add(name);
+    }
+
+    static void dateParts(ShardState state, PartsDated dated) {
+        for (TxnId txn : dated.getTxnsList()) {
+            for (String name : state.pending.getOrDefault(txn, Set.of())) {
+                state.device(name)
+                        .pending
+                        .replaceAll((number, part) -> part.getTxn().equals(txn) && !part.hasCommittedSteadyUs()
+                                ? part.toBuilder()
+                                        .setCommittedSteadyUs(dated.getSteadyUs())
+                                        .build()
+                                : part);
+            }
+        }
     }
 
     static void settle(ShardState state, String name, long number) {

@@ -109,6 +109,7 @@ public final class ShardState {
             case JOINED -> DeviceFacts.join(this, fact.getJoined());
             case FITTED -> Fittings.fit(this, fact.getFitted());
             case STAGES_DATED -> staged.date(fact.getStagesDated());
+            case PARTS_DATED -> DeviceFacts.dateParts(this, fact.getPartsDated());
             case HOLD_DATED -> DeviceFacts.dateHold(this, fact.getHoldDated());
             case SAMPLED -> DeviceFacts.sample(this, fact.getSampled());
             case EXPIRED -> DeviceFacts.expire(this, fact.getExpired());
