@@ -6,8 +6,8 @@
 
 **Cause.** As in [short-outage-hides-the-next-fire](bug-short-outage-hides-the-next-fire.md), the bags never showed the break.
 
-**Fix.** When a late reading shows a break, a timer that has yet to fire counts from its end. It does so in doubt too, since that only makes a firing later.
+**Fix.** When a late reading shows a break, a timer that has yet to fire counts from its end. It does so in doubt too.
 
-**Cost.** If a third detector's reading then fills the break, the timer has started again for nothing.
+**Tried.** At first that was final, which [lost firings](bug-timer-restarts-at-a-break-that-never-was.md). Now a reading that fills the break undoes it.
 
 **Test.** `LateReadingsTest.aTimerDoesNotRunThroughABreakThatIsHeardLate`.

@@ -222,6 +222,20 @@ final class Hindsight {
         return breaks;
     }
 
+    /** Where a break ends by what is known now. That is where it began, if readings have filled it. */
+    long unfilledUntilUs(Break gap) {
+        NavigableSet<Long> times = times().subSet(gap.fromUs(), true, gap.untilUs(), false);
+        times.add(gap.fromUs());
+        long untilUs = gap.untilUs();
+        for (long atUs : times.descendingSet()) {
+            if (!holds(at(atUs, null, null))) {
+                break;
+            }
+            untilUs = atUs;
+        }
+        return untilUs;
+    }
+
     /** The rule's timer has run out on the match that the bags show, or has had to begin again. */
     void timerHasJudged() {
         judgedTurn = turn;

@@ -43,6 +43,7 @@ final class MatchTrigger extends Trigger {
     private static final int RESTARTS_FOR_AN_ALARM = 3;
 
     private final List<String> used;
+    private final TimerBreaks breaks = new TimerBreaks(hindsight);
     private Map<String, Value> pinned = Map.of();
     private @Nullable HomeTransaction firing;
     private @Nullable Long sinceWallUs;
@@ -143,31 +144,44 @@ final class MatchTrigger extends Trigger {
     /** A match that has yet to fire counts only the time for which it has been observed, and since any break that a late reading shows. */
     private void forgetUnobservedTime() {
         Mark mark = tenure.state().mark(id);
-        long fromUs = observation.follow(mark, choice::isUnfit);
+        long observedUs = observation.follow(mark, choice::isUnfit);
         if (mark == null || mark.getFired() || served) {
+            breaks.forget();
             return;
         }
-        for (Hindsight.Break gap : hindsight.lateBreaks(Observation.UNBROKEN)) {
-            fromUs = Math.max(fromUs, gap.untilUs());
+        List<Hindsight.Break> gaps = hindsight.lateBreaks(Observation.UNBROKEN);
+        for (Hindsight.Break gap : gaps) {
             long beganUs = mark.getBeganSteadyUs() != 0 ? mark.getBeganSteadyUs() : mark.getSinceSteadyUs();
             boolean wasNeverDue = gap.untilUs() > mark.getSinceSteadyUs() && gap.fromUs() - beganUs < dwellUs();
             if (wasNeverDue && tenure.steadyUs() - gap.untilUs() < dwellUs()) {
                 forgetWhatIsOwed();
             }
         }
-        if (fromUs <= mark.getSinceSteadyUs()) {
+        Mark unbroken = breaks.without(mark);
+        boolean wasUnobserved = observedUs > unbroken.getSinceSteadyUs();
+        if (wasUnobserved) {
+            unbroken = begun(matching(observedUs), observedUs).build();
+            hindsight.timerHasJudged();
+        }
+        long fromUs = breaks.follow(unbroken, gaps);
+        if (fromUs == mark.getSinceSteadyUs()) {
+            return;
+        }
+        Mark.Builder next =
+                fromUs == unbroken.getSinceSteadyUs() ? unbroken.toBuilder() : begun(matching(fromUs), fromUs);
+        if (fromUs < mark.getSinceSteadyUs()) {
+            mark(next);
             return;
         }
         boolean isStillDue = tenure.steadyUs() - fromUs >= dwellUs();
         if (!isStillDue) {
             cancel("one of its devices has not been observing, so its time begins again");
         }
-        mark(begun(matching(fromUs), fromUs));
-        hindsight.timerHasJudged();
+        mark(next);
         if (!isStillDue) {
             sinceWallUs = null;
             lapse();
-            if (++restarts == RESTARTS_FOR_AN_ALARM && rule.priority() == Priority.SAFETY) {
+            if (wasUnobserved && ++restarts == RESTARTS_FOR_AN_ALARM && rule.priority() == Priority.SAFETY) {
                 firings.failures.alarm(
                         "blocked",
                         rule,

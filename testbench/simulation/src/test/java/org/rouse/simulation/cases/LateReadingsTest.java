@@ -188,6 +188,24 @@ class LateReadingsTest {
         assertThat(stage.play(250).commits("purge")).as("commits for one match").hasSize(1);
     }
 
+    @Test
+    @KnownBug(name = "handover-before-a-firing-is-also-missed", failsWith = "the records beside its commit")
+    void aMatchThatPassedOnInAnOutageBeforeItFiredIsNotMissedToo() {
+        Played played = threeDetectors()
+                .fault("at: 5s, do: jam, target: device a/smoke-1, for: 55s")
+                .fault("at: 5s, do: jam, target: device a/smoke-2, for: 57s")
+                .sample(40_000, "a/smoke-2", 1, "")
+                .sample(50_000, "a/smoke-1", 0, "")
+                .request(60_010, "calls 1", 5_000, "rd a/smoke-1 (\"v\", _)")
+                .request(62_010, "calls 2", 5_000, "rd a/smoke-2 (\"v\", _)")
+                .play(150);
+
+        assertThat(played.commits("purge")).hasSize(1);
+        assertThat(played.attempts("purge").stream().filter(attempt -> "missed".equals(attempt.reason())))
+                .as("the records beside its commit")
+                .isEmpty();
+    }
+
     @ParameterizedTest
     @CsvSource({"when, 55, 2", "when for 4s, 55, 2", "when, 45, 1", "when for 4s, 45, 1"})
     void aFireThatBeganAfterAnUnheardEndFiresOnceThatIsHeard(String when, int fromS, int matches) {
@@ -266,6 +284,28 @@ class LateReadingsTest {
         assertThat(played.attempts("purge")).singleElement().satisfies(attempt -> {
             assertThat(attempt.reason()).isNull();
             assertThat(attempt.decidedUs() / 1000).isBetween(dueMs, dueMs + 2_000);
+        });
+    }
+
+    /** The second detector is clear from 30 s to 36 s, and the first from 20 s. */
+    @ParameterizedTest
+    @CsvSource({"a/smoke-1, 24, 70000", "a/smoke-3, 24, 70000", "a/smoke-1, 33, 93000", "a/smoke-3, 33, 93000"})
+    void aTimerHasItsTimeBackOnceThatBreakIsFilled(String filler, int fromS, long dueMs) {
+        Played played = threeDetectors("when for 60s")
+                .sample(12_000, "a/smoke-2", 1, "")
+                .fault("at: 18s, do: jam, target: device a/smoke-1, for: 22s")
+                .fault("at: 18s, do: jam, target: device a/smoke-3, for: 32s")
+                .sample(20_000, "a/smoke-1", 0, "")
+                .sample(fromS * 1000L, filler, 1, "")
+                .sample(30_000, "a/smoke-2", 0, "")
+                .sample(36_000, "a/smoke-2", 1, "")
+                .request(40_010, "calls 1", 5_000, "rd a/smoke-1 (\"v\", _)")
+                .request(50_010, "calls 3", 5_000, "rd a/smoke-3 (\"v\", _)")
+                .play(150);
+
+        assertThat(played.attempts("purge")).singleElement().satisfies(attempt -> {
+            assertThat(attempt.reason()).isNull();
+            assertThat(attempt.decidedUs() / 1000).isBetween(dueMs - 500, dueMs + 2_000);
         });
     }
 
