@@ -16,3 +16,8 @@ If under 0.3 s would be left for the vote, the round wakes nobody, waits, and at
 Up to 400 ms it does as well as before. A reading that lasts is still followed. No rule on a sensor commits while a log takes over 1.6 s.
 
 **Tests.** `SlowCommitTest`, and `PacingLimitsTest.itsVotesAreFreshAtTheCommitWhateverTheRoundTrip`.
+
+## Still open
+
+Seeds 9500364 and 9521894 of the seeded simulation have votes that were 6.1 and 4.4 s stale. In both, one coordinator had an empty or old disk and another was killed while the transaction was under way, and the commit came with a later leader.
+That fits the case above, though the record does not show when the entry was proposed. `FailingSeedsTest.aVoteIsFreshThoughItsCommitWaitsInTheLog` is the expected failure.

@@ -317,10 +317,13 @@ final class Workshop {
                 .toList();
     }
 
+    /** Those that are paused, as {@code rouse resume} does. */
     void resume() {
-        await(repairs().compare(BUILDINGS, false))
-                .forEach((building, found) ->
-                        await(repairs().resume(building, found.getPause().getEpoch(), "admin")));
+        await(repairs().compare(BUILDINGS, false)).forEach((building, found) -> {
+            if (found.hasPause()) {
+                await(repairs().resume(building, found.getPause().getEpoch(), "admin"));
+            }
+        });
         pass(40);
     }
 

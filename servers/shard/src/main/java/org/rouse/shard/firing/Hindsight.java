@@ -26,6 +26,7 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.RulePast;
 import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.Entry;
 import org.rouse.tuples.Value;
 
 /**
@@ -449,6 +450,13 @@ final class Hindsight {
         return match(steps) != null;
     }
 
+    /** Two lines on one bag may date a change differently. One that found nothing is not met by what the other found. */
+    private boolean isDenied(String bag, Entry entry, List<Step> steps) {
+        return IntStream.range(0, lines.size())
+                .anyMatch(index -> lines.get(index).wouldFind(bag, entry)
+                        && requireNonNull(steps.get(index).tuples).isEmpty());
+    }
+
     private Matcher.@Nullable Solution match(List<Step> steps) {
         if (steps.stream().anyMatch(step -> step.tuples == null)) {
             return null;
@@ -457,7 +465,7 @@ final class Hindsight {
                 .filter(index -> lines.get(index).line.bag().equals(bag))
                 .boxed()
                 .flatMap(index -> requireNonNull(steps.get(index).tuples).stream())
-                .filter(entry -> pattern.fits(entry.tuple()))
+                .filter(entry -> pattern.fits(entry.tuple()) && !isDenied(bag, entry, steps))
                 .distinct()
                 .iterator();
         return Matcher.solve(rule.when(), Map.of(), then) instanceof Matcher.Solution solution ? solution : null;

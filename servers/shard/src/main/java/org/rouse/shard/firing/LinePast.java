@@ -205,6 +205,10 @@ final class LinePast {
         return (hasVariables || sharesItsBag) ? one.equals(other) : one.size() == other.size();
     }
 
+    boolean wouldFind(String bag, Entry entry) {
+        return line.bag().equals(bag) && pattern.fits(entry.tuple());
+    }
+
     /** One tuple stands for all if the line asks nothing more of it. */
     private @Nullable List<Entry> fitting() {
         Iterator<Entry> found = tenure.state().shelves().find(line.bag(), pattern);

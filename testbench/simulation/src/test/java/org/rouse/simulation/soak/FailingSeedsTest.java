@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.rouse.knownbugs.KnownBug;
 
 /** Seeds that a sweep once failed. A change to the simulation may give them other meanings, so each cause has a test of its own too. */
 class FailingSeedsTest {
@@ -36,6 +37,45 @@ class FailingSeedsTest {
     @Test
     void norIsOneThatActedBeforeItWasDropped() {
         assertHolds(9_204_003);
+    }
+
+    @Test
+    void aRuleWithTwoLinesOnOneSensorFiresAfterABriefBreak() {
+        assertHolds(9_518_283);
+    }
+
+    @Test
+    void andHasARecordOfEachBriefMatch() {
+        assertHolds(9_511_248);
+    }
+
+    @Test
+    void aSampleThatADeadbandHidStaysHiddenThoughItsDeviceIsWipedLater() {
+        assertHolds(9_525_849);
+    }
+
+    @Test
+    @KnownBug(name = "slow-log-ages-a-vote", failsWith = "fresh-votes")
+    void aVoteIsFreshThoughItsCommitWaitsInTheLog() {
+        assertHolds(9_500_364);
+    }
+
+    @Test
+    @KnownBug(name = "tiny-allowance-is-overrun", failsWith = "battery-bound")
+    void aDeviceWithATinyAllowanceKeepsToIt() {
+        assertHolds(9_504_444);
+    }
+
+    @Test
+    @KnownBug(name = "budget-refuses-after-the-faults", failsWith = "no-progress")
+    void aDeviceServesAgainAfterTheFaults() {
+        assertHolds(9_524_297);
+    }
+
+    @Test
+    @KnownBug(name = "applied-shown-late", failsWith = "shown-in-time")
+    void aPartShowsAsAppliedInTime() {
+        assertHolds(9_512_267);
     }
 
     private static void assertHolds(long seed) {

@@ -35,7 +35,8 @@ final class Deadbands {
         int taken = DeviceHistory.countUpTo(publishes, sample.atUs());
         while (taken < publishes.size()
                 && publishes.get(taken).row() > 0
-                && publishes.get(taken).row() <= sample.row()) {
+                && publishes.get(taken).row() <= sample.row()
+                && !restoredBetween(device, sample, publishes.get(taken))) {
             taken++;
         }
         DeviceLine reading = taken == 0 ? null : publishes.get(taken - 1);
@@ -50,9 +51,7 @@ final class Deadbands {
         for (int next = 1; next < publishes.size(); next++) {
             DeviceLine before = publishes.get(next - 1);
             DeviceLine after = publishes.get(next);
-            boolean forgot = DeviceHistory.countUpTo(device.restores(), after.atUs())
-                    > DeviceHistory.countUpTo(device.restores(), before.atUs());
-            if (!forgot
+            if (!restoredBetween(device, before, after)
                     && !device.broken().touches(history.takenUs(before), after.atUs())
                     && areClose(before, after, deadband)) {
                 findings.add(device.name() + " published a change within its deadband", before, after);
@@ -69,6 +68,12 @@ final class Deadbands {
                 findings.add(device.name() + " never published a change beyond its deadband", shown, sample);
             }
         }
+    }
+
+    /** A device that has lost its flash publishes the room's reading afresh. */
+    private static boolean restoredBetween(DeviceHistory device, DeviceLine before, DeviceLine after) {
+        return DeviceHistory.countUpTo(device.restores(), after.atUs())
+                > DeviceHistory.countUpTo(device.restores(), before.atUs());
     }
 
     private static boolean areClose(DeviceLine one, DeviceLine other, BigDecimal deadband) {
