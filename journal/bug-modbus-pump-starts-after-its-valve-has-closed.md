@@ -1,4 +1,4 @@
-# A pump started after its valve had closed
+# A pump started after its valve had closed (open)
 
 **Found by.** A tester of the fix for [modbus-unanswered-write-keeps-another-hold](bug-modbus-unanswered-write-keeps-another-hold.md), on real processes.
 
@@ -8,8 +8,9 @@
 
 **Tried.** A hold began only once the other holds of its part stood too. That [kept a pump on](bug-modbus-refused-second-hold-keeps-the-pump-on.md).
 
-**Fix.** The holds of a part begin together, and a part whose hold runs out before it has stood whole is given up. The pump then never starts.
+**Tried next.** A part whose hold ran out before it had stood whole was given up, and the equipment showed `fault`. That [locked out a drive that was only busy](bug-modbus-busy-drive-is-given-up-for-good.md), and
+`rouse replace`, the only way on, then wrote the very line, since it is committed and in the shard's bag. It was undone.
 
-**Cost.** See that bug.
+**What stands.** The holds of a part begin together and end on time. A line that is stuck until then is written afterwards. A whole fix needs the gateway to drop one committed line, and the shard to take it out of its bag.
 
-**Test.** `HoldsOnFaultyEquipmentTest.theHoldsOfOnePartStandAndEndTogetherThoughTheLaterIsStuckAtFirst` and `aPartWhoseHoldRunsOutBeforeItsNextLineIsWrittenIsGivenUp`.
+**Test.** `HoldsOnFaultyEquipmentTest.noLineIsWrittenOnceAHoldAboveItHasEnded` is the expected failure.

@@ -7,10 +7,9 @@
 **Cause.** That fix began no hold's time until all the part's holds stood.
 
 **Fix.** The rules for a stuck write are listed at `OwedWrites`. Once one timed hold of a part stands ahead of such a write, the time of them all runs.
-If one runs out before the part has stood whole, the part is given up: only the ends of holds are written, and nothing is acknowledged. That mark is on the gateway's disk, and a new join clears it.
 In the bug's script the pump now stops after 10.5 s.
 
-**Cost.** The equipment then shows `fault` until somebody runs `rouse replace`, even if it would take the write by now. That writes the part's `put`, which is committed, without its hold.
+**Cost.** A line that is still stuck then is [written without the hold](bug-modbus-pump-starts-after-its-valve-has-closed.md).
 A hold that is written late ends with the others, so it stands for less than its time. Ahead of an ignored write a hold's time begins after three tries: one of 10 s stood for 13.6 s.
 
-**Test.** `HoldsOnFaultyEquipmentTest.aPartWhoseHoldRunsOutBeforeItsNextLineIsWrittenIsGivenUp`, `aHoldEndsAlthoughTheRestOfItsOwnPartGetsNoAnswer` and `aPartThatStoodWholeIsNotGivenUpForTheNextOne`.
+**Test.** `HoldsOnFaultyEquipmentTest.aHoldEndsOnTimeAheadOfItsOwnStuckLineAndTheDriveServesAgainAfterwards` and `aHoldEndsAlthoughTheRestOfItsOwnPartGetsNoAnswer`.

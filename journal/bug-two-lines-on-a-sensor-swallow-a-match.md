@@ -9,6 +9,6 @@ still met the narrower one, and the break seemed never to have been. Since late 
 
 **Fix.** A line that shares its bag with another notes each change of its tuple.
 
-**Cost.** Such rules log a step for each reading, as those with variables do.
+**Cost.** Such rules log a step for each reading [that a line can tell from the last](bug-band-on-a-busy-sensor-forgets-a-match.md).
 
 **Test.** `TwoLinesOnOneSensorTest`, which fails without the fix.

@@ -29,10 +29,6 @@ final class Driver {
     /** The first failure may be an old connection's. */
     private static final int FAILURES_FOR_SILENCE = 2;
 
-    static final String GIVEN_UP =
-            "a hold ran out before the rest of its part could be written. `rouse replace` takes it back,"
-                    + " and writes every output that is listed, the part's own too: make sure first that this is safe";
-
     private final String name;
     private final Loop loop;
     private final Bus bus;
@@ -290,8 +286,6 @@ final class Driver {
         }
         if (unread != null) {
             become(BoardCondition.FAULT, "it refuses to be read: " + unread.why());
-        } else if (outputs.isGivenUp()) {
-            become(BoardCondition.FAULT, GIVEN_UP);
         } else if (writeRefusal != null) {
             become(BoardCondition.FAULT, writeRefusal);
         } else if (!changed.isEmpty()) {

@@ -56,7 +56,6 @@ final class Outputs {
         actuators = equipment.actuators();
         WrittenOutputs stored = store.readOutputs();
         written = WrittenOutputs.newBuilder().setAdopting(stored.getAdopting());
-        owed.setGivenUp(stored.getGivenUp());
         Map<String, Output> known = new HashMap<>();
         logged.forEach(output -> known.put(output.getPoint(), recalled(output)));
         known.putAll(stored.getByPointMap());
@@ -148,25 +147,6 @@ final class Outputs {
         return owed.isStuck() && owed.lastAt(point).filter(write -> write.seen).isPresent();
     }
 
-    /** Whether the point has yet to show the value that a part has for it. */
-    boolean isHeldUp(int point) {
-        return owed.lastAt(point)
-                .filter(write -> !write.seen && !write.endsHold)
-                .isPresent();
-    }
-
-    /** A part can no longer stand whole. This lasts until a new join. */
-    void giveUp() {
-        if (!owed.isGivenUp()) {
-            owed.setGivenUp(true);
-            save();
-        }
-    }
-
-    boolean isGivenUp() {
-        return owed.isGivenUp();
-    }
-
     boolean owes(int point) {
         return owed.lastAt(point).isPresent();
     }
@@ -181,7 +161,6 @@ final class Outputs {
     /** Every write so far has been read back, and the disk knows it. */
     boolean isSettled() {
         return owed.isEmpty()
-                && !owed.isGivenUp()
                 && unsaved == 0
                 && written.getByPointMap().values().stream().allMatch(Output::getConfirmed);
     }
@@ -220,7 +199,6 @@ final class Outputs {
             }
         }
         owed.clear();
-        owed.setGivenUp(false);
         save();
     }
 
@@ -281,7 +259,7 @@ final class Outputs {
 
     /** Each try of an ignored write leaves a gap, for as long as that lasts. It must not hide every change at the panel. */
     private boolean mayBeTakenForRestarted(int point) {
-        return !owed.isGivenUp() && (!owed.isIgnored() || owed.hasPartAt(point));
+        return !owed.isIgnored() || owed.hasPartAt(point);
     }
 
     private void readBack(List<List<Integer>> words, long nowUs, boolean afterGap) {
@@ -412,7 +390,7 @@ final class Outputs {
     }
 
     private void save(Runnable then) {
-        WrittenOutputs.Builder all = written.build().toBuilder().setGivenUp(owed.isGivenUp());
+        WrittenOutputs.Builder all = written.build().toBuilder();
         owed.all().forEach(write -> all.addOwedBuilder()
                 .setPoint(nameOf(write.point))
                 .setValue(Protos.data(write.value))

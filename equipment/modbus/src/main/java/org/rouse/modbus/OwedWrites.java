@@ -26,7 +26,6 @@ import org.rouse.tuples.Value;
  * <ol>
  *   <li>A line that has been seen is not sent again for that, and a change to it is an override.
  *   <li>Once one timed hold of a part stands, the time of them all runs, and their ends pass the write.
- *   <li>If one ends before its part has stood whole, the part is given up: nothing but ends is written, and nothing is acknowledged.
  * </ol>
  */
 final class OwedWrites {
@@ -36,7 +35,6 @@ final class OwedWrites {
     private static final int STUCK_AFTER_TRIES = 3;
 
     private final List<Write> writes = new ArrayList<>();
-    private boolean givenUp;
 
     /** One value for one point. */
     static final class Write {
@@ -113,14 +111,6 @@ final class OwedWrites {
         writes.clear();
     }
 
-    void setGivenUp(boolean now) {
-        givenUp = now;
-    }
-
-    boolean isGivenUp() {
-        return givenUp;
-    }
-
     Optional<Write> lastAt(int point) {
         return writes.stream().filter(write -> write.point == point).reduce((earlier, later) -> later);
     }
@@ -152,7 +142,7 @@ final class OwedWrites {
     }
 
     boolean isStuck() {
-        return givenUp || writes.stream().anyMatch(Write::isStuck);
+        return writes.stream().anyMatch(Write::isStuck);
     }
 
     /**
@@ -164,7 +154,7 @@ final class OwedWrites {
         List<Write> unseen = writes.stream().filter(write -> !write.seen).toList();
         boolean passes = mayPass && isStuck();
         return unseen.stream()
-                .filter(write -> (write == unseen.get(0) && !givenUp) || (passes && write.endsHold))
+                .filter(write -> write == unseen.get(0) || (passes && write.endsHold))
                 .filter(isPermitted)
                 .min(Comparator.comparingLong(write -> write.endsHold && !write.isStuck() ? -1 : write.triedIn))
                 .filter(write -> write.sentUs == UNSENT)
@@ -188,7 +178,7 @@ final class OwedWrites {
 
     /** Not behind an ignored write, whose tries may silence the equipment again and again. */
     void sendAllAgain() {
-        if (givenUp || isIgnored()) {
+        if (isIgnored()) {
             return;
         }
         for (Write write : writes) {

@@ -8,16 +8,10 @@ import java.util.stream.Stream;
 import org.rouse.device.firmware.HoldTimers;
 import org.rouse.device.memory.Change.Holding;
 import org.rouse.device.memory.Memory;
-import org.rouse.device.memory.Stored;
 import org.rouse.tuples.DeviceTupleIds;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Times the holds of parts that are not all written yet, by the second and third rules of {@link OwedWrites}. */
+/** Times the holds of parts that are not all written yet, by the second rule of {@link OwedWrites}. */
 final class PartHolds {
-    private static final Logger LOG = LoggerFactory.getLogger(PartHolds.class);
-
-    private final Equipment equipment;
     private final Memory memory;
     private final Outputs outputs;
     private final HoldTimers timers;
@@ -27,8 +21,7 @@ final class PartHolds {
     private final Set<Long> begunEarly = new HashSet<>();
 
     /** {@code awaitsWrites} says of a tuple's id whether its part is still open. */
-    PartHolds(Equipment equipment, Memory memory, Outputs outputs, HoldTimers timers, LongPredicate awaitsWrites) {
-        this.equipment = equipment;
+    PartHolds(Memory memory, Outputs outputs, HoldTimers timers, LongPredicate awaitsWrites) {
         this.memory = memory;
         this.outputs = outputs;
         this.timers = timers;
@@ -37,34 +30,17 @@ final class PartHolds {
 
     void tick() {
         begunEarly.retainAll(holdIds());
-        List<Long> ofUnfinishedParts =
-                begunEarly.stream().filter(this::lacksALine).toList();
         timers.tick(hold -> awaitsWrites.test(hold.id()) && !beginEarly(hold.id()));
-        if (!outputs.isGivenUp() && !holdIds().containsAll(ofUnfinishedParts)) {
-            LOG.warn("{}: {}", equipment.provisioning().name(), Driver.GIVEN_UP);
-            outputs.giveUp();
-        }
     }
 
     /** The holds of one part begin together, or a pump could run on after its valve has closed. */
     private boolean beginEarly(long id) {
-        if (outputs.isGivenUp()
-                || holdsOfItsPart(id)
-                        .anyMatch(hold -> hold.op().lastsMs() > 0
-                                && outputs.standsAheadOfAStuckWrite(hold.op().point()))) {
+        if (holdsOfItsPart(id)
+                .anyMatch(hold -> hold.op().lastsMs() > 0
+                        && outputs.standsAheadOfAStuckWrite(hold.op().point()))) {
             begunEarly.add(id);
         }
         return begunEarly.contains(id);
-    }
-
-    private boolean lacksALine(long id) {
-        Stream<Integer> shown = equipment.actuators().stream().filter(point -> {
-            Stored output = memory.output(point);
-            return output != null && areOfOnePart(output.id(), id);
-        });
-        return awaitsWrites.test(id)
-                && Stream.concat(shown, holdsOfItsPart(id).map(hold -> hold.op().point()))
-                        .anyMatch(outputs::isHeldUp);
     }
 
     private List<Long> holdIds() {

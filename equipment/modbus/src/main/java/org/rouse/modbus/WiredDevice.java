@@ -117,7 +117,7 @@ final class WiredDevice {
         sampler = new Sampler(board, memory, journal, voter, owed);
         holdTimers = new HoldTimers(board, memory, journal, sampler);
         holdTimers.reportEveryEnd();
-        partHolds = new PartHolds(equipment, memory, outputs, holdTimers, this::awaitsWrites);
+        partHolds = new PartHolds(memory, outputs, holdTimers, this::awaitsWrites);
         talk = new ShardTalk(board, memory, journal, sampler, driver, outputs, share, shard);
         nonce = random.nextLong();
     }

@@ -86,8 +86,7 @@ class CommittedWritesTest {
         assertThat(rig.isApplied(part)).isFalse();
 
         rig.pass(3_000);
-        assertThat(rig.writes).containsExactly("run 1", "run 0");
-        assertThat(rig.isApplied(part)).isFalse();
+        assertThat(rig.writes).containsExactly("run 1", "run 0", "speed 30");
         assertThat(rig.said)
                 .as("the shard, which would date the hold only now, is told that it has run out")
                 .anyMatch(item -> item.getSample().getKind() == Sample.Kind.READING

@@ -67,45 +67,8 @@ class HoldsOnFaultyEquipmentTest {
         assertThat(rig.registers).containsExactly(0, 0);
     }
 
-    @ParameterizedTest
-    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-    void aPartWhoseHoldRunsOutBeforeItsNextLineIsWrittenIsGivenUp(boolean isRefused, boolean nextIsAHold) {
-        stickAtSpeed(isRefused);
-        long part = rig.perform(hold(RUN, 1, 10_000), nextIsAHold ? hold(SPEED, 100, 20_000) : put(SPEED, 100));
-        rig.pass(8_500);
-        assertThat(rig.registers).containsExactly(1, 0);
-        rig.pass(isRefused ? 1_500 : 5_500);
-        assertThat(rig.registers).containsExactly(0, 0);
-
-        recover();
-        rig.pass(3_000);
-        rig.restart();
-        rig.pass(40_000);
-        assertThat(rig.writes).containsOnlyOnce("run 1").doesNotContain("speed 100");
-        assertThat(rig.isApplied(part)).isFalse();
-        assertThat(rig.vote(rig.prepare(put(SPEED, 5)))).isEqualTo(Vote.Answer.REFUSED);
-
-        rig.restartWithBlankFlash();
-        rig.pass(2_000);
-        assertThat(rig.isApplied(rig.perform(put(SPEED, 5)))).isTrue();
-    }
-
     @Test
-    @KnownBug(name = "replace-writes-a-given-up-put", failsWith = "speed 100")
-    void takingTheEquipmentBackWritesNothingOfThatPart() {
-        stickAtSpeed(true);
-        rig.perform(hold(RUN, 1, 10_000), put(SPEED, 100));
-        rig.pass(12_000);
-        recover();
-        rig.snapshot[SPEED] = 100;
-        rig.restartWithBlankFlash();
-        rig.pass(5_000);
-
-        assertThat(rig.writes).doesNotContain("speed 100");
-    }
-
-    @Test
-    void aPartThatStoodWholeIsNotGivenUpForTheNextOne() {
+    void aPartThatStoodWholeEndsAheadOfTheNextOne() {
         rig.fixedWhileRunning = true;
         long first = rig.prepare(hold(RUN, 1, 10_000));
         long second = rig.prepare(put(SPEED, 30));
@@ -221,6 +184,45 @@ class HoldsOnFaultyEquipmentTest {
 
         assertThat(rig.writes).containsExactly("speed 100");
         assertThat(rig.member.getOverridden()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aHoldEndsOnTimeAheadOfItsOwnStuckLineAndTheDriveServesAgainAfterwards(boolean isRefused, boolean nextIsAHold) {
+        stickAtSpeed(isRefused);
+        rig.perform(hold(RUN, 1, 10_000), nextIsAHold ? hold(SPEED, 100, 20_000) : put(SPEED, 100));
+        rig.pass(8_500);
+        assertThat(rig.registers).containsExactly(1, 0);
+        rig.pass(isRefused ? 1_500 : 5_500);
+        assertThat(rig.registers[RUN]).isZero();
+
+        recover();
+        rig.pass(40_000);
+        assertThat(rig.writes).containsOnlyOnce("run 1");
+        assertThat(rig.isApplied(rig.perform(put(SPEED, 5)))).isTrue();
+    }
+
+    @Test
+    @KnownBug(name = "modbus-pump-starts-after-its-valve-has-closed", failsWith = "speed 100")
+    void noLineIsWrittenOnceAHoldAboveItHasEnded() {
+        stickAtSpeed(true);
+        rig.perform(hold(RUN, 1, 10_000), put(SPEED, 100));
+        rig.pass(20_000);
+
+        assertThat(rig.writes).doesNotContain("speed 100");
+    }
+
+    @Test
+    @KnownBug(name = "modbus-quick-restart-between-writes-is-an-override", failsWith = "the outputs")
+    void aDriveThatRestartsAtASecondWriteAndIsBackAtOnceGetsBoth() {
+        rig.deafAt = SPEED;
+        rig.commit(rig.prepare(put(RUN, 1), put(SPEED, 50)));
+        rig.pass(500);
+        rig.registers[RUN] = 0;
+        recover();
+        rig.pass(10_000);
+
+        assertThat(rig.registers).as("the outputs").containsExactly(1, 50);
     }
 
     private void stickAtSpeed(boolean isRefused) {

@@ -100,9 +100,8 @@ final class Hindsight {
                         tenure,
                         line,
                         seeks.stream()
-                                        .filter(other -> other.bag().equals(line.bag()))
-                                        .count()
-                                > 1,
+                                .filter(other -> other.bag().equals(line.bag()))
+                                .toList(),
                         index < past.getLinesCount() ? past.getLines(index).getStepsList() : List.of()));
                 turn = Math.max(turn, lines.get(index).last().turn);
             }

@@ -25,7 +25,8 @@ final class LinePast {
     private final Tenure tenure;
     private final Pattern pattern;
     private final boolean hasVariables;
-    private final boolean sharesItsBag;
+    private final boolean bagHasVariables;
+    private final List<Pattern> bagPatterns;
     private final List<Step> steps = new ArrayList<>(2);
     private Notes.@Nullable Change lastChange;
     private long loggedTurn = -1;
@@ -73,14 +74,15 @@ final class LinePast {
     /**
      * It goes on from the {@code logged} steps, if there are any.
      *
-     * @param sharesItsBag another line is tried on its tuples too, so an old one cannot stand for a newer that also fits
+     * @param ofItsBag all the rule's lines on its bag. Each is tried on its tuples, so an old one stands only for a newer that none can tell from it
      */
-    LinePast(Tenure tenure, Line.Seek line, boolean sharesItsBag, List<RulePast.Step> logged) {
+    LinePast(Tenure tenure, Line.Seek line, List<Line.Seek> ofItsBag, List<RulePast.Step> logged) {
         this.tenure = tenure;
         this.line = line;
-        pattern = new Pattern(line.fields().stream().map(Line.Field::condition).toList());
+        pattern = patternOf(line);
         hasVariables = !line.variables().isEmpty();
-        this.sharesItsBag = sharesItsBag;
+        bagHasVariables = ofItsBag.stream().anyMatch(other -> !other.variables().isEmpty());
+        bagPatterns = ofItsBag.stream().map(LinePast::patternOf).toList();
         lastChange = tenure.state().notes().lastChange(line.bag());
         boolean isBuiltIn = line.bag().equals(Names.CLOCK)
                 || line.bag().equals(tenure.plan().health());
@@ -202,7 +204,20 @@ final class LinePast {
         if (one == null || other == null) {
             return one == null && other == null;
         }
-        return (hasVariables || sharesItsBag) ? one.equals(other) : one.size() == other.size();
+        return bagHasVariables
+                ? one.equals(other)
+                : one.size() == other.size()
+                        && (bagPatterns.size() == 1 || fits(one).equals(fits(other)));
+    }
+
+    private List<Boolean> fits(List<Entry> tuples) {
+        return tuples.stream()
+                .flatMap(entry -> bagPatterns.stream().map(each -> each.fits(entry.tuple())))
+                .toList();
+    }
+
+    private static Pattern patternOf(Line.Seek line) {
+        return new Pattern(line.fields().stream().map(Line.Field::condition).toList());
     }
 
     boolean wouldFind(String bag, Entry entry) {

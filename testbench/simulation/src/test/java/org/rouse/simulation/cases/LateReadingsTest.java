@@ -310,6 +310,44 @@ class LateReadingsTest {
     }
 
     @Test
+    @KnownBug(name = "late-flicker-loses-a-when-for-match", failsWith = "its attempts")
+    void andIfTheOtherDetectorStaysClear() {
+        Played played = threeDetectors("when for 60s")
+                .sample(12_000, "a/smoke-2", 1, "")
+                .fault("at: 18s, do: jam, target: device a/smoke-1, for: 22s")
+                .sample(20_000, "a/smoke-1", 0, "")
+                .sample(24_000, "a/smoke-1", 1, "")
+                .sample(30_000, "a/smoke-2", 0, "")
+                .request(40_010, "calls 1", 5_000, "rd a/smoke-1 (\"v\", _)")
+                .sample(75_000, "a/smoke-1", 0, "")
+                .play(150);
+
+        assertThat(played.commits("purge")).as("its attempts").hasSize(1);
+    }
+
+    @Test
+    void aMatchFiresOnceThoughASensorInsideItsBandReportsOftenWhileItPassesOn() {
+        Stage stage = new Stage(folder)
+                .device("a/smoke-1", "sensor", "0")
+                .device("a/smoke-2", "sensor", "0")
+                .device("a/temp", "sensor", "20")
+                .actuators("a/fan")
+                .rules(
+                        "rule purge; when; rd any a/smoke-* (\"v\", 1); rd a/temp (\"v\", > 10); rd a/temp (\"v\", < 90);"
+                                + " do; put a/fan (\"v\", 1); end")
+                .sample(10_000, "a/smoke-1", 1, "")
+                .fault("at: 18s, do: jam, target: device a/smoke-2, for: 90s")
+                .sample(20_000, "a/smoke-2", 1, "")
+                .sample(25_000, "a/smoke-1", 0, "")
+                .request(108_010, "calls", 5_000, "rd a/smoke-2 (\"v\", _)");
+        for (int reading = 0; reading < 70; reading++) {
+            stage.sample(30_000 + 1_000L * reading, "a/temp", 21 + reading % 2, "");
+        }
+
+        assertThat(stage.play(200).commits("purge")).hasSize(1);
+    }
+
+    @Test
     void aLateMatchIsMissedOnceThoughItsOtherLineHoldsAgain() {
         Stage stage = new Stage(folder)
                 .device("a/smoke", "sensor", "0")
