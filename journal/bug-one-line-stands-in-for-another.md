@@ -6,7 +6,7 @@
 
 **Cause.** `Hindsight` tries a past moment on the tuples of all lines of a bag together. Each line keeps its own times, and they can differ by a few milliseconds for one change. So a line that had found nothing was met by the other's newer tuple, and the break seemed never to have been.
 
-**Fix.** A tuple does not count at a moment at which a line that it fits had found nothing.
+**Fix.** Where a match that has fired might be resumed, a tuple does not count at a moment at which a line that it fits had found nothing.
 
 **Cost.** None that was measured.
 

@@ -76,12 +76,12 @@ final class FiredMatch {
     @Nullable
     Mark resume() {
         Mark mark = ended;
-        if (mark == null || !hindsight.holds(hindsight.at(endedUs, null, null))) {
+        if (mark == null || !hindsight.surelyHolds(hindsight.at(endedUs, null, null))) {
             return null;
         }
         for (LinePast line : hindsight.lines()) {
             for (Step step : line.steps()) {
-                if (step.atUs >= endedUs && !hindsight.holds(hindsight.at(step.atUs, line, step))) {
+                if (step.atUs >= endedUs && !hindsight.surelyHolds(hindsight.at(step.atUs, line, step))) {
                     return null;
                 }
             }

@@ -9,6 +9,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -441,7 +442,7 @@ final class Hindsight {
         return steps;
     }
 
-    boolean holds(@Nullable List<Step> steps) {
+    private boolean holds(@Nullable List<Step> steps) {
         return steps != null && meets(steps);
     }
 
@@ -449,7 +450,11 @@ final class Hindsight {
         return match(steps) != null;
     }
 
-    /** Two lines on one bag may date a change differently. One that found nothing is not met by what the other found. */
+    /** Two lines on one bag may date a change differently. Here one that found nothing is not met by what the other found. */
+    boolean surelyHolds(@Nullable List<Step> steps) {
+        return steps != null && match(steps, (bag, entry) -> isDenied(bag, entry, steps)) != null;
+    }
+
     private boolean isDenied(String bag, Entry entry, List<Step> steps) {
         return IntStream.range(0, lines.size())
                 .anyMatch(index -> lines.get(index).wouldFind(bag, entry)
@@ -457,6 +462,10 @@ final class Hindsight {
     }
 
     private Matcher.@Nullable Solution match(List<Step> steps) {
+        return match(steps, (bag, entry) -> false);
+    }
+
+    private Matcher.@Nullable Solution match(List<Step> steps, BiPredicate<String, Entry> isLeftOut) {
         if (steps.stream().anyMatch(step -> step.tuples == null)) {
             return null;
         }
@@ -464,7 +473,7 @@ final class Hindsight {
                 .filter(index -> lines.get(index).line.bag().equals(bag))
                 .boxed()
                 .flatMap(index -> requireNonNull(steps.get(index).tuples).stream())
-                .filter(entry -> pattern.fits(entry.tuple()) && !isDenied(bag, entry, steps))
+                .filter(entry -> pattern.fits(entry.tuple()) && !isLeftOut.test(bag, entry))
                 .distinct()
                 .iterator();
         return Matcher.solve(rule.when(), Map.of(), then) instanceof Matcher.Solution solution ? solution : null;

@@ -21,4 +21,22 @@ class TwoLinesOnOneSensorTest {
 
         assertThat(played.commits("both")).hasSize(2);
     }
+
+    @Test
+    void anEndThatIsHeardLateOnBothLinesDoesNotHideTheNextMatch(@TempDir Path other) {
+        Played played = new Stage(other)
+                .device("a/smoke-1", "sensor", "0")
+                .device("a/smoke-2", "sensor", "0")
+                .actuators("a/fan")
+                .rules(
+                        "rule purge; when; rd any a/smoke-* (\"v\", > 50); or a/smoke-2 (\"v\", > 30); do; put a/fan (\"v\", 1); end")
+                .sample(10_000, "a/smoke-2", 80, "")
+                .fault("at: 18s, do: jam, target: device a/smoke-2, for: 22s")
+                .sample(20_000, "a/smoke-2", 0, "")
+                .sample(30_000, "a/smoke-1", 80, "")
+                .request(40_010, "calls", 5_000, "rd a/smoke-2 (\"v\", _)")
+                .play(100);
+
+        assertThat(played.commits("purge")).hasSize(2);
+    }
 }
