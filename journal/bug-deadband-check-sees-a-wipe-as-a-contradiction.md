@@ -9,3 +9,5 @@
 **Fix.** It looks ahead only within one life of the device.
 
 **Test.** `FailingSeedsTest.aSampleThatADeadbandHidStaysHiddenThoughItsDeviceIsWipedLater`.
+
+**Checked independently,** by reading. It is slightly looser than before: a sample that was hidden before a wipe stays excused after the new life has published it.

@@ -289,6 +289,22 @@ It did not settle, and was cut short when leaders took over 30 s to return from 
 For the last row the coordinators were started again on their disks, with no gateway. 830 of the changes had their commit's receipt in its bag. The other six were of rules that put it after `then`, and their presses had been taken.
 So all of it was work that had not ended. The check is unchanged, and both runs stay failed.
 
+### The last runs for 0.3.0
+
+| product | options | cores | result |
+|---|---|---|---|
+| 3b896ae9 | `--seed 52001 --every-fault --drills --clocks` | 6, shared | 81 passed, 1 failed: `rejoins-in-time`, at 6.2 s |
+| 3b896ae9 | `--seed 52002 --upgrade-from` 0.2.0 `--mixed` | 6, shared | 44 passed |
+| 3b896ae9 | `--seed 52003 --coordinators 5 --long --every-fault --cells 6 --firings 10 --clients 16` | 6, shared | 41 passed, 3 failed: `no-match-forgotten`, `rules-resume`, `recovers` |
+| e08dbed0 | `--seed 9104 --coordinators 5 --long --every-fault` | 6, shared | 43 passed, 1 failed: `recovers` |
+| e22e56a4 | `--peak --blackouts --seed 9302` | 30, some shared with builds | 41 passed, 3 failed, at 1,901 firings a second: `no-match-forgotten`, `recovers`, `rejoins-in-time` |
+| f941fe7f | `--seed 9303 --every-fault --drills --clocks` | 6, shared | 82 passed |
+| f941fe7f | `--seed 9304 --upgrade-from` 0.2.0 `--mixed` | 4, shared | 44 passed |
+
+In seed 52003 one rule was not tried for 13 minutes after its gateways were starved, which is like [starved-gateway-locks-a-rule-out](bug-starved-gateway-locks-a-rule-out.md).
+In seed 9104 one stimulus was unserved after the first wait of 100 s, and served by the end. That was not traced. For seed 9302 see [rule-is-not-tried-after-the-faults](bug-rule-is-not-tried-after-the-faults.md);
+its samples were 166 ms late at p99, and one coordinator had not rejoined after 6.2 s. No run broke a promise of safety.
+
 ## The last runs for 0.2.0
 
 One run a row, on 32 virtual cores. Except in the last two rows, a soak and simulations ran beside them. No run was repeated on one commit.

@@ -78,6 +78,18 @@ class FailingSeedsTest {
         assertHolds(9_512_267);
     }
 
+    @Test
+    @KnownBug(name = "rule-is-not-tried-after-the-faults", failsWith = "no-match-forgotten")
+    void aRuleIsTriedAfterTheFaults() {
+        assertHolds(9_605_893);
+    }
+
+    @Test
+    @KnownBug(name = "device-is-not-reached-after-a-jam", failsWith = "no-progress")
+    void aDeviceIsReachedAfterItsGatewaysJam() {
+        assertHolds(9_604_515);
+    }
+
     private static void assertHolds(long seed) {
         List<String> failures = new ArrayList<>();
         Sweep.Totals totals = Sweep.run(seed, 1, 1, verdict -> verdict.failures()

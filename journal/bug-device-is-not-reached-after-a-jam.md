@@ -1,0 +1,9 @@
+# A device was not reached after its gateway's jam (open)
+
+**Found by.** The seeded simulation, seed 9604515. That seed holds at 95a32ad4, so the bug may be new.
+
+**Showed.** A gateway was jammed for 83 s. A probe of one of its devices began 17 s after that had ended, and aborted as `unreachable` 15 s later. It was the last probe.
+
+**Cause.** Not traced, and no fix was tried, for lack of time.
+
+**Test.** `FailingSeedsTest.aDeviceIsReachedAfterItsGatewaysJam` is the expected failure.

@@ -1,0 +1,10 @@
+# A rule was not tried after the last fault (open)
+
+**Found by.** The seeded simulation, seeds 9602577 and 9605893, which fail alike at 95a32ad4; and the independent check at the peak, seed 9302.
+
+**Showed.** In each seed a rule matched and could have committed for over 90 s, and made no attempt. Each names a device of 0.3 µA or less.
+At the peak, three rules that copy a restless reading to three buildings never fired for their last readings, in over four minutes without load.
+
+**Cause.** Not traced, and no fix was tried, for lack of time. Pacing is the likely cause, as in [starved-gateway-locks-a-rule-out](bug-starved-gateway-locks-a-rule-out.md), and the peak's case may have another.
+
+**Test.** `FailingSeedsTest.aRuleIsTriedAfterTheFaults` is the expected failure.
