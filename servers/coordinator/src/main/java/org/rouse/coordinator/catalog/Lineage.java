@@ -35,13 +35,13 @@ final class Lineage {
     /** If an older release is among the founders, the identity waits for its upgrade. */
     static Directory founded(Directory founding, CatalogHost host, long wallUs) {
         Directory.Builder first = founding.toBuilder().setVersion(dated(wallUs));
-        boolean allKnowIt = host.release().newestVersion() >= ClusterVersions.LINEAGE
-                && founding.getCoordinatorsList().stream()
-                        .map(seat -> host.heartbeat(seat.getNode()))
-                        .filter(Objects::nonNull)
-                        .allMatch(beat -> beat.getNewestVersion() >= ClusterVersions.LINEAGE);
-        if (allKnowIt) {
-            first.setClusterVersion(ClusterVersions.LINEAGE).setCluster(ClusterIds.atFounding(host.randomId()));
+        int version = founding.getCoordinatorsList().stream()
+                .map(seat -> host.heartbeat(seat.getNode()))
+                .filter(Objects::nonNull)
+                .mapToInt(Heartbeat::getNewestVersion)
+                .reduce(host.release().newestVersion(), Math::min);
+        if (version >= ClusterVersions.LINEAGE) {
+            first.setClusterVersion(version).setCluster(ClusterIds.atFounding(host.randomId()));
         }
         return first.build();
     }
