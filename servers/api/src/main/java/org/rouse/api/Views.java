@@ -49,6 +49,15 @@ final class Views {
         json.writeStringField("reason", reason == Reason.NO_REASON ? null : Protos.word(reason));
         JsonWriter.textOrNull(json, "bag", decision.getBag());
         JsonWriter.textOrNull(json, "detail", decision.getDetail());
+        if (decision.getMayBeRepeat()) {
+            json.writeBooleanField("may_be_repeat", true);
+        }
+        if (decision.getMayHaveMissed()) {
+            json.writeBooleanField("may_have_missed", true);
+        }
+        if (decision.getUnheardCount() > 0) {
+            JsonWriter.strings(json, "unheard", decision.getUnheardList());
+        }
         time(json, "begun", decision.getBegunUs());
         time(json, "decided", decision.getProposedUs());
         JsonWriter.objects(json, "ops", decision.getOpsList(), op -> {

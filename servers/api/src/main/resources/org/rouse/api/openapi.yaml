@@ -755,6 +755,9 @@ components:
         reason: {type: string, nullable: true, description: "nok, unreachable, deadline, budget, failover, invalid, overload, missed or superseded."}
         bag: {type: string, nullable: true, description: The bag that is to blame.}
         detail: {type: string, nullable: true}
+        may_be_repeat: {type: boolean, description: "Only if true. The rule committed, and its match cannot be told from the one before."}
+        may_have_missed: {type: boolean, description: "Only if true. With the reason `missed`: nobody can tell whether there was a match."}
+        unheard: {type: array, items: {type: string}, description: "With either: the devices, or bags of other buildings, that were not heard."}
         begun: {type: string, format: date-time, nullable: true}
         decided: {type: string, format: date-time, nullable: true}
         ops: {type: array, items: {$ref: "#/components/schemas/Op"}}

@@ -70,6 +70,24 @@ class TransactionsTest extends ApiFixture {
     }
 
     @Test
+    void anOutcomeInDoubtReachesTheClientWithThoseWhoWereUnheard() throws Exception {
+        var answer =
+                client("operator").submitAsync(new Transaction("k", "put b1/x (1)", Duration.ofSeconds(2), "normal"));
+        cluster.asked
+                .take()
+                .answer(ShardReply.newBuilder()
+                        .setAnswer(Answer.newBuilder()
+                                .setDecision(Decision.newBuilder()
+                                        .setOutcome(Outcome.COMMITTED)
+                                        .setMayBeRepeat(true)
+                                        .addUnheard("b1/detector"))));
+
+        assertThat(answer.get().mayBeRepeat()).isTrue();
+        assertThat(answer.get().mayHaveMissed()).isFalse();
+        assertThat(answer.get().unheard()).containsExactly("b1/detector");
+    }
+
+    @Test
     void withAQueryTheBodyIsTheBareLines() throws Exception {
         var response = send("operator", "POST", "/v1/transactions?key=a;b&deadline_ms=9", "put b1/x (\"100%&\")");
         Asked asked = cluster.asked.take();

@@ -23,8 +23,23 @@ public record Attempt(
         @Nullable String reason,
         @Nullable String bag,
         List<RecordedOp> ops,
-        @Nullable Stage follows)
+        @Nullable Stage follows,
+        Doubt doubt)
         implements RecordLine {
+    public Attempt(
+            String txn,
+            @Nullable String rule,
+            @Nullable String key,
+            long begunUs,
+            long decidedUs,
+            Outcome outcome,
+            @Nullable String reason,
+            @Nullable String bag,
+            List<RecordedOp> ops,
+            @Nullable Stage follows) {
+        this(txn, rule, key, begunUs, decidedUs, outcome, reason, bag, ops, follows, Doubt.NONE);
+    }
+
     public Attempt(
             String txn,
             @Nullable String rule,
@@ -40,6 +55,24 @@ public record Attempt(
 
     /** The ops of a commit that stand after so many {@code then}. */
     public record Stage(String txn, int number) {}
+
+    /**
+     * What a rule's attempt says that its shard could not know.
+     *
+     * @param mayBeRepeat whether a commit's match may be the one that committed before
+     * @param mayHaveMissed whether a {@code missed} match may never have been
+     * @param unheard the devices, or bags of other buildings, whose silence left the doubt
+     */
+    public record Doubt(boolean mayBeRepeat, boolean mayHaveMissed, List<String> unheard) {
+        public static final Doubt NONE = new Doubt(false, false, List.of());
+
+        /** A large record has millions of attempts with no doubt, which share one object. */
+        public static Doubt of(boolean mayBeRepeat, boolean mayHaveMissed, List<String> unheard) {
+            return mayBeRepeat || mayHaveMissed || !unheard.isEmpty()
+                    ? new Doubt(mayBeRepeat, mayHaveMissed, List.copyOf(unheard))
+                    : NONE;
+        }
+    }
 
     /** As the API shows it. */
     public static String id(String home, long term, long counter) {
@@ -64,6 +97,6 @@ public record Attempt(
     }
 
     public Attempt timed(long begunUs, long decidedUs) {
-        return new Attempt(txn, rule, key, begunUs, decidedUs, outcome, reason, bag, ops, follows);
+        return new Attempt(txn, rule, key, begunUs, decidedUs, outcome, reason, bag, ops, follows, doubt);
     }
 }

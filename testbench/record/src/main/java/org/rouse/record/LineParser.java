@@ -128,7 +128,17 @@ final class LineParser {
                 optional(line, "reason"),
                 optional(line, "bag"),
                 List.copyOf(ops),
-                line.has("follows") ? new Attempt.Stage(name(line, "follows"), (int) whole(line, "stage")) : null);
+                line.has("follows") ? new Attempt.Stage(name(line, "follows"), (int) whole(line, "stage")) : null,
+                doubt(line));
+    }
+
+    private static Attempt.Doubt doubt(JsonNode line) {
+        List<String> unheard = new ArrayList<>(0);
+        line.path("unheard").forEach(name -> unheard.add(name.asText()));
+        return Attempt.Doubt.of(
+                line.path("may_be_repeat").asBoolean(),
+                line.path("may_have_missed").asBoolean(),
+                unheard);
     }
 
     private ClientAnswer answer(JsonNode line) {

@@ -119,6 +119,7 @@ public final class LineWriter implements Closeable {
         word("outcome", attempt.outcome());
         json.writeStringField("reason", attempt.reason());
         optional("bag", attempt.bag());
+        doubt(attempt.doubt());
         json.writeArrayFieldStart("ops");
         for (RecordedOp op : attempt.ops()) {
             json.writeStartObject();
@@ -140,6 +141,22 @@ public final class LineWriter implements Closeable {
             json.writeEndObject();
         }
         json.writeEndArray();
+    }
+
+    private void doubt(Attempt.Doubt doubt) throws IOException {
+        if (doubt.mayBeRepeat()) {
+            json.writeBooleanField("may_be_repeat", true);
+        }
+        if (doubt.mayHaveMissed()) {
+            json.writeBooleanField("may_have_missed", true);
+        }
+        if (!doubt.unheard().isEmpty()) {
+            json.writeArrayFieldStart("unheard");
+            for (String name : doubt.unheard()) {
+                json.writeString(name);
+            }
+            json.writeEndArray();
+        }
     }
 
     private void numbered(RecordLine.Numbered line) throws IOException {

@@ -62,6 +62,8 @@ class RecordTest {
                 DeviceLine.restore(1_000_003, "d", 9, List.of(new Entry(0, TUPLE))),
                 new RecordLine.Numbered("b.1.1", "d", 4),
                 commit(2_000_000),
+                doubtful("b.1.2", Outcome.COMMITTED, new Attempt.Doubt(true, false, List.of("d", "e"))),
+                doubtful("b.1.3", Outcome.ABORTED, new Attempt.Doubt(false, true, List.of("d"))),
                 new ClientAnswer("k", 1, 2, Outcome.REFUSED, "overload", null),
                 new RecordLine.Bag("b/x", List.of(TUPLE, Tuple.of(Value.of(true)))),
                 new Energy(2_000_000, "d", 1, 6, 518_400, 1, 2, 3, 0.5, 96),
@@ -108,6 +110,10 @@ class RecordTest {
         try (Recorder recorder = FileRecorder.open(folder, "node")) {
             lines.forEach(recorder::write);
         }
+    }
+
+    private static Attempt doubtful(String txn, Outcome outcome, Attempt.Doubt doubt) {
+        return new Attempt(txn, "purge", null, 3_000_000, 3_000_000, outcome, null, null, List.of(), null, doubt);
     }
 
     private static Attempt commit(long decidedUs) {

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param outcome {@code committed}, {@code aborted} or {@code refused}; from a look-up, {@code unknown} while it runs
  * @param follows of a follow-up, which has neither key nor rule: the commit whose lines after {@code then} it carries out
  * @param bag the one that is to blame
+ * @param mayBeRepeat of a rule's commit: its match cannot be told from the one that committed before
+ * @param mayHaveMissed of a {@code missed} attempt: nobody can tell whether there was a match
+ * @param unheard with either: the devices, or bags of other buildings, whose silence left the doubt
  * @param parts empty in a stream of outcomes
  * @param by of a key: the name of the token that first sent it
  */
@@ -23,6 +26,9 @@ public record Answer(
         @Nullable String reason,
         @Nullable String bag,
         @Nullable String detail,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean mayBeRepeat,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean mayHaveMissed,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unheard,
         @Nullable String begun,
         @Nullable String decided,
         List<Op> ops,

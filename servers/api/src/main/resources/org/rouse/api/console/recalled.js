@@ -57,7 +57,7 @@ export function pastDecisions(memory, search, status) {
     ['Decided', one => dateAndTime(one.decided)],
     ['Rule or key', one => one.rule ? link('why', one.rule) : one.key ?? `a later stage of ${one.follows}`],
     ['Token', one => one.by ?? ''],
-    ['Outcome', one => [badge(one.outcome), ' ', one.reason]],
+    ['Outcome', one => [badge(one.outcome), ' ', one.may_be_repeat || one.may_have_missed ? one.detail : one.reason]],
   ], answer ?? [], answer ? 'Its building has decided nothing on it lately.' : LOOKING, 'history'),
   answer && note(`The latest that its own building had decided ${ago(askedMs * 1000, performance.now() * 1000)}. `
     + '“rouse history” goes further back, and asks every building.'));

@@ -72,7 +72,8 @@ public final class RecordingListener implements NodeListener {
                         ? new Attempt.Stage(
                                 id(decision.getFollows().getTxn()),
                                 decision.getFollows().getNumber())
-                        : null));
+                        : null,
+                Attempt.Doubt.of(decision.getMayBeRepeat(), decision.getMayHaveMissed(), decision.getUnheardList())));
         afterDecision.accept(decision);
     }
 

@@ -52,6 +52,22 @@ class RecollectionTest {
     private static Answer decision(int second) {
         String at = Instant.ofEpochSecond(second).toString();
         return new Answer(
-                "committed", null, "r", null, home(second), null, null, null, null, at, at, List.of(), List.of(), null);
+                "committed",
+                null,
+                "r",
+                null,
+                home(second),
+                null,
+                null,
+                null,
+                null,
+                false,
+                false,
+                List.of(),
+                at,
+                at,
+                List.of(),
+                List.of(),
+                null);
     }
 }
