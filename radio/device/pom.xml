@@ -10,6 +10,9 @@
   </parent>
   <artifactId>rouse-device</artifactId>
   <description>Device firmware</description>
+  <properties>
+    <tests.concurrent>true</tests.concurrent>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.rouse.testbench</groupId>

@@ -10,6 +10,9 @@
   </parent>
   <artifactId>rouse-gateway</artifactId>
   <description>The gateway and its radio schedulers</description>
+  <properties>
+    <tests.concurrent>true</tests.concurrent>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.rouse.testbench</groupId>

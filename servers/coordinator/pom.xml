@@ -10,6 +10,9 @@
   </parent>
   <artifactId>rouse-coordinator</artifactId>
   <description>A coordinator node and the catalog</description>
+  <properties>
+    <tests.concurrent>true</tests.concurrent>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.rouse.testbench</groupId>

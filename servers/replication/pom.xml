@@ -10,6 +10,9 @@
   </parent>
   <artifactId>rouse-replication</artifactId>
   <description>Raft groups on a synced log</description>
+  <properties>
+    <tests.concurrent>true</tests.concurrent>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.rouse.testbench</groupId>

@@ -10,6 +10,9 @@
   </parent>
   <artifactId>rouse-shard</artifactId>
   <description>One building: its bags, rules and transactions</description>
+  <properties>
+    <tests.concurrent>true</tests.concurrent>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.rouse.testbench</groupId>

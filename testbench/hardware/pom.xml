@@ -11,6 +11,9 @@
   <groupId>org.rouse.testbench</groupId>
   <artifactId>rouse-hardware</artifactId>
   <description>Simulated radios, flash and batteries</description>
+  <properties>
+    <tests.concurrent>true</tests.concurrent>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.rouse</groupId>

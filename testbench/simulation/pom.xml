@@ -11,6 +11,9 @@
   <groupId>org.rouse.testbench</groupId>
   <artifactId>rouse-simulation</artifactId>
   <description>A whole cluster on a virtual clock</description>
+  <properties>
+    <tests.concurrent>true</tests.concurrent>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.rouse.testbench</groupId>

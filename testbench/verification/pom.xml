@@ -11,6 +11,9 @@
   <groupId>org.rouse.testbench</groupId>
   <artifactId>rouse-verification</artifactId>
   <description>Checks a record against the promises</description>
+  <properties>
+    <tests.concurrent>true</tests.concurrent>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.rouse.testbench</groupId>

@@ -11,8 +11,9 @@ class SoakTest {
     @Test
     void everyPromiseHoldsForHundredsOfSeeds() {
         List<String> failures = new ArrayList<>();
-        Sweep.Totals totals = Sweep.run(1, 400, 2, verdict -> verdict.failures()
-                .forEach(failure -> failures.add("seed " + verdict.seed() + ": " + failure)));
+        Sweep.Totals totals =
+                Sweep.run(1, 400, Runtime.getRuntime().availableProcessors(), verdict -> verdict.failures()
+                        .forEach(failure -> failures.add("seed " + verdict.seed() + ": " + failure)));
 
         assertThat(failures)
                 .as("replay one with: rouse soak --from SEED --out DIR")
