@@ -7,6 +7,7 @@ import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.DevicePoint;
 import org.rouse.device.Provisioning;
+import org.rouse.messages.ModbusMappings;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.ModbusSpec;
@@ -48,10 +49,8 @@ record Equipment(ModbusSpec modbus, Provisioning provisioning, List<Register> re
 
     /** Changes when the stored state would mean something else, or belong to other equipment. */
     long layout() {
-        ModbusSpec.Builder places = modbus.toBuilder();
-        places.getRegistersBuilderList().forEach(RegisterSpec.Builder::clearDeadband);
         CRC32 crc = new CRC32();
-        crc.update(places.build().toByteArray());
+        crc.update(ModbusMappings.of(modbus).toByteArray());
         return crc.getValue() << Integer.SIZE | Integer.toUnsignedLong(provisioning.flashDigest());
     }
 
@@ -59,10 +58,10 @@ record Equipment(ModbusSpec modbus, Provisioning provisioning, List<Register> re
     long place(int point) {
         Register register = registers.get(point);
         CRC32 crc = new CRC32();
-        crc.update(modbus.toBuilder()
-                .clearRegisters()
-                .addRegisters(register.spec().toBuilder().clearDeadband())
-                .build()
+        crc.update(ModbusMappings.of(modbus.toBuilder()
+                        .clearRegisters()
+                        .addRegisters(register.spec())
+                        .build())
                 .toByteArray());
         return crc.getValue() << Byte.SIZE | (register.isBoolean() ? 1 : 2);
     }

@@ -1,14 +1,18 @@
 package org.rouse.modbus;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.RegisterSpec;
 import org.rouse.messages.proto.RegisterSpec.Format;
+import org.rouse.messages.proto.RegisterSpec.Table;
+import org.rouse.messages.proto.ValueData;
 import org.rouse.tuples.Value;
 
 /** Where one point is in the equipment, and how its value is written there. */
@@ -19,6 +23,8 @@ record Register(
         @Nullable BigDecimal max) {
     private static final int WORD_BITS = 16;
     private static final int WORD_MASK = 0xFFFF;
+    /** Equipment converts a float to its own units and back, and each step may round. A float64 has often been through a float32. */
+    private static final int FLOAT32_PLACES_LOST = 4;
 
     int address() {
         return spec.getAddress();
@@ -27,26 +33,51 @@ record Register(
     int width() {
         return switch (spec.getFormat()) {
             case UINT32, INT32, FLOAT32 -> 2;
+            case UINT64, INT64, FLOAT64 -> 4;
             default -> 1;
         };
+    }
+
+    /** The register that shows this point's value: its feedback, or itself. Null if it is write-only. */
+    @Nullable
+    Register readBack() {
+        if (!spec.hasFeedback()) {
+            return spec.getWriteOnly() ? null : this;
+        }
+        RegisterSpec.Feedback feedback = spec.getFeedback();
+        RegisterSpec.Builder there = spec.toBuilder()
+                .clearFeedback()
+                .setTable(feedback.getTable())
+                .setAddress(feedback.getAddress())
+                .setBit(feedback.getBit());
+        if (isBoolean) {
+            there.setFormat(feedback.hasBit() || holdsBits(feedback.getTable()) ? Format.BIT : Format.UINT16);
+        }
+        return new Register(there.build(), isBoolean, min, max);
     }
 
     /** Null for a float that is not a number, or is infinite. */
     @Nullable
     Value decode(List<Integer> words) {
-        int bits = width() == 1 ? words.get(0) : words.get(highIndex()) << WORD_BITS | words.get(1 - highIndex());
+        long bits = 0;
+        for (int index = 0; index < width(); index++) {
+            bits |= (long) inByteOrder(words.get(index)) << shiftOf(index);
+        }
         if (isBoolean) {
             return Value.of((spec.getFormat() == Format.BIT ? bits >> spec.getBit() & 1 : bits) != 0);
         }
-        float real = Float.intBitsToFloat(bits);
+        float single = Float.intBitsToFloat((int) bits);
+        double wide = Double.longBitsToDouble(bits);
         BigDecimal raw =
                 switch (spec.getFormat()) {
                     case INT16 -> BigDecimal.valueOf((short) bits);
-                    case INT32 -> BigDecimal.valueOf(bits);
-                    case FLOAT32 -> Float.isFinite(real) ? new BigDecimal(Float.toString(real)) : null;
-                    default -> BigDecimal.valueOf(Integer.toUnsignedLong(bits));
+                    case INT32 -> new BigDecimal((int) bits);
+                    case INT64 -> BigDecimal.valueOf(bits);
+                    case FLOAT32 -> Float.isFinite(single) ? new BigDecimal(Float.toString(single)) : null;
+                    case FLOAT64 -> Double.isFinite(wide) ? BigDecimal.valueOf(wide) : null;
+                    default -> new BigDecimal(new BigInteger(Long.toUnsignedString(bits)));
                 };
-        return raw == null ? null : Value.of(raw.multiply(scale()));
+        return raw == null ? null : Value.of(raw.multiply(scale()).add(offset()));
     }
 
     /** The nearest value in the point's range. */
@@ -70,35 +101,84 @@ record Register(
                 .orElseGet(() -> encode(value, 0));
     }
 
+    /** Whether these words of {@link #readBack} are what writing the value leaves, or left under a wider range, but for rounding. */
+    boolean shows(List<Integer> words, Value value) {
+        Register source = readBack();
+        Value shown = source == null ? null : source.decode(words);
+        return shown != null && shows(shown, value);
+    }
+
+    /** The same for a value that has been read. */
+    boolean shows(Value shown, Value value) {
+        return Stream.of(encode(value), encode(value, 0))
+                .map(this::decode)
+                .anyMatch(written -> shown.equals(written)
+                        || (written instanceof Value.Decimal number && shown.isWithin(slack(number.number()), number)));
+    }
+
+    /**
+     * How far a reading may lie from what was written. With no tolerance that is the last place of a float or of a scaled number. A
+     * plain integer may be a mode or a control word, whose neighbour means something else, so it must be exact.
+     */
+    private BigDecimal slack(BigDecimal written) {
+        BigDecimal tolerance = spec.hasTolerance() ? number(spec.getTolerance()) : null;
+        if (spec.getFormat() == Format.FLOAT32 || spec.getFormat() == Format.FLOAT64) {
+            BigDecimal lastPlaces = BigDecimal.valueOf(
+                            (double) FLOAT32_PLACES_LOST * Math.ulp(raw(written).floatValue()))
+                    .multiply(scale());
+            return tolerance == null ? lastPlaces : lastPlaces.add(tolerance);
+        }
+        if (tolerance != null) {
+            return tolerance;
+        }
+        return scale().compareTo(BigDecimal.ONE) < 0 ? scale() : BigDecimal.ZERO;
+    }
+
     /** So many steps from the nearest. */
     private List<Integer> encode(Value value, int steps) {
-        if (!(value instanceof Value.Decimal decimal)) {
-            return List.of(value.equals(Value.of(true)) ? 1 : 0);
-        }
-        BigDecimal raw = decimal.number().divide(scale(), MathContext.DECIMAL128);
-        int bits = steps
-                + (spec.getFormat() == Format.FLOAT32
-                        ? Float.floatToIntBits(raw.floatValue())
-                        : (int) raw.setScale(0, RoundingMode.HALF_UP).longValue());
-        int high = bits >>> WORD_BITS;
-        int low = bits & WORD_MASK;
-        if (width() == 1) {
-            return List.of(low);
-        }
-        return spec.getLowWordFirst() ? List.of(low, high) : List.of(high, low);
+        long bits = value instanceof Value.Decimal decimal
+                ? steps + nearestBits(raw(decimal.number()))
+                : value.equals(Value.of(true)) ? 1 : 0;
+        return IntStream.range(0, width())
+                .mapToObj(index -> inByteOrder((int) (bits >>> shiftOf(index)) & WORD_MASK))
+                .toList();
     }
 
-    /** Whether these words are what writing the value leaves, or left under a wider range. */
-    boolean shows(List<Integer> words, Value value) {
-        Value shown = decode(words);
-        return shown != null && (shown.equals(decode(encode(value))) || shown.equals(decode(encode(value, 0))));
+    private long nearestBits(BigDecimal raw) {
+        return switch (spec.getFormat()) {
+            case FLOAT32 -> Float.floatToIntBits(raw.floatValue());
+            case FLOAT64 -> Double.doubleToLongBits(raw.doubleValue());
+            default -> raw.setScale(0, RoundingMode.HALF_UP).longValue();
+        };
     }
 
-    private int highIndex() {
-        return spec.getLowWordFirst() ? 1 : 0;
+    private int shiftOf(int wordIndex) {
+        return WORD_BITS * (spec.getLowWordFirst() ? wordIndex : width() - 1 - wordIndex);
+    }
+
+    private int inByteOrder(int word) {
+        return spec.getLowByteFirst() && !holdsBits(spec.getTable())
+                ? Short.toUnsignedInt(Short.reverseBytes((short) word))
+                : word;
+    }
+
+    private BigDecimal raw(BigDecimal number) {
+        return number.subtract(offset()).divide(scale(), MathContext.DECIMAL128);
     }
 
     private BigDecimal scale() {
-        return ((Value.Decimal) Protos.value(spec.getScale())).number();
+        return number(spec.getScale());
+    }
+
+    private BigDecimal offset() {
+        return spec.hasOffset() ? number(spec.getOffset()) : BigDecimal.ZERO;
+    }
+
+    private static boolean holdsBits(Table table) {
+        return table == Table.COIL || table == Table.DISCRETE;
+    }
+
+    private static BigDecimal number(ValueData data) {
+        return ((Value.Decimal) Protos.value(data)).number();
     }
 }

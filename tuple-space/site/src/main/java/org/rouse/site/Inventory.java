@@ -32,7 +32,7 @@ final class Inventory {
                     POINTS,
                     List.of("device", "point", "role", "type"),
                     List.of("min", "max", "initial", "expires_s", "deadband", "momentary"))
-            .withLabelColumns(ModbusColumns.OF_POINTS);
+            .withLabelColumns(RegisterRow.COLUMNS);
     private static final Duration LONGEST_WAKE_PERIOD = Duration.ofDays(1);
     private static final Duration SHORTEST_WITHOUT_CALLS = Duration.ofMillis(300);
 
@@ -51,10 +51,11 @@ final class Inventory {
     Inventory(SiteFiles files, SiteFindings mistakes, SiteFindings warnings) {
         this.mistakes = mistakes;
         this.warnings = warnings;
-        this.modbus = new ModbusColumns(warnings);
+        this.modbus = new ModbusColumns(mistakes, warnings);
         readGateways(files);
         deviceNames.setComplete(read(files, DEVICE_TABLE, this::addDevice));
         pointsWereRead = read(files, POINT_TABLE, this::addPoint);
+        devices.replaceAll((name, device) -> modbus.completed(device));
         for (SiteDevice device : devices.values()) {
             if (device.points().isEmpty()) {
                 (device.modbus() == null ? warnings : mistakes)
@@ -145,7 +146,8 @@ final class Inventory {
                                 .cell(DEVICES, row, () -> HeartbeatPolicy.read(row), HeartbeatPolicy.DEPENDED_ON)
                         : null,
                 hardwareIds.read(row, mistakes.stricter()),
-                wired ? mistakes.cell(DEVICES, row, () -> ModbusColumns.link(row), ModbusColumns.NOWHERE) : null);
+                null);
+        modbus.addDevice(name, row);
         mistakes.stricter().cell(DEVICES, row, () -> reachable(row, device), device);
         if (!name.isEmpty()) {
             devices.put(name, device);
@@ -190,20 +192,21 @@ final class Inventory {
             withUnreadPoints.add(device.name());
             return;
         }
-        if (device.point(point.name()) != null) {
+        boolean wired = modbus.isWired(device.name());
+        if (wired ? modbus.pointsOf(device.name()).containsKey(point.name()) : device.point(point.name()) != null) {
             throw new BadCell(device.name() + " already has a point " + Names.quoted(point.name()));
         }
-        if (device.points().size() == Limits.DEVICE_POINTS) {
+        int most = Limits.DEVICE_POINTS;
+        if ((wired ? modbus.pointsOf(device.name()).size() : device.points().size()) == most) {
             withUnreadPoints.add(device.name());
-            throw new BadCell(device.name() + " has more than " + Limits.DEVICE_POINTS + " points");
+            throw new BadCell(device.name() + " has more than " + most + " points");
         }
-        devices.put(device.name(), device.with(point, device.modbus()));
-        ModbusLink link = device.modbus();
-        if (link != null) {
-            ModbusLink.Place place = modbus.place(row, link, point);
-            devices.put(
-                    device.name(), device.with(ModbusColumns.narrowed(point, place), link.with(point.name(), place)));
-        } else if (row.has("register")) {
+        if (wired) {
+            modbus.addPoint(device.name(), point, row);
+            return;
+        }
+        devices.put(device.name(), device.with(point));
+        if (row.has("register")) {
             mistakes.stricter()
                     .add(
                             POINTS,

@@ -1,180 +1,233 @@
 package org.rouse.site;
 
 import static java.util.Objects.requireNonNull;
+import static org.rouse.site.SiteFiles.DEVICES;
 import static org.rouse.site.SiteFiles.POINTS;
 
-import java.math.BigDecimal;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.rouse.rules.Spelling;
-import org.rouse.site.ModbusLink.Format;
+import org.rouse.site.ModbusLink.Function;
 import org.rouse.site.ModbusLink.Place;
 
-/** Reads the columns of devices.csv and points.csv that map wired equipment. A wrong cell throws {@link BadCell}. */
+/** Gathers a site's wired equipment from the rows of devices.csv and points.csv, and checks those rows against one another. */
 final class ModbusColumns {
     static final String HOST = "modbus_host";
-    static final List<String> OF_DEVICES = List.of(HOST, "modbus_unit");
-    static final List<String> OF_POINTS = List.of("register", "data_type", "scale", "word_order");
+    static final List<String> OF_DEVICES = List.of(
+            HOST,
+            "modbus_port",
+            "modbus_unit",
+            "modbus_timeout_s",
+            "modbus_largest_read",
+            "modbus_connections",
+            "modbus_write_function");
 
     static final Duration POLL_PERIOD = Duration.ofSeconds(1);
-    /** Stands in for a link that has a mistake, so that its points are still checked. */
-    static final ModbusLink NOWHERE = new ModbusLink("", 0, 0, new TreeMap<>());
 
     private static final int USUAL_PORT = 502;
-    private static final int ADDRESSES = 1 << 16;
+    private static final int LAST_PORT = 65_535;
+    private static final int MOST_REGISTERS_A_READ = 125;
+    private static final int MOST_CONNECTIONS = 32;
+    private static final Duration SHORTEST_TIMEOUT = Duration.ofMillis(50);
+    /** A vote rests on a reading, and a transaction's deadline is 5 s by default. */
+    private static final Duration LONGEST_TIMEOUT = Duration.ofSeconds(5);
+
     private static final Pattern ENDPOINT =
             Pattern.compile("(?:\\[([0-9a-f:.]+)]|([a-z0-9][a-z0-9._-]*))(?::([0-9]{1,5}))?");
-    private static final Pattern REGISTER =
-            Pattern.compile("(holding|input|coil|discrete)[ :]*(0x[0-9a-f]{1,4}|[0-9]{1,5})");
-    private static final Pattern BIT = Pattern.compile("bit ?([0-9]|1[0-5])");
+    /** Stands in for an endpoint that has a mistake, so that the device's points are still checked. */
+    private static final Endpoint NOWHERE = new Endpoint("", 0);
 
+    private final SiteFindings mistakes;
     private final SiteFindings warnings;
+    private final LookalikeColumns lookalikes;
+    private final Map<String, Wired> wired = new HashMap<>();
+    private final Map<Endpoint, Integer> connections = new HashMap<>();
+    private final Map<Endpoint, Integer> lastUnits = new HashMap<>();
     private final Map<Written, Long> linesByWritten = new HashMap<>();
 
-    private record Written(String host, int port, int unit, ModbusLink.Table table, int address) {}
+    private record Endpoint(String host, int port) {}
 
-    ModbusColumns(SiteFindings warnings) {
+    private record Written(Endpoint endpoint, int unit, ModbusLink.Table table, int address) {}
+
+    /** A device's row, and the points that have been read for it so far. */
+    private record Wired(
+            Row row,
+            Endpoint endpoint,
+            int unit,
+            Duration timeout,
+            int largestRead,
+            Function function,
+            Map<String, Point> points,
+            SortedMap<String, Place> registers) {}
+
+    ModbusColumns(SiteFindings mistakes, SiteFindings warnings) {
+        this.mistakes = mistakes;
         this.warnings = warnings;
+        this.lookalikes = new LookalikeColumns(mistakes.stricter());
     }
 
-    static ModbusLink link(Row row) {
-        Matcher endpoint = ENDPOINT.matcher(lower(row, HOST));
-        int port =
-                !endpoint.matches() ? 0 : endpoint.group(3) == null ? USUAL_PORT : Integer.parseInt(endpoint.group(3));
-        if (port < 1 || port >= ADDRESSES) {
-            throw row.bad(HOST, "is not a host, or a host and a port, such as 10.0.4.21:502");
-        }
-        long unit = row.has("modbus_unit") ? row.whole("modbus_unit") : 1;
-        if (unit < 0 || unit > 255) {
-            throw row.bad("modbus_unit", "is not between 0 and 255");
-        }
-        return new ModbusLink(
-                endpoint.group(1) != null ? endpoint.group(1) : endpoint.group(2), port, (int) unit, new TreeMap<>());
-    }
-
-    Place place(Row row, ModbusLink link, Point point) {
-        boolean written = point.role() == Point.Role.ACTUATOR;
-        if ((!written && point.role() != Point.Role.SENSOR) || point.type() == Point.Type.STRING || point.momentary()) {
-            throw new BadCell(
-                    "Modbus equipment has only sensors and actuators, of numbers and booleans, and none is momentary");
-        }
-        Matcher register = REGISTER.matcher(Spelling.folded(row.required("register")));
-        if (!register.matches()) {
-            throw row.bad(
-                    "register",
-                    "is not holding, input, coil or discrete and then an address from 0; a manual's 40001 is holding 0");
-        }
-        ModbusLink.Table table = ModbusLink.Table.valueOf(register.group(1).toUpperCase(Locale.ROOT));
-        String digits = register.group(2);
-        int address = digits.startsWith("0x") ? Integer.parseInt(digits.substring(2), 16) : Integer.parseInt(digits);
-        Matcher bit = BIT.matcher(lower(row, "data_type"));
-        Format format = table.holdsBits() || bit.matches() ? Format.BIT : format(row);
-        Place place = new Place(
-                table,
-                address,
-                format,
-                bit.matches() && !table.holdsBits() ? Integer.parseInt(bit.group(1)) : 0,
-                scale(row),
-                format.width > 1 && isLowWordFirst(row));
-        if (address + format.width > ADDRESSES) {
-            throw row.bad("register", "is beyond the last address, 65535");
-        }
-        if (digits.matches("[34][0-9]{4}")) {
-            warnings.add(
-                    POINTS,
-                    row.line(),
-                    "the address " + address
-                            + " is sent as it is; a manual's 40001 is holding 0, and its 30001 is input 0");
-        }
-        checkFormat(row, place, point);
-        if (written && !link.host().isEmpty()) {
-            claim(row, link, place);
-        }
-        return place;
-    }
-
-    /** An actuator's range is never wider than its register's, so that a value which does not fit gets a nok. */
-    static Point narrowed(Point point, Place place) {
-        if (point.role() != Point.Role.ACTUATOR || point.type() != Point.Type.NUMBER) {
-            return point;
-        }
-        BigDecimal least = place.format().least.multiply(place.scale()).stripTrailingZeros();
-        BigDecimal most = place.format().most.multiply(place.scale()).stripTrailingZeros();
-        Point narrowed =
-                point.within(point.min() == null ? least : point.min(), point.max() == null ? most : point.max());
-        if (requireNonNull(narrowed.min()).compareTo(least) < 0
-                || requireNonNull(narrowed.max()).compareTo(most) > 0
-                || (point.initial() != null && narrowed.objectionTo(point.initial()) != null)) {
-            throw new BadCell("its register holds only " + least.toPlainString() + " to " + most.toPlainString()
-                    + "; change min, max or initial, or else data_type or scale");
-        }
-        return narrowed;
-    }
-
-    private static void checkFormat(Row row, Place place, Point point) {
-        boolean isBoolean = point.type() == Point.Type.BOOLEAN;
-        if (isBoolean ? place.format().width > 1 : place.format() == Format.BIT) {
-            throw new BadCell("a " + point.type() + " cannot be kept in " + (isBoolean ? "two registers" : "one bit"));
-        }
-        if (point.role() != Point.Role.ACTUATOR) {
+    /** Takes every row of devices.csv, since one may be meant as wired and lack its host. */
+    void addDevice(String name, Row row) {
+        if (!row.has(HOST)) {
+            if (!row.has("wake_period_s")) {
+                lookalikes.checkDevice(row);
+            }
             return;
         }
-        if (place.table() == ModbusLink.Table.INPUT || place.table() == ModbusLink.Table.DISCRETE) {
-            throw row.bad("register", "can only be read; an actuator is a holding register or a coil");
+        lookalikes.checkDevice(row);
+        Endpoint endpoint = mistakes.cell(DEVICES, row, () -> endpoint(row), NOWHERE);
+        int unit = row.has("modbus_unit") ? mistakes.cell(DEVICES, row, () -> whole(row, "modbus_unit", 0, 255), 1) : 1;
+        setting(row, "modbus_connections", 0, () -> agreedConnections(row, endpoint));
+        warnOfBroadcast(row, endpoint, unit);
+        wired.put(
+                name,
+                new Wired(
+                        row,
+                        endpoint,
+                        unit,
+                        setting(row, "modbus_timeout_s", Duration.ZERO, () -> timeout(row)),
+                        setting(
+                                row,
+                                "modbus_largest_read",
+                                0,
+                                () -> whole(row, "modbus_largest_read", 1, MOST_REGISTERS_A_READ)),
+                        setting(
+                                row,
+                                "modbus_write_function",
+                                Function.EITHER,
+                                () -> RegisterRow.function(row, "modbus_write_function")),
+                        new LinkedHashMap<>(),
+                        new TreeMap<>()));
+    }
+
+    boolean isWired(String device) {
+        return wired.containsKey(device);
+    }
+
+    /** The points of a wired device that have been added, by name. */
+    Map<String, Point> pointsOf(String device) {
+        return requireNonNull(wired.get(device)).points;
+    }
+
+    /** A wrong mapping throws {@link BadCell}, and the point still counts, so that rules are checked against it. */
+    void addPoint(String device, Point point, Row row) {
+        Wired equipment = requireNonNull(wired.get(device));
+        equipment.points.put(point.name(), point);
+        lookalikes.checkPoint(row, equipment.row);
+        RegisterRow cells = new RegisterRow(row, point, mistakes, warnings);
+        Place place = cells.read(equipment.function);
+        if (equipment.largestRead != 0 && place.format().width > equipment.largestRead) {
+            mistakes.stricter()
+                    .add(
+                            POINTS,
+                            row.line(),
+                            "this " + place.format() + " takes " + place.format().width
+                                    + " registers, which is more than the modbus_largest_read of " + device);
         }
-        if (place.format() == Format.BIT && !place.table().holdsBits()) {
+        if (point.role() == Point.Role.ACTUATOR && !equipment.endpoint.equals(NOWHERE)) {
+            claim(row, equipment, place);
+        }
+        equipment.points.put(point.name(), cells.narrowedTo(place));
+        equipment.registers.put(point.name(), place);
+    }
+
+    /** The device with its points and its link, once both tables have been read. */
+    SiteDevice completed(SiteDevice device) {
+        Wired equipment = wired.get(device.name());
+        if (equipment == null) {
+            return device;
+        }
+        return device.with(
+                List.copyOf(equipment.points.values()),
+                new ModbusLink(
+                        equipment.endpoint.host,
+                        equipment.endpoint.port,
+                        equipment.unit,
+                        equipment.timeout,
+                        equipment.largestRead,
+                        connections.getOrDefault(equipment.endpoint, 0),
+                        equipment.registers));
+    }
+
+    private Endpoint endpoint(Row row) {
+        Matcher written = ENDPOINT.matcher(Spelling.folded(row.text(HOST)));
+        int port = !written.matches() ? 0 : written.group(3) == null ? USUAL_PORT : Integer.parseInt(written.group(3));
+        if (port < 1 || port > LAST_PORT) {
+            throw row.bad(HOST, "is not a host, or a host and a port, such as 10.0.4.21:502");
+        }
+        return new Endpoint(
+                written.group(1) != null ? written.group(1) : written.group(2),
+                setting(row, "modbus_port", port, () -> {
+                    int own = whole(row, "modbus_port", 1, LAST_PORT);
+                    if (written.group(3) != null && own != port) {
+                        throw row.bad("modbus_port", "is not the port in " + HOST + "; give it once");
+                    }
+                    return own;
+                }));
+    }
+
+    private int agreedConnections(Row row, Endpoint endpoint) {
+        int count = whole(row, "modbus_connections", 1, MOST_CONNECTIONS);
+        Integer earlier = connections.putIfAbsent(endpoint, count);
+        if (earlier != null && earlier != count && !endpoint.equals(NOWHERE)) {
             throw row.bad(
-                    "data_type",
-                    "cannot be written without the register's other bits; command the whole word as a number");
+                    "modbus_connections",
+                    "differs from the " + earlier
+                            + " of an earlier row with this host and port; it counts for them all");
+        }
+        return count;
+    }
+
+    private void warnOfBroadcast(Row row, Endpoint endpoint, int unit) {
+        Integer other = lastUnits.put(endpoint, unit);
+        if (other != null && (other == 0) != (unit == 0) && !endpoint.equals(NOWHERE)) {
+            warnings.add(
+                    DEVICES,
+                    row.line(),
+                    "this host has unit 0 and other units; on a serial line, a write to unit 0 goes to all of them");
         }
     }
 
-    private void claim(Row row, ModbusLink link, Place place) {
-        for (int address = place.address(); address < place.address() + place.format().width; address++) {
-            Long earlier = linesByWritten.putIfAbsent(
-                    new Written(link.host(), link.port(), link.unit(), place.table(), address), row.line());
+    private void claim(Row row, Wired equipment, Place place) {
+        for (int word = 0; word < place.format().width; word++) {
+            Written written = new Written(
+                    equipment.endpoint,
+                    equipment.unit,
+                    place.at().table(),
+                    place.at().number() + word);
+            Long earlier = linesByWritten.putIfAbsent(written, row.line());
             if (earlier != null) {
                 throw row.bad("register", "is also written by the actuator on line " + earlier);
             }
         }
     }
 
-    private static Format format(Row row) {
-        String written = row.has("data_type") ? lower(row, "data_type") : Format.UINT16.toString();
-        return Arrays.stream(Format.values())
-                .filter(format -> format != Format.BIT && format.toString().equals(written))
-                .findFirst()
-                .orElseThrow(() -> row.bad(
-                        "data_type", "is not one of uint16, int16, uint32, int32, float32, or bit 0 to bit 15"));
+    /** Reads a column that was a label in release 0.3.0, so a stored site with anything in it must still open. */
+    private <T> T setting(Row row, String column, T usual, Supplier<T> reader) {
+        return row.has(column) ? mistakes.stricter().cell(DEVICES, row, reader, usual) : usual;
     }
 
-    private static BigDecimal scale(Row row) {
-        BigDecimal scale = row.has("scale") ? row.decimal("scale").stripTrailingZeros() : BigDecimal.ONE;
-        if (scale.signum() <= 0 || scale.compareTo(BigDecimal.valueOf(10_000)) > 0) {
-            throw row.bad("scale", "is not above 0 and at most 10000");
+    private static Duration timeout(Row row) {
+        double seconds = row.decimal("modbus_timeout_s").doubleValue();
+        if (seconds * 1_000 < SHORTEST_TIMEOUT.toMillis() || seconds > LONGEST_TIMEOUT.toSeconds()) {
+            throw row.bad("modbus_timeout_s", "is not between 0.05 and 5; it is in seconds, not milliseconds");
         }
-        return scale;
+        return row.seconds("modbus_timeout_s", LONGEST_TIMEOUT);
     }
 
-    /** Makers differ, and the wrong order is another number, so there is no default. */
-    private static boolean isLowWordFirst(Row row) {
-        String order = Header.letters(row.text("word_order"));
-        if (!order.equals("highfirst") && !order.equals("lowfirst")) {
-            throw row.bad(
-                    "word_order",
-                    "must be high-first or low-first for a value in two registers; the equipment's manual says which");
+    private static int whole(Row row, String column, int least, int most) {
+        long number = row.whole(column);
+        if (number < least || number > most) {
+            throw row.bad(column, "is not between " + least + " and " + most);
         }
-        return order.equals("lowfirst");
-    }
-
-    private static String lower(Row row, String column) {
-        return Spelling.folded(row.text(column));
+        return (int) number;
     }
 }

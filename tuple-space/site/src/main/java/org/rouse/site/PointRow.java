@@ -112,6 +112,10 @@ final class PointRow {
 
     /** Whether the cell is filled in and means something for this point. */
     private boolean applies(String column, boolean meaningful, String otherwise) {
+        return applies(row, column, meaningful, otherwise, warnings);
+    }
+
+    static boolean applies(Row row, String column, boolean meaningful, String otherwise, SiteFindings warnings) {
         if (row.has(column) && !meaningful) {
             warnings.add(POINTS, row.line(), column + " means nothing for " + otherwise + ", and is ignored");
         }

@@ -42,16 +42,20 @@ public record SiteDevice(
         this(name, cell, wakePeriod, onDemand, allowanceUa, points, labels, false, null, null, null);
     }
 
-    SiteDevice with(Point another, @Nullable ModbusLink wiring) {
+    SiteDevice with(Point another) {
         List<Point> more = new ArrayList<>(points);
         more.add(another);
+        return with(more, modbus);
+    }
+
+    SiteDevice with(List<Point> all, @Nullable ModbusLink wiring) {
         return new SiteDevice(
                 name,
                 cell,
                 wakePeriod,
                 onDemand,
                 allowanceUa,
-                more,
+                all,
                 labels,
                 outOfService,
                 heartbeat,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,7 +21,7 @@ class ModbusColumnsTest {
                 .extracting(ModbusLink::host, ModbusLink::port, ModbusLink::unit)
                 .containsExactly("drive-3", 1502, 1);
         assertThat(requireNonNull(fan.modbus()).registers().get("x"))
-                .extracting(ModbusLink.Place::address)
+                .extracting(place -> place.at().number())
                 .isEqualTo(16);
         assertThat(fan.point("x"))
                 .extracting(Point::min, Point::max)
@@ -47,6 +48,129 @@ class ModbusColumnsTest {
     """)
     void aMappingThatCouldMisreadOrMiswriteIsAMistake(String host, String point, String cause) {
         assertThatThrownBy(() -> load(host, point)).hasMessageContaining(cause);
+    }
+
+    @Test
+    void aDrivesHabitsAreReadFromItsRows() {
+        Site site = SiteLoader.load(files(
+                "modbus_port,modbus_timeout_s,modbus_largest_read,modbus_write_function",
+                "1502,1.5,16,FC16",
+                "data_type,value_offset,byte_order,tolerance,feedback",
+                "float64,-40,DCBA,0.5,input 0x20"));
+
+        ModbusLink link = requireNonNull(requireNonNull(site.device("h/fan")).modbus());
+        assertThat(link)
+                .extracting(ModbusLink::port, ModbusLink::timeout, ModbusLink::largestRead)
+                .containsExactly(1502, Duration.ofMillis(1500), 16);
+        assertThat(link.registers().get("speed"))
+                .isEqualTo(new ModbusLink.Place(
+                        new ModbusLink.Address(ModbusLink.Table.HOLDING, 5, null),
+                        ModbusLink.Format.FLOAT64,
+                        BigDecimal.ONE,
+                        new BigDecimal("-4E+1"),
+                        new ModbusLink.Order(true, true),
+                        new ModbusLink.Writing(
+                                ModbusLink.Function.MULTIPLE,
+                                new BigDecimal("0.5"),
+                                new ModbusLink.Address(ModbusLink.Table.INPUT, 32, null),
+                                false),
+                        ModbusLink.Signal.NONE));
+    }
+
+    @Test
+    void theConnectionsOfOneRowCountForEveryUnitOfItsBridge() {
+        assertThat(bridge("", "4").devices())
+                .extracting(device -> requireNonNull(device.modbus()).connections())
+                .containsExactly(4, 4);
+        assertThatThrownBy(() -> bridge("2", "4")).hasMessageContaining("differs from the 2 of an earlier row");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    modbus_timeout_s      | 1500 | note                           | x                        | in seconds, not milliseconds
+    modbus_largest_read   | 126  | note                           | x                        | is not between 1 and 125
+    modbus_largest_read   | 2    | data_type,word_order           | int64,ABCD               | takes 4 registers
+    modbus_write_function | 3    | note                           | x                        | is not a function that writes
+    note                  | x    | data_type,word_order,write_function | int32,ABCD,6        | half of this int32
+    note                  | x    | data_type,word_order,byte_order | int32,high-first,CDAB   | disagree
+    note                  | x    | byte_order                     | little-endian            | must be high-first or low-first
+    note                  | x    | tolerance                      | -1                       | is below zero
+    note                  | x    | tolerance                      | 100                      | spans the point's whole range
+    note                  | x    | feedback                       | coil 3                   | cannot be kept in one bit
+    note                  | x    | value_offset                   | 10                       | holds only 10 to 65545
+    """)
+    void aSettingThatCannotWorkIsAMistake(
+            String deviceColumns, String deviceCells, String pointColumns, String pointCells, String cause) {
+        assertThatThrownBy(() -> SiteLoader.load(files(deviceColumns, deviceCells, pointColumns, pointCells)))
+                .hasMessageContaining(cause);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    Slave ID        | 7     | note          | x        | setting modbus_unit
+    Unit            | 7     | note          | x        | setting modbus_unit
+    Modbus address  | 0x07  | note          | x        | setting modbus_unit
+    modbus_uint     | 7     | note          | x        | setting modbus_unit
+    TCP port        | 1502  | note          | x        | setting modbus_port
+    Timeout (ms)    | 1500  | note          | x        | setting modbus_timeout_s
+    Max registers   | 16    | note          | x        | setting modbus_largest_read
+    Function code   | 16    | note          | x        | setting modbus_write_function
+    word_order      | CDAB  | note          | x        | give word_order in points.csv
+    note            | x     | Slave ID      | 7        | give modbus_unit in devices.csv
+    note            | x     | Scale factor  | 0.1      | setting scale
+    note            | x     | Divisor       | 10       | setting scale
+    note            | x     | Decimals      | 1        | setting scale
+    note            | x     | Offset        | -40      | setting value_offset
+    note            | x     | Format        | S16      | setting data_type
+    note            | x     | Signed        | yes      | setting data_type
+    note            | x     | Byte swap     | yes      | setting byte_order
+    note            | x     | Access        | WO       | setting write_only
+    note            | x     | Read-back     | input 3  | setting feedback
+    note            | x     | Inverted      | yes      | that Rouse does not have
+    """)
+    void aSettingUnderAnotherNameIsAMistakeButAStoredSiteStillOpens(
+            String deviceColumn, String deviceCell, String pointColumn, String pointCell, String cause) {
+        SiteFiles files = files(deviceColumn, deviceCell, pointColumn, pointCell);
+
+        assertThatThrownBy(() -> SiteLoader.load(files)).hasMessageContaining(cause);
+        assertThat(SiteLoader.loadStored(files).warnings())
+                .anyMatch(warning -> warning.cause().contains(cause));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    Unit                 | ICU  | Unit               | Hz
+    Floor                | 3    | Function           | Supply fan
+    Type                 | AHU  | Address            | 40006
+    Slave ID,modbus_unit | 7,7  | Scale factor,scale | 10,0.1
+    """)
+    void aLabelOrARepeatedSettingIsNoMistake(
+            String deviceColumns, String deviceCells, String pointColumns, String pointCells) {
+        assertThat(SiteLoader.load(files(deviceColumns, deviceCells, pointColumns, pointCells))
+                        .warnings())
+                .isEmpty();
+    }
+
+    private static Site bridge(String firstConnections, String secondConnections) {
+        return SiteLoader.load(SiteFiles.of(Map.of(
+                "gateways.csv", "gateway\ngw\n",
+                "devices.csv",
+                        "device,gateway,wake_period_s,on_demand,modbus_host,modbus_unit,modbus_connections\n"
+                                + "h/a,gw,,,bridge,1," + firstConnections + "\nh/b,gw,,,bridge:502,2,"
+                                + secondConnections,
+                "points.csv",
+                        "device,point,role,type,register\nh/a,x,sensor,number,input 0\nh/b,x,sensor,number,input 0")));
+    }
+
+    private static SiteFiles files(String deviceColumns, String deviceCells, String pointColumns, String pointCells) {
+        return SiteFiles.of(Map.of(
+                "gateways.csv", "gateway\ngw\n",
+                "devices.csv",
+                        "device,gateway,wake_period_s,on_demand,modbus_host," + deviceColumns + "\nh/fan,gw,,,drive,"
+                                + deviceCells,
+                "points.csv",
+                        "device,point,role,type,min,max,register," + pointColumns
+                                + "\nh/fan,speed,actuator,number,0,100,holding 5," + pointCells));
     }
 
     private static Site load(String host, String point) {

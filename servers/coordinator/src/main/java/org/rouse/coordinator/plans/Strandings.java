@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.StoredPlan;
+import org.rouse.messages.ModbusMappings;
 import org.rouse.messages.Units;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
@@ -18,7 +19,6 @@ import org.rouse.messages.proto.HoldClaim;
 import org.rouse.messages.proto.HoldRow;
 import org.rouse.messages.proto.LockRow;
 import org.rouse.messages.proto.PointSpec;
-import org.rouse.messages.proto.RegisterSpec;
 import org.rouse.rules.Names;
 import org.rouse.rules.Owners;
 import org.rouse.shard.state.Fittings;
@@ -76,10 +76,10 @@ public final class Strandings {
         }
 
         private static DeviceSpec mapping(DeviceSpec device) {
-            DeviceSpec.Builder mapping =
-                    DeviceSpec.newBuilder().addAllPoints(device.getPointsList()).setModbus(device.getModbus());
-            mapping.getModbusBuilder().getRegistersBuilderList().forEach(RegisterSpec.Builder::clearDeadband);
-            return mapping.build();
+            return DeviceSpec.newBuilder()
+                    .addAllPoints(device.getPointsList())
+                    .setModbus(ModbusMappings.of(device.getModbus()))
+                    .build();
         }
     }
 
