@@ -14,6 +14,7 @@ import org.rouse.device.DevicePoint;
 import org.rouse.device.Reading;
 import org.rouse.device.Uptime;
 import org.rouse.device.commit.Notice;
+import org.rouse.device.commit.Start;
 import org.rouse.device.commit.Verdict;
 import org.rouse.device.commit.Voter;
 import org.rouse.device.firmware.HoldTimers;
@@ -231,7 +232,13 @@ final class WiredDevice {
             case COMMIT -> {
                 Commit commit = item.getCommit();
                 talk.commitCame(commit.getNumber());
-                if (!voter.commit(commit.getNumber(), commit.hasValue() ? Protos.value(commit.getValue()) : null)) {
+                Start start = commit.hasStart()
+                        ? new Start(
+                                commit.getStart().getShared(),
+                                () -> (loop.nowUs() - commit.getStart().getAtUs()) / Uptime.MS)
+                        : null;
+                if (!voter.commit(
+                        commit.getNumber(), commit.hasValue() ? Protos.value(commit.getValue()) : null, start)) {
                     forget();
                 }
             }

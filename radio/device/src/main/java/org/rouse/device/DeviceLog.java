@@ -36,6 +36,9 @@ public interface DeviceLog {
 
     default void hold(long number, int point, Value value, long id) {}
 
+    /** A timed hold has come after its end. It takes the place of its owner's earlier hold, and never drives the output. */
+    default void drop(long number, int point, Value value, long id) {}
+
     default void release(long number, int point, long id) {}
 
     /** A timed hold has ended. */

@@ -24,7 +24,7 @@ public record Provisioning(
     }
 
     public Nameplate nameplate() {
-        return installed().withRevision(Nameplate.SPEAKS_PROTOCOL_3, points.size());
+        return installed().withRevision(Nameplate.SPEAKS_PROTOCOL_4, points.size());
     }
 
     private Nameplate installed() {

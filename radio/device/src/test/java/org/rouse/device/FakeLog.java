@@ -80,6 +80,11 @@ final class FakeLog implements DeviceLog {
     }
 
     @Override
+    public void drop(long number, int point, Value value, long id) {
+        add("drop " + number + " " + value);
+    }
+
+    @Override
     public void release(long number, int point, long id) {
         add("release " + number);
     }

@@ -102,7 +102,7 @@ class JoinTest {
     private static void liveAsTheFirstIncarnation(Rig rig, int life) {
         rig.board.wipe();
         rig.forgetHistory();
-        rig.link = new GatewayLink(SECRET);
+        rig.link = new GatewayLink(SECRET, 0);
         rig.incarnation = 0;
         rig.sense(PPM, life);
         rig.join(1, FIRST_TUPLES);
@@ -162,7 +162,7 @@ class JoinTest {
         Rig rig = Rig.joined();
         rig.tell(prepare(1, 1, put(DAMPER, 100)));
         Frame fromOldGateway = rig.seal(prepare(2, 1, put(DAMPER, 5)));
-        rig.link = new GatewayLink(SECRET);
+        rig.link = new GatewayLink(SECRET, 0);
         rig.epoch = 2;
         rig.tell(commit(1));
         rig.deliver(fromOldGateway);
@@ -173,7 +173,7 @@ class JoinTest {
     @Test
     void aFrameOfAnotherCellMovesNothing() {
         Rig rig = Rig.joined();
-        rig.link = new GatewayLink(CellSecret.derive(new byte[16], "elsewhere"));
+        rig.link = new GatewayLink(CellSecret.derive(new byte[16], "elsewhere"), 0);
         rig.tell(prepare(1, 1, put(DAMPER, 100)), commit(1));
         assertThat(rig.board.writeSizes).isEmpty();
         assertThat(rig.board.firmware().drops().count(Drops.Cause.FORGED)).isEqualTo(1);

@@ -57,7 +57,7 @@ final class Rig {
             new FakeBoard(new Provisioning("lab/all", 99, POINTS, 10_000_000, true, 6, SECRET.keysOf(99)));
     final List<Uplink> heard = new ArrayList<>();
     final Set<Long> counters = new HashSet<>();
-    GatewayLink link = new GatewayLink(SECRET);
+    GatewayLink link = new GatewayLink(SECRET, 0);
     int epoch = 1;
     int incarnation;
     int frames;

@@ -6,10 +6,9 @@ import static org.rouse.wire.GatewayLink.VERSION;
 
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 
-/** Makes some devices pass for firmware of the protocol's previous version, by sealing their frames again in both directions. */
+/** Makes some devices pass for firmware of the protocol's previous version, by sealing their frames again in both directions. It serves one of them at a time. */
 public final class OlderFirmware {
     public final Set<Long> hardwareIds = new HashSet<>();
 
@@ -46,22 +45,22 @@ public final class OlderFirmware {
             return frame;
         }
         FrameCipher cell = new FrameCipher(secret.downlinkKey());
-        Optional<byte[]> plain =
-                cell.open(Nonces.downlink(PREVIOUS_VERSION, frame.source(), frame.counter()), frame, 0, NOTHING);
-        if (plain.isEmpty()) {
+        FrameCipher own = new FrameCipher(secret.uplinkKey(older.get(0)));
+        byte[] plain = cell.mask(Nonces.downlink(PREVIOUS_VERSION, frame.source(), frame.counter()), frame.payload());
+        if (own.tag(Nonces.addressee(PREVIOUS_VERSION, frame.source(), frame.counter()), plain) != frame.tag()) {
             return new Frame(frame.source(), frame.counter(), 0, frame.payload());
         }
-        if (older.size() != 1) {
-            throw new IllegalStateException("a frame can be sealed again for one device only");
+        List<Downlink> items = DownlinkParser.parse(plain);
+        if (items.stream().anyMatch(item -> item instanceof Downlink.Commit commit && commit.age() != null)) {
+            throw new IllegalStateException("firmware of the previous version cannot read a stage's age");
         }
-        int tag = new FrameCipher(secret.uplinkKey(older.get(0)))
-                .tag(Nonces.addressee(frame.source(), frame.counter()), plain.get());
-        return new TaggedItems(DownlinkParser.parse(plain.get()), new Bytes(plain.get()), List.of(tag))
-                .seal(cell, frame.source(), frame.counter());
+        int tag = own.tag(Nonces.addressee(VERSION, frame.source(), frame.counter()), plain);
+        return new TaggedItems(items, new Bytes(plain), List.of(tag))
+                .seal(cell, VERSION, frame.source(), frame.counter());
     }
 
     private Frame seal(long hardwareId, long counter, byte[] plain) {
-        return new FrameCipher(secret.uplinkKey(hardwareId))
-                .seal(Nonces.uplink(PREVIOUS_VERSION, counter), hardwareId, counter, NOTHING, plain, NOTHING);
+        return new UplinkCipher(new FrameCipher(secret.uplinkKey(hardwareId)), PREVIOUS_VERSION)
+                .seal(hardwareId, counter, plain, NOTHING);
     }
 }

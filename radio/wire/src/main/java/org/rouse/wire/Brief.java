@@ -22,7 +22,7 @@ package org.rouse.wire;
  * @param calledMs how long to listen after a wake call, if it holds a lock
  * @param spacingMs the least time between two reports of new samples
  * @param ackMs the longest that a lazy acknowledgement waits for a frame to ride on
- * @param urgent a {@code safety} rule reads it, so it reports promptly whatever that costs. Version 2 cannot be told so.
+ * @param urgent a {@code safety} rule reads it, so it reports promptly whatever that costs.
  */
 public record Brief(
         int hops,

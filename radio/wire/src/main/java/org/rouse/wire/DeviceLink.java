@@ -3,6 +3,7 @@ package org.rouse.wire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Drops.Cause;
 
@@ -38,6 +39,8 @@ public final class DeviceLink {
      *     items for {@link Downlink#EVERYONE}
      */
     public record Received(int epoch, long counter, List<Downlink> items, boolean proven) {}
+
+    private record Opened(List<Downlink> items, boolean proven) {}
 
     public DeviceLink(long hardwareId, DeviceKeys keys) {
         this.hardwareId = hardwareId;
@@ -108,25 +111,12 @@ public final class DeviceLink {
      * @param address the device's own, or zero while it is blank
      */
     public Optional<Received> open(Frame frame, int address) {
-        byte[] plain = cell.mask(Nonces.downlink(Nonces.VERSION, frame.source(), frame.counter()), frame.payload());
-        TaggedItems content;
-        try {
-            content = TaggedItems.read(frame.tag(), plain);
-        } catch (MalformedException e) {
-            return reject(frame);
+        Opened opened = open(frame, address, Nonces.VERSION);
+        if (opened == null) {
+            return drops.dropped(
+                    open(frame, address, GatewayLink.PREVIOUS_VERSION) == null ? Cause.FORGED : Cause.OTHER_VERSION);
         }
-        if (frame.source() <= 0 || frame.source() > Integer.MAX_VALUE) {
-            return reject(frame);
-        }
-        byte[] nonce = Nonces.addressee(frame.source(), frame.counter());
-        int tag = own.tag(nonce, content.encoded().toArray());
-        if (address == 0 ? content.tags().contains(tag) : content.hasTag(address, tag)) {
-            return takeProven(frame, content.items());
-        }
-        return content.hasTag(
-                        Downlink.EVERYONE, cell.tag(nonce, content.encoded().toArray()))
-                ? takeUnproven(frame, content.items())
-                : reject(frame);
+        return opened.proven ? takeProven(frame, opened.items) : takeUnproven(frame, opened.items);
     }
 
     public Drops drops() {
@@ -160,9 +150,25 @@ public final class DeviceLink {
         return Optional.of(new Received((int) frame.source(), frame.counter(), forAll, false));
     }
 
-    private Optional<Received> reject(Frame frame) {
-        byte[] nonce = Nonces.downlink(GatewayLink.PREVIOUS_VERSION, frame.source(), frame.counter());
-        return drops.dropped(
-                cell.open(nonce, frame, 0, FrameCipher.NOTHING).isPresent() ? Cause.OTHER_VERSION : Cause.FORGED);
+    private @Nullable Opened open(Frame frame, int address, int version) {
+        if (frame.source() <= 0 || frame.source() > Integer.MAX_VALUE) {
+            return null;
+        }
+        TaggedItems content;
+        try {
+            content = TaggedItems.read(
+                    frame.tag(), cell.mask(Nonces.downlink(version, frame.source(), frame.counter()), frame.payload()));
+        } catch (MalformedException e) {
+            return null;
+        }
+        byte[] nonce = Nonces.addressee(version, frame.source(), frame.counter());
+        int tag = own.tag(nonce, content.encoded().toArray());
+        boolean proven = address == 0 ? content.tags().contains(tag) : content.hasTag(address, tag);
+        return proven
+                        || content.hasTag(
+                                Downlink.EVERYONE,
+                                cell.tag(nonce, content.encoded().toArray()))
+                ? new Opened(content.items(), proven)
+                : null;
     }
 }

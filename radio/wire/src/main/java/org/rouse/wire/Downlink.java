@@ -61,13 +61,35 @@ public sealed interface Downlink {
      * Apply a locked part. A number that is finished is acknowledged again.
      *
      * @param value what the part puts, for a device that may only have said that it is {@link Uplink.Answer#READY}
+     * @param age for a part of a stage that has a timed hold and another output. Only {@link Uplink.Began} acknowledges it
      */
     record Commit(
-            int device, long number, Ack ack, @Nullable Value value) implements Downlink {
+            int device,
+            long number,
+            Ack ack,
+            @Nullable Value value,
+            @Nullable StageAge age) implements Downlink {
+        public Commit(int device, long number, Ack ack, @Nullable Value value) {
+            this(device, number, ack, value, null);
+        }
+
         @Override
         public long namedNumber() {
             return number;
         }
+    }
+
+    /**
+     * How long ago a part's stage started. The frame may have been delayed, so it names the device's newest frame too: the round
+     * trip from that one bounds the error.
+     *
+     * @param shared the stage's timed holds count from its start, and not from when each is heard
+     * @param ms the stage's age when the gateway made the frame
+     * @param heardCount the count of the device's newest frame, or {@link #NONE_HEARD}
+     * @param heardAgoMs how long before it made this frame the gateway heard that one
+     */
+    record StageAge(boolean shared, long ms, long heardCount, long heardAgoMs) {
+        public static final long NONE_HEARD = -1;
     }
 
     /**

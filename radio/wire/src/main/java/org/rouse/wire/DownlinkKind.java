@@ -23,6 +23,7 @@ final class DownlinkKind {
     static final int PREPARE_SAME_OPS = 8;
     static final int COMMIT_ACK_MASK = 3;
     static final int COMMIT_VALUE = 4;
+    static final int COMMIT_AGE = 8;
 
     static final int RELEASE = 0x30;
     static final int FLOOR = 0x31;

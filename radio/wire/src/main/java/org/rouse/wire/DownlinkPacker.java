@@ -5,6 +5,7 @@ import static org.rouse.wire.DownlinkKind.ATTEND_FOR_SAFETY;
 import static org.rouse.wire.DownlinkKind.BRIEFING;
 import static org.rouse.wire.DownlinkKind.CHALLENGE;
 import static org.rouse.wire.DownlinkKind.COMMIT;
+import static org.rouse.wire.DownlinkKind.COMMIT_AGE;
 import static org.rouse.wire.DownlinkKind.COMMIT_VALUE;
 import static org.rouse.wire.DownlinkKind.FLOOR;
 import static org.rouse.wire.DownlinkKind.FRAGMENT;
@@ -69,7 +70,7 @@ public final class DownlinkPacker {
         List<Op> opsBefore = ops;
         write(item);
         items.add(item);
-        int tagBytesNow = version == GatewayLink.VERSION ? TaggedItems.tagBytes(items) : 0;
+        int tagBytesNow = TaggedItems.tagBytes(items);
         if (out.size() + tagBytesNow <= capacityBytes) {
             tagBytes = tagBytesNow;
             return true;
@@ -177,9 +178,16 @@ public final class DownlinkPacker {
 
     private void writeCommit(Downlink.Commit commit) {
         Value value = commit.value();
-        numbered(COMMIT | commit.ack().code() | (value != null ? COMMIT_VALUE : 0), commit, commit.number());
+        Downlink.StageAge age = commit.age();
+        int flags = (value != null ? COMMIT_VALUE : 0) | (age != null ? COMMIT_AGE : 0);
+        numbered(COMMIT | commit.ack().code() | flags, commit, commit.number());
         if (value != null) {
             ValueCodec.write(out, value);
+        }
+        if (age != null) {
+            out.varint(age.ms() << 1 | (age.shared() ? 1 : 0))
+                    .varint(age.heardCount() + 1)
+                    .varint(age.heardAgoMs());
         }
     }
 

@@ -7,6 +7,7 @@ import static org.rouse.wire.DownlinkKind.CHALLENGE;
 import static org.rouse.wire.DownlinkKind.CODE_MASK;
 import static org.rouse.wire.DownlinkKind.COMMIT;
 import static org.rouse.wire.DownlinkKind.COMMIT_ACK_MASK;
+import static org.rouse.wire.DownlinkKind.COMMIT_AGE;
 import static org.rouse.wire.DownlinkKind.COMMIT_VALUE;
 import static org.rouse.wire.DownlinkKind.FAMILY_MASK;
 import static org.rouse.wire.DownlinkKind.FLOOR;
@@ -85,7 +86,8 @@ final class DownlinkParser {
                         device,
                         number(),
                         in.choice(Downlink.Ack.BY_CODE, head & COMMIT_ACK_MASK),
-                        (head & COMMIT_VALUE) == 0 ? null : ValueCodec.read(in));
+                        (head & COMMIT_VALUE) == 0 ? null : ValueCodec.read(in),
+                        (head & COMMIT_AGE) == 0 ? null : stageAge());
             default -> other(head & CODE_MASK);
         };
     }
@@ -122,6 +124,11 @@ final class DownlinkParser {
         }
         in.require(!ops.isEmpty(), "the first prepare has no ops");
         return new Downlink.Prepare(device, part, floor, ask, ops, hints);
+    }
+
+    private Downlink.StageAge stageAge() {
+        long head = in.number();
+        return new Downlink.StageAge((head & 1) != 0, head >> 1, in.number() - 1, in.number());
     }
 
     private Downlink welcome() {

@@ -12,13 +12,13 @@ import org.rouse.wire.Drops.Cause;
 /** A gateway's end of its cell's radio links: it seals frames for devices, and opens theirs. All of it is soft state. */
 public final class GatewayLink {
     /** Of the radio protocol. */
-    public static final int VERSION = 3;
+    public static final int VERSION = 4;
 
-    /** A gateway serves firmware of this version too. Any device of its cell can forge what such firmware hears. */
-    public static final int PREVIOUS_VERSION = 2;
+    /** A gateway serves firmware of this version too. It counts every hold from when it hears of it. */
+    public static final int PREVIOUS_VERSION = 3;
 
     /** Those that are not served, but whose frames are told from forgeries. */
-    private static final List<Integer> FOREIGN_VERSIONS = List.of(PREVIOUS_VERSION - 1, VERSION + 1);
+    private static final List<Integer> FOREIGN_VERSIONS = List.of(1, 2, VERSION + 1);
 
     private final CellSecret secret;
     private final FrameCipher downlink;
@@ -62,13 +62,20 @@ public final class GatewayLink {
         }
     }
 
-    public GatewayLink(CellSecret secret) {
+    /**
+     * A cluster that was lost may have used this secret, and with any epoch. Nothing remembers that, so the counter starts at a
+     * random place among 2^47.
+     *
+     * @param drawn random, and drawn afresh for each instance
+     */
+    public GatewayLink(CellSecret secret, long drawn) {
+        counter = drawn & (Frame.MAX_COUNTER >>> 1);
         this.secret = secret;
         this.downlink = new FrameCipher(secret.downlinkKey());
     }
 
     /**
-     * The counter runs on through all epochs, and its 48 bits are never used up.
+     * The counter runs on through all epochs, and what is left of its 48 bits is never used up.
      *
      * @param epoch issued by the log to this boot of this gateway, and never used through another instance
      * @param hardwareIds gives that of each address in the items
@@ -80,17 +87,13 @@ public final class GatewayLink {
         this.epoch = epoch;
         counter++;
         byte[] payload = items.payload();
-        if (items.version() == PREVIOUS_VERSION) {
-            return downlink.seal(
-                    Nonces.downlink(PREVIOUS_VERSION, epoch, counter), epoch, counter, NOTHING, payload, NOTHING);
-        }
         List<Integer> tags = TaggedItems.addresses(items.items()).stream()
                 .map(address -> address == Downlink.EVERYONE
                         ? downlink
                         : senders.computeIfAbsent(hardwareIds.applyAsLong(address), this::newSender).cipher)
-                .map(cipher -> cipher.tag(Nonces.addressee(epoch, counter), payload))
+                .map(cipher -> cipher.tag(Nonces.addressee(items.version(), epoch, counter), payload))
                 .toList();
-        return new TaggedItems(items.items(), new Bytes(payload), tags).seal(downlink, epoch, counter);
+        return new TaggedItems(items.items(), new Bytes(payload), tags).seal(downlink, items.version(), epoch, counter);
     }
 
     /** Nothing if the frame is forged, repeated, misread or malformed. A forged frame's sender is not remembered. */

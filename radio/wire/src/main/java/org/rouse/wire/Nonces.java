@@ -15,14 +15,14 @@ final class Nonces {
 
     private Nonces() {}
 
-    /** The log issues an epoch to one boot of one gateway, which counts its frames. */
+    /** The log issues an epoch to one boot of one gateway, which counts its frames from a random place. */
     static byte[] downlink(int version, long epoch, long counter) {
         return begin(version, DOWNLINK).fixed(epoch, 6).fixed(counter, 6).toArray();
     }
 
     /** For the tags of {@link TaggedItems}. */
-    static byte[] addressee(long epoch, long counter) {
-        return begin(VERSION, ADDRESSEE).fixed(epoch, 6).fixed(counter, 6).toArray();
+    static byte[] addressee(int version, long epoch, long counter) {
+        return begin(version, ADDRESSEE).fixed(epoch, 6).fixed(counter, 6).toArray();
     }
 
     /** For {@link UplinkCipher}. */

@@ -46,7 +46,11 @@ public sealed interface Op {
      *
      * @param owner a digest of the owner's name
      */
-    record Hold(int point, int level, int owner, Value value, int lastsMs) implements Op {}
+    record Hold(int point, int level, int owner, Value value, int lastsMs) implements Op {
+        public boolean isOverAfter(long ms) {
+            return lastsMs > 0 && ms >= lastsMs;
+        }
+    }
 
     /** Ends an actuator's hold of this level and owner, if it has one. */
     record Release(int point, int level, int owner) implements Op {}
@@ -56,7 +60,7 @@ public sealed interface Op {
 
     /**
      * The event with this sample number is in the bag. An actuator has no events, and there the number is the digest that its
-     * holds must have. Firmware of release 0.2.0 refuses that.
+     * holds must have.
      */
     record RdEvent(int point, long sample) implements Op {}
 

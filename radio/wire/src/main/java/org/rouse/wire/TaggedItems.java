@@ -40,10 +40,10 @@ record TaggedItems(List<Downlink> items, Bytes encoded, List<Integer> tags) {
         return new TaggedItems(items, encoded, tags);
     }
 
-    Frame seal(FrameCipher cell, long epoch, long counter) {
+    Frame seal(FrameCipher cell, int version, long epoch, long counter) {
         ByteWriter out = new ByteWriter().bytes(encoded.toArray());
         tags.stream().skip(1).forEach(tag -> out.fixed(tag, FrameCipher.TAG_BYTES));
-        byte[] payload = cell.mask(Nonces.downlink(Nonces.VERSION, epoch, counter), out.toArray());
+        byte[] payload = cell.mask(Nonces.downlink(version, epoch, counter), out.toArray());
         return new Frame(epoch, counter, tags.isEmpty() ? 0 : tags.get(0), payload);
     }
 

@@ -86,6 +86,15 @@ public sealed interface Uplink {
     /** The committed part with this number has been applied. */
     record Applied(long number) implements Uplink {}
 
+    /**
+     * The part whose commit had a {@link Downlink.StageAge} has been applied.
+     *
+     * @param afterMs how long after its stage's start, by the device's reckoning
+     * @param exact a prompt round trip bore that out
+     * @param dropped some timed hold of it was over by then, and moved nothing
+     */
+    record Began(long number, long afterMs, boolean exact, boolean dropped) implements Uplink {}
+
     /** Every number up to this one is over at the device, so those that were committed have been applied. */
     record Over(long through) implements Uplink {}
 

@@ -8,6 +8,8 @@ import static org.rouse.wire.FrameCipher.NOTHING;
  * encrypts. So frames that differ have different nonces. This is the synthetic IV of RFC 5297, built from CCM.
  */
 final class UplinkCipher {
+    private static final int LAST_PLAIN_VERSION = 2;
+
     private final FrameCipher cipher;
     private final int version;
 
@@ -24,26 +26,19 @@ final class UplinkCipher {
 
     /** The payload as it would read if it were authentic. */
     byte[] peek(Frame frame) {
-        return cipher.mask(
-                isPlainCcm()
-                        ? Nonces.uplink(version, frame.counter())
-                        : Nonces.uplinkMask(version, frame.tag(), frame.counter()),
-                frame.payload());
+        return cipher.mask(Nonces.uplinkMask(version, frame.tag(), frame.counter()), frame.payload());
     }
 
     boolean isAuthentic(Frame frame, byte[] plain, byte[] unsent) {
-        return isPlainCcm()
-                ? cipher.open(Nonces.uplink(version, frame.counter()), frame, 0, unsent)
-                        .isPresent()
-                : tag(frame.counter(), plain, unsent) == frame.tag();
+        return tag(frame.counter(), plain, unsent) == frame.tag();
     }
 
+    /** For naming the version of firmware that is not served. Up to version 2 a frame was plain CCM. */
     boolean isAuthentic(Frame frame) {
-        return isAuthentic(frame, peek(frame), NOTHING);
-    }
-
-    private boolean isPlainCcm() {
-        return version <= GatewayLink.PREVIOUS_VERSION;
+        return version <= LAST_PLAIN_VERSION
+                ? cipher.open(Nonces.uplink(version, frame.counter()), frame, 0, NOTHING)
+                        .isPresent()
+                : isAuthentic(frame, peek(frame), NOTHING);
     }
 
     private int tag(long counter, byte[] plain, byte[] unsent) {

@@ -17,8 +17,11 @@ final class UplinkCodec {
     private static final int GROUPED = 0x42;
     private static final int SPENDING = 0x43;
     private static final int MANNER = 0x44;
+    private static final int BEGAN = 0x48;
     private static final int MANNER_ASLEEP = 0x01;
     private static final int MANNER_UNBRIEFED = 0x02;
+    private static final int BEGAN_EXACT = 0x01;
+    private static final int BEGAN_DROPPED = 0x02;
 
     private static final int SAMPLE_BEFORE_CUT = 0x08;
     private static final int SAMPLE_POINT = 0x10;
@@ -72,6 +75,10 @@ final class UplinkCodec {
             writeVote(out, vote);
         } else if (item instanceof Uplink.Applied applied) {
             number = writeFrom(out.u8(APPLIED), number, applied.number());
+        } else if (item instanceof Uplink.Began began) {
+            out.u8(BEGAN | (began.exact() ? BEGAN_EXACT : 0) | (began.dropped() ? BEGAN_DROPPED : 0));
+            number = writeFrom(out, number, began.number());
+            out.varint(began.afterMs());
         } else if (item instanceof Uplink.Over over) {
             number = writeFrom(out.u8(OVER), number, over.through());
         } else if (item instanceof Uplink.Manner manner) {
@@ -131,6 +138,10 @@ final class UplinkCodec {
         if (head == APPLIED || head == OVER) {
             number = readFrom(in, number);
             return head == OVER ? new Uplink.Over(number) : new Uplink.Applied(number);
+        }
+        if ((head & ~(BEGAN_EXACT | BEGAN_DROPPED)) == BEGAN) {
+            number = readFrom(in, number);
+            return new Uplink.Began(number, in.number(), (head & BEGAN_EXACT) != 0, (head & BEGAN_DROPPED) != 0);
         }
         if (head == GROUPED) {
             return new Uplink.Grouped();

@@ -30,6 +30,13 @@ final class Items {
             case 2 -> new Downlink.Floor(device, number());
             case 3 -> new Downlink.Logged(device, natural(), number());
             case 4 -> new Downlink.Commit(device, number(), ack(), value());
+            case 14 ->
+                new Downlink.Commit(
+                        device,
+                        number(),
+                        ack(),
+                        random.nextBoolean() ? null : value(),
+                        new Downlink.StageAge(random.nextBoolean(), natural(), natural() - 1L, natural()));
             case 5 -> new Downlink.Briefing(device, natural(), brief());
             case 6 -> random.nextBoolean() ? new Downlink.Rest(device) : new Downlink.Turn(device, random.nextInt(20));
             case 7 -> new Downlink.Attend(device, natural(), natural(), natural(), natural() % 2 == 0);
@@ -85,6 +92,7 @@ final class Items {
                         false,
                         number());
             case 2 -> random.nextBoolean() ? new Uplink.Applied(number()) : new Uplink.Over(number());
+            case 7 -> new Uplink.Began(number(), number(), random.nextBoolean(), random.nextBoolean());
             case 3 -> new Uplink.Pong(natural(), natural(), random.nextBoolean());
             case 4 ->
                 random.nextBoolean()

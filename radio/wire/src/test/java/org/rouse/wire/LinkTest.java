@@ -16,7 +16,7 @@ class LinkTest {
     private static final CellSecret SECRET = new CellSecret(new byte[16]);
     private static final List<Uplink> APPLIED = List.of(new Uplink.Applied(4));
 
-    private final GatewayLink gateway = new GatewayLink(SECRET);
+    private final GatewayLink gateway = new GatewayLink(SECRET, 0);
     private final DeviceLink device = new DeviceLink(11, SECRET.keysOf(11));
 
     @Test
@@ -60,8 +60,9 @@ class LinkTest {
         DownlinkPacker packer = new DownlinkPacker();
         packer.add(new Downlink.Commit(3, 4, Downlink.Ack.NOW, null));
         FrameCipher cellKey = new FrameCipher(SECRET.keysOf(12).cell());
-        int tag = cellKey.tag(Nonces.addressee(1, 1), packer.payload());
-        Frame forged = new TaggedItems(packer.items(), new Bytes(packer.payload()), List.of(tag)).seal(cellKey, 1, 1);
+        int tag = cellKey.tag(Nonces.addressee(Nonces.VERSION, 1, 1), packer.payload());
+        Frame forged = new TaggedItems(packer.items(), new Bytes(packer.payload()), List.of(tag))
+                .seal(cellKey, Nonces.VERSION, 1, 1);
 
         assertThat(device.open(forged, 3))
                 .as("a commit made with another device's keys")

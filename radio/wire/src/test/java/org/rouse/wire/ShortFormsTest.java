@@ -73,7 +73,7 @@ class ShortFormsTest {
         byte[] secret = HexFormat.of().parseHex("000102030405060708090a0b0c0d0e0f");
         Frame old = new Frame(
                 0x0011223344556677L, 0x20000005, 0x0d069c4e, HexFormat.of().parseHex("96c898"));
-        GatewayLink gateway = new GatewayLink(new CellSecret(secret));
+        GatewayLink gateway = new GatewayLink(new CellSecret(secret), 0);
         assertThat(gateway.open(old, RIGHT)).isEmpty();
         assertThat(gateway.drops().count(Drops.Cause.OTHER_VERSION)).isEqualTo(1);
         assertThat(gateway.drops().count(Drops.Cause.FORGED)).isZero();
@@ -81,6 +81,6 @@ class ShortFormsTest {
     }
 
     private static Optional<List<Uplink>> open(Frame frame, Guessing guess) {
-        return new GatewayLink(SECRET).open(frame, guess).map(GatewayLink.Received::items);
+        return new GatewayLink(SECRET, 0).open(frame, guess).map(GatewayLink.Received::items);
     }
 }

@@ -16,7 +16,7 @@ class StolenKeysTest {
     private static final Downlink COMMIT = new Downlink.Commit(VICTIM, 4, Downlink.Ack.NOW, Value.of(100));
     private static final Downlink ATTEND = new Downlink.Attend(Downlink.EVERYONE, 1_000, 250, 20, false);
 
-    private final GatewayLink gateway = new GatewayLink(SECRET);
+    private final GatewayLink gateway = new GatewayLink(SECRET, 0);
     private final DeviceLink victim = new DeviceLink(VICTIM, SECRET.keysOf(VICTIM));
     private final FrameCipher cellKey = new FrameCipher(SECRET.keysOf(STOLEN).cell());
     private final FrameCipher stolenKey = new FrameCipher(SECRET.keysOf(STOLEN).device());
@@ -57,9 +57,13 @@ class StolenKeysTest {
                 pack(new Downlink.Commit(VICTIM, 4, Downlink.Ack.NOW, Value.of(0)), new Downlink.Release(STOLEN, 9));
         TaggedItems changed = new TaggedItems(others.items(), new Bytes(others.payload()), seen.tags());
 
-        assertThat(List.of(changed.seal(cellKey, 1, 1), seen.seal(cellKey, 1, 2), seen.seal(cellKey, 2, 1)))
+        assertThat(List.of(
+                        changed.seal(cellKey, Nonces.VERSION, 1, 1),
+                        seen.seal(cellKey, Nonces.VERSION, 1, 2),
+                        seen.seal(cellKey, Nonces.VERSION, 2, 1)))
                 .allMatch(forged -> victim.open(forged, VICTIM).isEmpty());
-        assertThat(victim.open(seen.seal(cellKey, 1, 1), VICTIM)).isPresent();
+        assertThat(victim.open(seen.seal(cellKey, Nonces.VERSION, 1, 1), VICTIM))
+                .isPresent();
     }
 
     @Test
@@ -91,23 +95,38 @@ class StolenKeysTest {
         assertThat(victim.open(frame, BLANK)).isEmpty();
     }
 
-    /** The frames are those of the manual for version 2. */
+    /** The frames are those of the manual for version 3. */
     @Test
     void theGatewayStillSpeaksThePreviousVersionByteForByte() {
         HexFormat hex = HexFormat.of();
         long id = 0x0011223344556677L;
-        GatewayLink link = new GatewayLink(new CellSecret(hex.parseHex("000102030405060708090a0b0c0d0e0f")));
+        GatewayLink link = new GatewayLink(new CellSecret(hex.parseHex("000102030405060708090a0b0c0d0e0f")), 0);
         DownlinkPacker older = new DownlinkPacker(Frame.MAX_PAYLOAD_BYTES, GatewayLink.PREVIOUS_VERSION);
         older.add(new Downlink.Commit(3, 300, Downlink.Ack.LAZY, null));
 
-        assertThat(link.seal(7, older, address -> id)).isEqualTo(new Frame(7, 1, 0x81fd0160, hex.parseHex("90ca6fa7")));
+        assertThat(link.seal(7, older, address -> id)).isEqualTo(new Frame(7, 1, 0x0d5ac868, hex.parseHex("ed7194d7")));
         assertThat(List.of(
-                        new Frame(id, 0x20000005, 0xd311baeb, hex.parseHex("57f686")),
-                        new Frame(id, 1, 0xe793b203, hex.parseHex("01020304050607087aabc43deeb0")),
-                        new Frame(id, 0x20000006, 0xe5c9cf3b, hex.parseHex("ba24"))))
+                        new Frame(id, 0x20000005, 0x7b3983b5, hex.parseHex("a97a3e")),
+                        new Frame(id, 1, 0x79b89aa2, hex.parseHex("010203040506070879acfd5a5071")),
+                        new Frame(id, 0x20000006, 0xf68e7bfa, hex.parseHex("cc57"))))
                 .allMatch(frame ->
                         link.open(frame, new Guessing(300, 1, 1_000, 100)).isPresent());
         assertThat(link.versionOf(id)).isEqualTo(GatewayLink.PREVIOUS_VERSION);
+    }
+
+    /** The frames are those of the manual for version 2. */
+    @Test
+    void firmwareOfVersion2IsNamedAndNotServed() {
+        HexFormat hex = HexFormat.of();
+        long id = 0x0011223344556677L;
+        GatewayLink link = new GatewayLink(new CellSecret(hex.parseHex("000102030405060708090a0b0c0d0e0f")), 0);
+
+        assertThat(List.of(
+                        new Frame(id, 0x20000005, 0xd311baeb, hex.parseHex("57f686")),
+                        new Frame(id, 1, 0xe793b203, hex.parseHex("01020304050607087aabc43deeb0"))))
+                .allMatch(frame -> link.open(frame, Guessing.NOTHING).isEmpty());
+        assertThat(link.drops().count(Drops.Cause.OTHER_VERSION)).isEqualTo(2);
+        assertThat(link.versionOf(id)).isEqualTo(2);
     }
 
     private Frame genuine(Downlink... items) {
@@ -117,10 +136,10 @@ class StolenKeysTest {
     private Frame forged(int epoch, Downlink... items) {
         byte[] payload = pack(items).payload();
         List<Integer> tags = TaggedItems.addresses(List.of(items)).stream()
-                .map(address ->
-                        (address == Downlink.EVERYONE ? cellKey : stolenKey).tag(Nonces.addressee(epoch, 1), payload))
+                .map(address -> (address == Downlink.EVERYONE ? cellKey : stolenKey)
+                        .tag(Nonces.addressee(Nonces.VERSION, epoch, 1), payload))
                 .toList();
-        return new TaggedItems(List.of(items), new Bytes(payload), tags).seal(cellKey, epoch, 1);
+        return new TaggedItems(List.of(items), new Bytes(payload), tags).seal(cellKey, Nonces.VERSION, epoch, 1);
     }
 
     private static DownlinkPacker pack(Downlink... items) {

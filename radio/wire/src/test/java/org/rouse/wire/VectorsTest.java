@@ -78,6 +78,7 @@ class VectorsTest {
                 "D6",
                 new Downlink.Welcome(
                         3, NONCE, 2, 301, List.of(4), List.of(new Downlink.Held(0, 76800, Value.of("on")))));
+        down("D7", new Downlink.Commit(3, 300, Downlink.Ack.NOW, null, new Downlink.StageAge(true, 13_000, 6, 40)));
     }
 
     private void uplinkPayloads() {
@@ -94,6 +95,7 @@ class VectorsTest {
                 new Uplink.Pong(4321, 0, false),
                 new Uplink.Grouped());
         up("U4", READY.toArray(Uplink[]::new));
+        up("U5", new Uplink.Over(300), new Uplink.Began(300, 13_004, true, true));
     }
 
     private void sealedFrames() {
@@ -104,12 +106,12 @@ class VectorsTest {
         DownlinkPacker commit = new DownlinkPacker();
         commit.add(new Downlink.Commit(3, 300, Downlink.Ack.LAZY, null));
         DeviceLink device = new DeviceLink(HARDWARE_ID, keys);
-        frame("F1", new GatewayLink(secret).seal(7, commit, address -> HARDWARE_ID));
+        frame("F1", new GatewayLink(secret, 0).seal(7, commit, address -> HARDWARE_ID));
         frame("F2", device.seal(2, 5, List.of(new Uplink.Over(300)), true));
         frame("F3", device.sealJoin(1, new Uplink.Join(NONCE, 0x0a0b0c0d, 4321, null)));
         frame("F4", device.seal(2, 6, READY, true));
         commit.add(new Downlink.Release(4, 41));
-        frame("F5", new GatewayLink(secret).seal(8, commit, address -> HARDWARE_ID + address - 3));
+        frame("F5", new GatewayLink(secret, 0).seal(8, commit, address -> HARDWARE_ID + address - 3));
     }
 
     private static Downlink prepare(int device, long number, Op op) {

@@ -116,6 +116,12 @@ final class DebugPort implements DeviceLog {
     }
 
     @Override
+    public void drop(long number, int point, Value value, long id) {
+        write(DeviceLine.change(
+                agenda.wallUs(), device.name(), DeviceLine.Event.DROP, number, tuple(point, value), id));
+    }
+
+    @Override
     public void release(long number, int point, long id) {
         Tuple named = new Tuple(List.of(Value.of(device.points().get(point).name())));
         write(DeviceLine.change(agenda.wallUs(), device.name(), DeviceLine.Event.RELEASE, number, named, id));

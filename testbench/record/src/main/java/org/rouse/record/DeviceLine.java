@@ -49,6 +49,8 @@ public record DeviceLine(
         RELEASE,
         /** A timed hold ended. */
         LAPSE,
+        /** A timed hold came after its end. It ended its owner's earlier hold, as a release does, and never drove the output. */
+        DROP,
         /** A slot gained a tuple. */
         ADD,
         /** A slot or event tuple was consumed. */

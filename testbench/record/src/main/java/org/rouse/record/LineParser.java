@@ -81,7 +81,7 @@ final class LineParser {
         }
         Tuple tuple =
                 switch (event) {
-                    case SAMPLE, PUBLISH, ACT, ADD, TAKE, EXPIRE, BASE, HOLD, LAPSE -> pair(line.path("tuple"));
+                    case SAMPLE, PUBLISH, ACT, ADD, TAKE, EXPIRE, BASE, HOLD, DROP, LAPSE -> pair(line.path("tuple"));
                     case RELEASE -> tuple(line.path("tuple"));
                     default -> null;
                 };

@@ -25,8 +25,11 @@ public record Nameplate(int points, int settings, BigInteger order) {
     /** From this revision on, firmware applies the value in a commit even if its prepare had another. */
     public static final int TAKES_NEWER_VALUES = 1;
 
-    /** From this revision on, firmware speaks version 3 of the radio protocol, and before it version 2. */
+    /** Firmware of this revision speaks version 3 of the radio protocol. */
     public static final int SPEAKS_PROTOCOL_3 = 2;
+
+    /** From this revision on, firmware speaks version 4, and so can count a hold from its stage's start. */
+    public static final int SPEAKS_PROTOCOL_4 = 3;
 
     private static final int SETTINGS_BITS = 16;
     private static final int SETTINGS_MASK = (1 << SETTINGS_BITS) - 1;

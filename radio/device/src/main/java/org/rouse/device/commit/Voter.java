@@ -3,7 +3,9 @@ package org.rouse.device.commit;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -50,6 +52,8 @@ public final class Voter {
 
     /** The parts whose commits have come, and that are not applied yet. */
     private final TreeSet<Long> committed = new TreeSet<>();
+
+    private final Map<Long, Start> starts = new HashMap<>(0);
 
     private final List<Notice> notices = new ArrayList<>(0);
 
@@ -121,8 +125,9 @@ public final class Voter {
      * False if the part was never locked here, which no honest shard commits.
      *
      * @param value what the part commands, in case its lock is only ready, or was taken for an older value
+     * @param start null unless its stage has a timed hold and another output
      */
-    public boolean commit(long number, @Nullable Value value) {
+    public boolean commit(long number, @Nullable Value value, @Nullable Start start) {
         if (memory.isOver(number)) {
             notices.add(new Notice.Applied(number));
             return true;
@@ -137,9 +142,17 @@ public final class Voter {
             }
             changes.write(new Change.Revalued(number, value));
         }
-        committed.add(number);
+        if (committed.add(number) && start != null) {
+            starts.put(number, start);
+        }
         applyInOrder();
         return true;
+    }
+
+    /** Whether the part is locked, has a timed hold, and has yet to be committed. */
+    public boolean awaitsTimedCommit(long number) {
+        Lock lock = memory.lock(number);
+        return lock != null && !committed.contains(number) && isAnyHoldOver(lock, Long.MAX_VALUE);
     }
 
     public void release(long number) {
@@ -237,18 +250,33 @@ public final class Voter {
 
     private void applyInOrder() {
         committed.removeIf(number -> memory.lock(number) == null);
+        starts.keySet().retainAll(committed);
         if (committed.isEmpty()) {
             return;
         }
         for (Lock lock : List.copyOf(memory.locks())) {
             if (committed.contains(lock.number()) && checker.canApply(lock)) {
                 committed.remove(lock.number());
+                noteBeginning(lock);
                 changes.write(new Change.Applied(lock.number()));
                 notices.add(new Notice.Applied(lock.number()));
             } else if (lock.writes()) {
                 return;
             }
         }
+    }
+
+    private void noteBeginning(Lock lock) {
+        Start start = starts.remove(lock.number());
+        if (start != null) {
+            long afterMs = Math.max(0, start.ageMs().getAsLong());
+            boolean dropped = start.shared() && isAnyHoldOver(lock, afterMs);
+            changes.write(new Change.Began(lock.number(), afterMs, start.shared(), start.exact(), dropped));
+        }
+    }
+
+    private static boolean isAnyHoldOver(Lock lock, long afterMs) {
+        return lock.ops().stream().anyMatch(op -> op instanceof Op.Hold hold && hold.isOverAfter(afterMs));
     }
 
     private Lock lockOf(long number) {

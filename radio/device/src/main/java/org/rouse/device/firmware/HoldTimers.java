@@ -43,7 +43,7 @@ public final class HoldTimers {
         tick(hold -> false);
     }
 
-    /** The time of a hold does not begin while it is {@code unbegun}. */
+    /** The time of a hold does not begin while it is {@code unbegun}, unless it counts from its stage's start. */
     public void tick(Predicate<Change.Holding> unbegun) {
         nextUs = Uptime.NEVER;
         if (memory.holds().all().isEmpty() && dueUsById.isEmpty()) {
@@ -54,13 +54,16 @@ public final class HoldTimers {
                 .toList();
         dueUsById.keySet().retainAll(timed.stream().map(Change.Holding::id).toList());
         timed.stream()
-                .filter(hold -> dueUsById.containsKey(hold.id()) || !unbegun.test(hold))
+                .filter(hold ->
+                        dueUsById.containsKey(hold.id()) || memory.holds().isRunning(hold) || !unbegun.test(hold))
                 .forEach(this::time);
     }
 
     /** For holds that had yet to move their outputs when the power failed. */
     public void startAfresh(Predicate<Change.Holding> unbegun) {
-        memory.holds().all().stream().filter(unbegun).forEach(hold -> dueUsById.remove(hold.id()));
+        memory.holds().all().stream()
+                .filter(hold -> unbegun.test(hold) && !memory.holds().isRunning(hold))
+                .forEach(hold -> dueUsById.remove(hold.id()));
     }
 
     /** For brief holds whose outputs kept their power, and whose time something else has counted meanwhile. */

@@ -14,7 +14,8 @@ import org.rouse.wire.Op;
 
 /**
  * Reports the beginning of a brief hold whose commit may have been long on its way. The commit was decided while the device had its
- * lock, so a young lock proves that it was prompt. Then the shard's own date is good enough, and no frame is spent.
+ * lock, so a young lock proves that it was prompt. Then the shard's own date is good enough, and no frame is spent. A hold
+ * with a shared start needs no report either.
  */
 final class LateHolds {
     private static final long PROMPT_US = 500 * Uptime.MS;
@@ -38,7 +39,10 @@ final class LateHolds {
         if (!lockedUsByNumber.isEmpty()) {
             for (Change.Holding hold : memory.holds().all()) {
                 Long lockedUs = lockedUsByNumber.get(DeviceTupleIds.partNumber(hold.id()));
-                if (lockedUs != null && isBriefHold(hold.op()) && board.uptimeUs() - lockedUs >= PROMPT_US) {
+                if (lockedUs != null
+                        && isBriefHold(hold.op())
+                        && !memory.holds().isRunning(hold)
+                        && board.uptimeUs() - lockedUs >= PROMPT_US) {
                     sampler.beganLate(hold);
                 }
             }

@@ -51,6 +51,7 @@ final class ChangeCodec {
     private static final int AGED = 33;
     private static final int INSTALLED = 34;
     private static final int REVALUED = 40;
+    private static final int BEGAN = 41;
 
     private static final List<Kind> KINDS = List.of(
             Kind.READING,
@@ -96,6 +97,9 @@ final class ChangeCodec {
 
         } else if (change instanceof Change.Applied applied) {
             out.u8(APPLIED).varint(applied.number());
+        } else if (change instanceof Change.Began began) {
+            out.u8(BEGAN).varint(began.number()).varint(began.afterMs());
+            out.u8((began.shared() ? 1 : 0) | (began.exact() ? 2 : 0) | (began.dropped() ? 4 : 0));
         } else if (change instanceof Change.Released released) {
             out.u8(RELEASED).varint(released.number());
         } else if (change instanceof Change.Floor floor) {
@@ -162,6 +166,7 @@ final class ChangeCodec {
             case RENEWED -> new Change.Renewed(in.number());
             case UNREADABLE -> new Change.Unreadable(in.natural());
             case APPLIED -> new Change.Applied(in.number());
+            case BEGAN -> readBegan(in);
             case RELEASED -> new Change.Released(in.number());
             case FLOOR -> new Change.Floor(in.number());
             case LOGGED -> new Change.Logged(in.number());
@@ -201,6 +206,13 @@ final class ChangeCodec {
     private static Change.Sampled readSample(ByteReader in) {
         Kind kind = in.choice(KINDS, in.u8());
         return new Change.Sampled(kind, in.natural(), kind == Kind.READING ? ValueCodec.read(in) : null, in.number());
+    }
+
+    private static Change.Began readBegan(ByteReader in) {
+        long number = in.number();
+        long afterMs = in.number();
+        int flags = in.u8();
+        return new Change.Began(number, afterMs, (flags & 1) != 0, (flags & 2) != 0, (flags & 4) != 0);
     }
 
     private static List<Downlink.Held> readTuples(ByteReader in) {

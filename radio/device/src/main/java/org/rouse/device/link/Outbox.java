@@ -42,6 +42,7 @@ final class Outbox {
     private final DeviceLink link;
     private final Transmitter transmitter;
     private final Briefing briefing;
+    private final StageStarts starts;
 
     private final List<Uplink> items = new ArrayList<>(0);
     private final TreeSet<Long> votes = new TreeSet<>();
@@ -54,7 +55,15 @@ final class Outbox {
     private long acksDueUs = NEVER;
     private long count;
 
-    Outbox(Board board, Memory memory, Journal journal, DeviceLink link, Transmitter transmitter, Briefing briefing) {
+    Outbox(
+            Board board,
+            Memory memory,
+            Journal journal,
+            DeviceLink link,
+            Transmitter transmitter,
+            Briefing briefing,
+            StageStarts starts) {
+        this.starts = starts;
         this.board = board;
         this.memory = memory;
         this.journal = journal;
@@ -146,6 +155,7 @@ final class Outbox {
 
     /** For a new incarnation. */
     void reset() {
+        starts.reset();
         count = memory.link().reservedCount();
         acks.clear();
         acksDueUs = NEVER;
@@ -180,6 +190,7 @@ final class Outbox {
         }
         List<Frame> frames = new ArrayList<>(1);
         for (List<Uplink> share : DeviceLink.pack(all, board.payloadLimitBytes())) {
+            starts.sealed(count);
             frames.add(link.seal(memory.incarnation(), count++, share, abbreviates));
         }
         if (count > memory.link().reservedCount()) {
@@ -232,8 +243,14 @@ final class Outbox {
         if (tellsOver && through >= 0) {
             all.add(new Uplink.Over(through));
         }
-        acks.headMap(through, true).clear();
-        acks.keySet().forEach(number -> all.add(new Uplink.Applied(number)));
+        acks.headMap(through, true).keySet().removeIf(number -> memory.began(number) == null);
+        for (long number : acks.keySet()) {
+            Change.Began began = memory.began(number);
+            all.add(
+                    began == null
+                            ? new Uplink.Applied(number)
+                            : new Uplink.Began(number, began.afterMs(), began.exact(), began.dropped()));
+        }
         acks.replaceAll((number, rides) -> rides - 1);
         acks.values().removeIf(rides -> rides == 0);
         acksDueUs = NEVER;

@@ -77,13 +77,14 @@ public final class RadioLink {
                 board.provisioning().hardwareId(), board.provisioning().keys());
         briefing = new Briefing(board);
         transmitter = new Transmitter(board, journal);
-        outbox = new Outbox(board, memory, journal, link, transmitter, briefing);
+        StageStarts starts = new StageStarts(board, memory);
+        outbox = new Outbox(board, memory, journal, link, transmitter, briefing, starts);
         patience = new Patience(board, memory, outbox, account, briefing);
         attention = new Attention(board, account);
         idleCalls = new IdleCalls(board, account);
         readiness = new Readiness(board, memory);
         deafAcks = new DeafAcks(board, account, outbox);
-        spokesman = new Spokesman(memory, voter, outbox, patience, attention, account, readiness, deafAcks);
+        spokesman = new Spokesman(memory, voter, outbox, patience, attention, account, readiness, deafAcks, starts);
     }
 
     public Drops drops() {
@@ -256,7 +257,7 @@ public final class RadioLink {
         if (item instanceof Downlink.Prepare prepare) {
             spokesman.prepare(prepare);
         } else if (item instanceof Downlink.Commit commit) {
-            countUnless(spokesman.commit(commit.number(), commit.value(), commit.ack()));
+            countUnless(spokesman.commit(commit));
         } else if (item instanceof Downlink.ShortOutcome outcome) {
             numbers.resolve(frame, outcome.lowBits(), memory.nextNumber())
                     .ifPresent(number -> takeShort(outcome, number, frame));
@@ -300,7 +301,8 @@ public final class RadioLink {
         }
         numbers.heard(frame, number);
         if (outcome.commits()) {
-            countUnless(spokesman.commit(number, outcome.value(), Downlink.Ack.LAZY));
+            countUnless(spokesman.commit(
+                    new Downlink.Commit(outcome.device(), number, Downlink.Ack.LAZY, outcome.value())));
         } else {
             spokesman.release(number);
         }

@@ -1,17 +1,18 @@
 package org.rouse.device.link;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.Reading;
 import org.rouse.device.Uptime;
 import org.rouse.device.battery.Account;
 import org.rouse.device.commit.Notice;
+import org.rouse.device.commit.Start;
 import org.rouse.device.commit.Verdict;
 import org.rouse.device.commit.Voter;
 import org.rouse.device.memory.Lock;
 import org.rouse.device.memory.Memory;
-import org.rouse.tuples.Value;
 import org.rouse.wire.Brief;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Hints;
@@ -31,6 +32,7 @@ final class Spokesman {
     private final Account account;
     private final Readiness readiness;
     private final DeafAcks deafAcks;
+    private final StageStarts starts;
 
     /** When the commits that have yet to be applied want their acknowledgements. */
     private final Map<Long, Downlink.Ack> acks = new TreeMap<>();
@@ -45,7 +47,9 @@ final class Spokesman {
             Attention attention,
             Account account,
             Readiness readiness,
-            DeafAcks deafAcks) {
+            DeafAcks deafAcks,
+            StageStarts starts) {
+        this.starts = starts;
         this.memory = memory;
         this.voter = voter;
         this.outbox = outbox;
@@ -104,11 +108,32 @@ final class Spokesman {
     }
 
     /** False if the part was never locked here. */
-    boolean commit(long number, @Nullable Value value, Downlink.Ack ack) {
-        if (!voter.commit(number, value)) {
+    boolean commit(Downlink.Commit commit) {
+        long number = commit.number();
+        Downlink.StageAge age = commit.age();
+        if (age == null) {
+            return commit(commit, null);
+        }
+        if (memory.isOver(number) && memory.began(number) == null) {
+            // Earlier firmware applied it, or a snapshot did.
+            outbox.say(new Uplink.Began(number, 0, false, false), 1);
+            return true;
+        }
+        if (!age.shared() || !voter.awaitsTimedCommit(number)) {
+            return commit(commit, starts.forReport(age));
+        }
+        Optional<Start> start = starts.forHolds(number, age);
+        if (start.isEmpty()) {
+            patience.ask(number);
+        }
+        return start.isEmpty() || commit(commit, start.get());
+    }
+
+    private boolean commit(Downlink.Commit commit, @Nullable Start start) {
+        if (!voter.commit(commit.number(), commit.value(), start)) {
             return false;
         }
-        acks.put(number, ack);
+        acks.put(commit.number(), commit.ack());
         hasNewCommit = true;
         passOnNotices();
         return true;
@@ -133,7 +158,7 @@ final class Spokesman {
         }
         hasNewCommit = false;
         if (memory.isOver(memory.floor() + FLOOR_FOLLOWS_BY)) {
-            voter.raiseFloor(outbox.overThrough() + 1);
+            voter.raiseFloor(Math.min(outbox.overThrough() + 1, memory.highestOwnFloor()));
         }
     }
 

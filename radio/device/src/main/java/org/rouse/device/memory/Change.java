@@ -45,6 +45,14 @@ public sealed interface Change {
 
     record Applied(long number) implements Change {}
 
+    /**
+     * Comes before {@link Applied} for a part whose commit gave its stage's age. It is kept until the shard's floor passes the
+     * number, so that every acknowledgement can repeat it.
+     *
+     * @param shared its timed holds have only what is left of their time
+     */
+    record Began(long number, long afterMs, boolean shared, boolean exact, boolean dropped) implements Change {}
+
     /** Finishes a number, whether it is locked or not. */
     record Released(long number) implements Change {}
 

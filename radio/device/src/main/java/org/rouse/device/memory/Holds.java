@@ -54,6 +54,11 @@ public final class Holds {
         agesById.put(aged.id(), aged);
     }
 
+    /** Whether some of the hold's time is known to have gone. That of one with a shared start runs from the first. */
+    public boolean isRunning(Change.Holding hold) {
+        return agesById.containsKey(hold.id());
+    }
+
     /** What was left of a timed hold when that was last written down. */
     public int leftMs(Change.Holding hold) {
         Change.Aged aged = agesById.get(hold.id());

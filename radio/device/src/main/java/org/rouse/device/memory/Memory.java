@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class Memory {
     private final List<DevicePoint> points;
     private final NavigableMap<Long, Lock> locks = new TreeMap<>();
     private final TreeSet<Long> finished = new TreeSet<>();
+    private final NavigableMap<Long, Change.Began> began = new TreeMap<>();
     private final LinkMemory link = new LinkMemory();
     private final List<Change.Kept> held = new ArrayList<>();
     private final TreeSet<Integer> unreadable = new TreeSet<>();
@@ -97,6 +99,7 @@ public final class Memory {
             floor = raised.floor();
             List.copyOf(locks.headMap(floor).keySet()).forEach(number -> finish(number, effects));
             finished.headSet(floor).clear();
+            began.headMap(floor).clear();
         } else if (change instanceof Change.Logged logged) {
             backlog.dropUpTo(logged.sample());
         } else if (change instanceof Change.Lapsed lapsed) {
@@ -119,6 +122,7 @@ public final class Memory {
         changes.addAll(link.checkpoint());
         backlog.samples().forEach(sample -> changes.add(new Change.Unlogged(sample)));
         finished.forEach(number -> changes.add(new Change.Released(number)));
+        changes.addAll(began.values());
         for (int point = 0; point < points.size(); point++) {
             for (Stored tuple : plant.bag.of(point)) {
                 changes.add(new Change.Kept(point, tuple, false));
@@ -183,6 +187,16 @@ public final class Memory {
 
     public boolean isOver(long number) {
         return number < floor || finished.contains(number);
+    }
+
+    /** Null unless the part's commit gave its stage's age, and the floor has yet to pass it. */
+    public Change.@Nullable Began began(long number) {
+        return began.get(number);
+    }
+
+    /** The highest floor that the device may give itself. Only the shard's floor shows that it has heard when a part began. */
+    public long highestOwnFloor() {
+        return began.isEmpty() ? Long.MAX_VALUE : began.firstKey();
     }
 
     public boolean hasOffer() {
@@ -260,7 +274,7 @@ public final class Memory {
     }
 
     private int liveBytes() {
-        int bytes = plant.bag.bytes() + plant.holds.bytes();
+        int bytes = plant.bag.bytes() + plant.holds.bytes() + began.size() * Room.BEGAN_BYTES;
         for (Lock lock : locks.values()) {
             bytes += Lock.bytesFor(lock.ops()) + (lock.basis() instanceof Lock.Ready ? Room.FOR_READY_VALUE_BYTES : 0);
         }
@@ -304,6 +318,8 @@ public final class Memory {
             link.apply(ofLink);
         } else if (change instanceof Change.Holding hold) {
             plant.holds.add(hold);
+        } else if (change instanceof Change.Began part) {
+            began.put(part.number(), part);
         } else if (change instanceof Change.Aged aged) {
             plant.holds.age(aged);
         } else if (change instanceof Change.Installed stamp) {
@@ -331,6 +347,7 @@ public final class Memory {
         locks.keySet().forEach(number -> effects.add(new OutsideEffect.Unlocked(number)));
         locks.clear();
         finished.clear();
+        began.clear();
         held.clear();
         unreadable.clear();
         plant = new Plant(points, joined.tuples());
@@ -382,7 +399,11 @@ public final class Memory {
         if (lock == null) {
             throw new IllegalStateException("part " + number + " is applied without its lock");
         }
-        plant.perform(lock, effects);
+        Change.Began timed = began.get(number);
+        plant.perform(
+                lock,
+                timed != null && timed.shared() ? OptionalLong.of(timed.afterMs()) : OptionalLong.empty(),
+                effects);
     }
 
     private void finish(long number, List<OutsideEffect> effects) {

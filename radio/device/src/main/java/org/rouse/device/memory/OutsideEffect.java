@@ -83,6 +83,13 @@ public sealed interface OutsideEffect {
         }
     }
 
+    record Drop(long number, int point, Stored tuple) implements OutsideEffect {
+        @Override
+        public void log(DeviceLog log) {
+            log.drop(number, point, tuple.value(), tuple.id());
+        }
+    }
+
     record Release(long number, int point, long id) implements OutsideEffect {
         @Override
         public void log(DeviceLog log) {

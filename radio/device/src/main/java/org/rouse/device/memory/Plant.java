@@ -3,6 +3,7 @@ package org.rouse.device.memory;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.DevicePoint;
 import org.rouse.tuples.DeviceTupleIds;
@@ -37,7 +38,8 @@ final class Plant {
         return hold != null || bag.of(point).isEmpty() ? hold : bag.of(point).get(0);
     }
 
-    void perform(Lock lock, List<OutsideEffect> effects) {
+    /** {@code spentMs} is how much of its timed holds' time has gone, if they count from their stage's start. */
+    void perform(Lock lock, OptionalLong spentMs, List<OutsideEffect> effects) {
         long number = lock.number();
         for (int index = 0; index < lock.ops().size(); index++) {
             Op op = lock.ops().get(index);
@@ -45,8 +47,7 @@ final class Plant {
             Stored before = output(op.point());
             if (op instanceof Op.Hold hold) {
                 holds.remove(op.point(), hold.level(), hold.owner());
-                holds.add(new Change.Holding(id, hold));
-                effects.add(new OutsideEffect.Hold(number, op.point(), new Stored(id, hold.value(), 0)));
+                effects.add(hold(number, new Change.Holding(id, hold), spentMs));
                 follow(number, op.point(), before, effects);
             } else if (op instanceof Op.Release release) {
                 holds.release(op.point(), release.level(), release.owner());
@@ -63,6 +64,18 @@ final class Plant {
         Change.Holding hold = requireNonNull(holds.remove(lapsed.point(), lapsed.level(), lapsed.owner()));
         effects.add(new OutsideEffect.Lapse(lapsed.point(), hold.tuple()));
         follow(0, lapsed.point(), before, effects);
+    }
+
+    private OutsideEffect hold(long number, Change.Holding hold, OptionalLong spentMs) {
+        Op.Hold op = hold.op();
+        if (spentMs.isPresent() && op.isOverAfter(spentMs.getAsLong())) {
+            return new OutsideEffect.Drop(number, op.point(), hold.tuple());
+        }
+        holds.add(hold);
+        if (spentMs.isPresent() && op.lastsMs() > 0) {
+            holds.age(new Change.Aged(hold.id(), (int) (op.lastsMs() - spentMs.getAsLong())));
+        }
+        return new OutsideEffect.Hold(number, op.point(), hold.tuple());
     }
 
     /** Moves the output if something else drives it now. */

@@ -26,6 +26,9 @@ public final class Room {
     /** A ready lock may grow by its value, which it will hold once as an op and once as a tuple. */
     public static final int FOR_READY_VALUE_BYTES = 2 * Cover.MOST_VALUE_BYTES;
 
+    /** When a timed part began. That is kept in the room which its lock has left. */
+    public static final int BEGAN_BYTES = 5;
+
     /** A blank device has an empty pool, and gathers its snapshot there. */
     public static final int POOL_BYTES = POOL_FOR_READINGS_BYTES + SMALL_PART_BYTES;
     /** A blank device has no samples, and keeps its early events here. */

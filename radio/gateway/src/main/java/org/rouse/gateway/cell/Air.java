@@ -88,7 +88,7 @@ public final class Air {
 
     /** An empty frame, as large as the radio allows. */
     public OutgoingFrame newFrame() {
-        return new OutgoingFrame(radio.payloadLimitBytes());
+        return new OutgoingFrame(radio.payloadLimitBytes(), loop.nowUs());
     }
 
     public void send(OutgoingFrame frame, Sent sent) {

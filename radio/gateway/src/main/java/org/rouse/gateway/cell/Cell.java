@@ -74,7 +74,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         this.loop = loop;
         this.random = random;
         this.boot = random.nextLong() | 1;
-        this.link = new GatewayLink(secret);
+        this.link = new GatewayLink(secret, boot >>> 1);
         this.air = new Air(loop, radio, link);
         this.policy = policies.apply(air);
         radio.listen(this);

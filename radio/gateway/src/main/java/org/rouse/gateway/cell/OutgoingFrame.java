@@ -2,8 +2,10 @@ package org.rouse.gateway.cell;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
+import org.rouse.messages.proto.Start;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.DownlinkPacker;
+import org.rouse.wire.GatewayLink;
 import org.rouse.wire.Hints;
 
 /**
@@ -16,9 +18,11 @@ public final class OutgoingFrame {
     DownlinkPacker packer;
     final Set<Peer> peers = new LinkedHashSet<>();
     private final int limitBytes;
+    private final long nowUs;
     private int hops;
 
-    OutgoingFrame(int limitBytes) {
+    OutgoingFrame(int limitBytes, long nowUs) {
+        this.nowUs = nowUs;
         this.limitBytes = limitBytes;
         packer = new DownlinkPacker(limitBytes);
     }
@@ -68,7 +72,8 @@ public final class OutgoingFrame {
     }
 
     public boolean addOutcome(Peer peer, Part part, Downlink.Ack ack) {
-        return add(peer, part.outcome(ack));
+        Start start = peer.radioVersion() == GatewayLink.VERSION ? part.start : null;
+        return add(peer, part.outcome(ack, start == null ? null : peer.ageOf(start, nowUs)));
     }
 
     /** False also if the outcome has no short form. {@code logged} adds that the device's samples are logged. */

@@ -5,6 +5,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Effort;
 import org.rouse.messages.proto.Prepare;
+import org.rouse.messages.proto.Start;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Cover;
 import org.rouse.wire.Downlink;
@@ -71,6 +72,10 @@ public final class Part {
     private boolean opsKnown;
 
     private @Nullable Value value;
+
+    /** When its stage started, if its commit has said so. */
+    @Nullable
+    Start start;
 
     /** The newest word of a device that took this number unasked. A prepare replaces an offer, but not a ready. */
     Uplink.@Nullable Vote unasked;
@@ -210,7 +215,7 @@ public final class Part {
     }
 
     boolean mayBeShortened() {
-        return lock == Lock.ANCHORED;
+        return lock == Lock.ANCHORED && start == null;
     }
 
     /** Takes the prepare that follows a tentative one, if this is it. A vote that has come meanwhile stands. */
@@ -276,9 +281,9 @@ public final class Part {
         return whole;
     }
 
-    Downlink outcome(Downlink.Ack ack) {
+    Downlink outcome(Downlink.Ack ack, Downlink.@Nullable StageAge age) {
         return stage == Stage.COMMITTING
-                ? new Downlink.Commit(device, number, ack, valueToTell())
+                ? new Downlink.Commit(device, number, ack, valueToTell(), age)
                 : new Downlink.Release(device, number, ack == Downlink.Ack.NOW);
     }
 

@@ -9,10 +9,10 @@ import org.rouse.gateway.shards.Session;
 import org.rouse.messages.Units;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Start;
 import org.rouse.wire.Cover;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Fragments;
-import org.rouse.wire.GatewayLink;
 import org.rouse.wire.OfferClock;
 import org.rouse.wire.ShortNumbers;
 import org.rouse.wire.ShortUplink;
@@ -54,6 +54,12 @@ public final class Peer {
     boolean saidOver;
 
     long heardUs = Long.MIN_VALUE / 2;
+
+    /** The count of its newest frame, and when that came. */
+    long newestCount = Downlink.StageAge.NONE_HEARD;
+
+    long newestCountUs;
+
     long enrolledUs;
     long probedSinceUs;
     long probedUntilUs = Long.MIN_VALUE;
@@ -119,9 +125,9 @@ public final class Peer {
         return spec.getOnDemand();
     }
 
-    /** Whether a {@code safety} rule names it, and its firmware can be told so. */
+    /** Whether a {@code safety} rule names it. */
     public boolean isUrgent() {
-        return ofSafetyRule && spoken.heard == GatewayLink.VERSION;
+        return ofSafetyRule;
     }
 
     public long floor() {
@@ -295,6 +301,12 @@ public final class Peer {
 
     int radioVersion() {
         return spoken.next(silence.isSilent());
+    }
+
+    Downlink.StageAge ageOf(Start start, long nowUs) {
+        long heardAgoMs = newestCount == Downlink.StageAge.NONE_HEARD ? 0 : (nowUs - newestCountUs) / 1_000;
+        return new Downlink.StageAge(
+                start.getShared(), Math.max(0, nowUs - start.getAtUs()) / 1_000, newestCount, heardAgoMs);
     }
 
     boolean isProbed(long nowUs) {

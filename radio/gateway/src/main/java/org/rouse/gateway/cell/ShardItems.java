@@ -11,6 +11,7 @@ import org.rouse.messages.proto.Prepare;
 import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.Vote;
 import org.rouse.messages.proto.Welcome;
+import org.rouse.wire.Downlink;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -168,6 +169,7 @@ final class ShardItems {
         if (commit.hasValue()) {
             part.setValue(Protos.value(commit.getValue()));
         }
+        part.start = commit.hasStart() ? commit.getStart() : null;
         if (part.stage() != Stage.COMMITTING) {
             part.enter(Stage.COMMITTING, nowUs);
         }
@@ -207,6 +209,7 @@ final class ShardItems {
         peer.stamps.forget();
         peer.loggedNews = false;
         peer.highestHeard = 0;
+        peer.newestCount = Downlink.StageAge.NONE_HEARD;
         peer.owesGroups = false;
     }
 

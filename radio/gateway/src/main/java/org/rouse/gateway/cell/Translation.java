@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Began;
 import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.Offer;
 import org.rouse.messages.proto.PointSpec;
@@ -82,6 +83,15 @@ public final class Translation {
             data.setValue(Protos.data(value));
         }
         return (sample.beforeCut() ? data.setAfterPreviousMs(sample.ms()) : data.setAgeMs(sample.ms())).build();
+    }
+
+    static Began began(Uplink.Began began) {
+        return Began.newBuilder()
+                .setHoldsMs(began.afterMs())
+                .setCommandsMs(began.afterMs())
+                .setDropped(began.dropped())
+                .setInexact(!began.exact())
+                .build();
     }
 
     static Spending spending(Uplink.Spending spending) {

@@ -2,6 +2,7 @@ package org.rouse.gateway.cell;
 
 import java.util.List;
 import org.rouse.gateway.cell.Part.Stage;
+import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.Vote;
 import org.rouse.wire.GatewayLink;
@@ -20,7 +21,10 @@ final class UplinkItems {
         peer.heardUs = nowUs;
         peer.silence().end();
         peer.joining.joined();
-        peer.stamps.heard(frame);
+        if (!frame.overtaken()) {
+            peer.newestCount = frame.count();
+            peer.newestCountUs = nowUs;
+        }
         if (!peer.saidOver) {
             tellFirstOver(peer, frame.items());
         }
@@ -30,10 +34,13 @@ final class UplinkItems {
             } else if (item instanceof Uplink.Vote vote) {
                 vote(peer, vote, frame, nowUs);
             } else if (item instanceof Uplink.Applied applied) {
-                applied(peer, applied.number());
+                over(peer, applied.number(), frame);
+            } else if (item instanceof Uplink.Began began) {
+                applied(peer, began.number(), peer.item().setBegan(Translation.began(began)));
             } else if (item instanceof Uplink.Over over) {
                 peer.highestHeard = Math.max(peer.highestHeard, over.through());
-                List.copyOf(peer.parts.headMap(over.through(), true).keySet()).forEach(number -> applied(peer, number));
+                List.copyOf(peer.parts.headMap(over.through(), true).keySet())
+                        .forEach(number -> over(peer, number, frame));
             } else if (item instanceof Uplink.Pong pong && !frame.overtaken()) {
                 // Its times count from when it was sent, so a late one would put the windows in the wrong place.
                 pong(peer, pong, nowUs);
@@ -124,7 +131,7 @@ final class UplinkItems {
         if (part != null && part.stage() == Stage.ASKING && (vote.ask() >= part.ask() || vote.answer() != Answer.OK)) {
             boolean isOurs = part.enteredUs() - peer.enrolledUs > SESSION_SETTLES_US;
             if (vote.ask() >= part.ask() && (isOurs || part.isFirstAskedHere())) {
-                peer.stamps.answeredUs(vote, frame.count());
+                peer.stamps.answeredUs(frame.count());
             }
             passed.setWaitedMs(isOurs ? (int) (part.sentAfterUs() / 1_000) : 0);
             part.enter(Stage.VOTED, nowUs);
@@ -135,12 +142,20 @@ final class UplinkItems {
         peer.tell(peer.item().setVote(passed));
     }
 
-    private static void applied(Peer peer, long number) {
+    /** Firmware that is told a stage's age says when the part began, and nothing less acknowledges it. */
+    private static void over(Peer peer, long number, GatewayLink.Received frame) {
+        Part part = peer.parts.get(number);
+        if (part != null && (part.start == null || frame.version() != GatewayLink.VERSION)) {
+            applied(peer, number, peer.item());
+        }
+    }
+
+    private static void applied(Peer peer, long number, GatewayItem.Builder item) {
         Part part = peer.parts.get(number);
         if (part != null && part.stage() == Stage.COMMITTING) {
             peer.parts.remove(number);
             long deliveredUs = part.sentAfterUs() + peer.path().crossingUs();
-            peer.tell(peer.item().setApplied(number).setDeliveredAfterUs(deliveredUs));
+            peer.tell(item.setApplied(number).setDeliveredAfterUs(deliveredUs));
         } else if (part != null) {
             peer.released(part);
         }

@@ -222,12 +222,26 @@ public final class Session {
             batch.getItemsList().forEach(gathering::note);
             turnstile.setGap(batch.getReportGapMs() * 1_000L);
             batch.getItemsList().forEach(turnstile::note);
-            cell.received(this, batch.getItemsList());
-            wired.received(this, batch.getItemsList());
+            List<ShardItem> items =
+                    batch.getItemsList().stream().map(this::inOwnTime).toList();
+            cell.received(this, items);
+            wired.received(this, items);
         } else {
             unknownId = id;
             reopen();
         }
+    }
+
+    /** The leader sends a start only once it has seen that this session has its clock closely enough. */
+    private ShardItem inOwnTime(ShardItem item) {
+        if (!item.getCommit().hasStart()) {
+            return item;
+        }
+        ShardItem.Builder own = item.toBuilder();
+        long ageUs = leaderClock.atLeastUs(loop.nowUs())
+                - item.getCommit().getStart().getAtUs();
+        own.getCommitBuilder().getStartBuilder().setAtUs(loop.nowUs() - ageUs);
+        return own.build();
     }
 
     /** Asks for a new Roster. */

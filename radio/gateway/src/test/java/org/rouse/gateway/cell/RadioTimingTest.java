@@ -19,7 +19,7 @@ class RadioTimingTest {
     private final VirtualClock clock = new VirtualClock(0);
     private final SplittableRandom random = new SplittableRandom(1);
     private final TicketKeeper radio = new TicketKeeper();
-    private final Air air = new Air(clock, radio, new GatewayLink(new CellSecret(new byte[16])));
+    private final Air air = new Air(clock, radio, new GatewayLink(new CellSecret(new byte[16]), 0));
 
     @Test
     void aBusyMachineIsNotTakenForASlowOrContendedRadio() {

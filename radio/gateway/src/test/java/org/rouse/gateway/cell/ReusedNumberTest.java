@@ -25,7 +25,7 @@ class ReusedNumberTest {
         part.setValue(Value.of(7));
         part.enter(Part.Stage.COMMITTING, 1);
 
-        assertThat(part.outcome(Downlink.Ack.LAZY))
+        assertThat(part.outcome(Downlink.Ack.LAZY, null))
                 .isEqualTo(new Downlink.Commit(1, 9, Downlink.Ack.LAZY, Value.of(7)));
     }
 

@@ -53,13 +53,12 @@ public final class Fittings {
                 && Nameplate.of(Protos.value(fitting.getNameplate())).hasRevision(least, spec.getPointsCount());
     }
 
-    /** The version of the radio protocol that the device's firmware speaks, or zero if it has not said. */
+    /** The version of the radio protocol that the device's firmware speaks, or zero if it has not said or is not served. */
     public static int radioVersion(ShardState state, DeviceSpec spec) {
-        Fitting fitting = state.device(spec.getName()).fitting;
-        if (!fitting.hasNameplate() || fitting.getOtherPoints()) {
+        if (!hasRevision(state, spec, Nameplate.SPEAKS_PROTOCOL_3)) {
             return 0;
         }
-        return hasRevision(state, spec, Nameplate.SPEAKS_PROTOCOL_3)
+        return hasRevision(state, spec, Nameplate.SPEAKS_PROTOCOL_4)
                 ? GatewayLink.VERSION
                 : GatewayLink.PREVIOUS_VERSION;
     }

@@ -172,7 +172,7 @@ public final class DeviceHistory {
                 case UNLOCK, RETRACT ->
                     Optional.ofNullable(held.remove(lockKey(line))).ifPresent(lock -> lock.end(line));
 
-                case ACT, ADD, TAKE, BASE, HOLD, RELEASE -> (part == null ? strays : part.changes()).add(line);
+                case ACT, ADD, TAKE, BASE, HOLD, DROP, RELEASE -> (part == null ? strays : part.changes()).add(line);
                 case WIPE -> {
                     held.values().forEach(lock -> lock.end(line));
                     held.clear();
