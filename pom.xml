@@ -374,6 +374,15 @@
 
   <profiles>
     <profile>
+      <!-- Leaves out the slowest tests, for use between commits. It is off because it checks less. journal/parallel-ci.md
+           has the times. -->
+      <id>quick</id>
+      <properties>
+        <surefire.excludesFile>${maven.multiModuleProjectDirectory}/.mvn/slow-tests.txt</surefire.excludesFile>
+        <assembly.skipAssembly>true</assembly.skipAssembly>
+      </properties>
+    </profile>
+    <profile>
       <!-- Builds the comparison with etcd; turn it on to run that. No gain in build time was measured. See
            journal/etcd-comparison.md. -->
       <!-- Kept apart, so that building the product fetches nothing of etcd's client. -->
