@@ -116,6 +116,11 @@ record Authority(PrivateKey key, X509Certificate certificate) {
         if (IPAddress.isValid(host)) {
             return new GeneralName(GeneralName.iPAddress, host);
         }
+        if (host.contains("_")) {
+            throw new IllegalArgumentException(
+                    "'" + host
+                            + "' has an underscore, which a name in a certificate cannot have; give the host another name, or use its IP address");
+        }
         if (!host.matches("(\\*\\.)?[A-Za-z0-9][A-Za-z0-9.-]{0,252}")) {
             throw new IllegalArgumentException("'" + host + "' is neither a host name nor an IP address");
         }

@@ -1,5 +1,6 @@
 package org.rouse.api;
 
+import io.netty.util.NetUtil;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -11,7 +12,6 @@ import io.vertx.core.net.SocketAddress;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.net.URISyntaxException;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -107,11 +107,8 @@ public final class ApiServer implements AutoCloseable {
     /** Where others find it: under this name, if it listens on every address. */
     public URI urlAs(String publicHost) {
         String host = address.getAddress().isAnyLocalAddress() ? publicHost : address.getHostString();
-        try {
-            return new URI(tls ? "https" : "http", null, host, address.getPort(), null, null, null);
-        } catch (URISyntaxException notAHost) {
-            throw new IllegalStateException(notAHost);
-        }
+        // The constructor that takes a host refuses a container's name with an underscore, which nodes can use.
+        return URI.create((tls ? "https://" : "http://") + NetUtil.toSocketAddressString(host, address.getPort()));
     }
 
     @Override

@@ -50,7 +50,7 @@ final class Console {
     }
 
     void redirect(Call call) {
-        call.begin(302, "text/plain").putHeader("location", "/console/").end();
+        call.begin(302, "text/plain").putHeader("location", "console/").end();
     }
 
     void serve(Call call) {

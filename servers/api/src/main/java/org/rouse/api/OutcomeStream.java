@@ -98,7 +98,8 @@ final class OutcomeStream {
         if (cursors.isEmpty() && leftWaiting.isEmpty()) {
             fromNow.addAll(only == null ? Buildings.pastAndPresent(coordinator) : List.of(only));
         }
-        response = call.begin(200, EVENTS).setChunked(true);
+        // A proxy such as nginx would otherwise hold events back until its buffer is full.
+        response = call.begin(200, EVENTS).putHeader("x-accel-buffering", "no").setChunked(true);
     }
 
     static void open(Coordinator coordinator, RequestGate gate, Semaphore streams, ResponseRoom room, Call call) {

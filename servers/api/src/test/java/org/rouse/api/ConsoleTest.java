@@ -128,7 +128,7 @@ class ConsoleTest extends ApiFixture {
 
     @Test
     void onlyTheConsolesOwnFilesAreServedAndUnderItsPolicy() throws Exception {
-        assertThat(get("/").get().headers().firstValue("location")).contains("/console/");
+        assertThat(get("/").get().headers().firstValue("location")).contains("console/");
         assertThat(get("/console/")
                         .get()
                         .headers()

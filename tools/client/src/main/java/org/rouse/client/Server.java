@@ -23,14 +23,13 @@ final class Server {
     private static final int CONNECT_TIMEOUT_MS = 1_000;
 
     private final URI address;
+    private final String prefix;
     private final String authorization;
     private final @Nullable SSLSocketFactory tls;
 
     Server(URI address, String token, @Nullable Path authority) {
+        Urls.checkCoordinator(address);
         boolean secure = "https".equals(address.getScheme());
-        if (address.getHost() == null || !(secure || "http".equals(address.getScheme()))) {
-            throw new IllegalArgumentException(address + " is not an address such as https://host:7400");
-        }
         if (!secure && !Trust.isLoopback(address.getHost())) {
             throw new IllegalArgumentException(address + " would carry the token in the clear; use https");
         }
@@ -38,12 +37,13 @@ final class Server {
             throw new IllegalArgumentException("the token is empty, or has characters that no token has");
         }
         this.address = address;
+        prefix = address.getRawPath().replaceAll("/+$", "");
         authorization = "Bearer " + token;
         tls = secure && authority != null ? trusting(authority) : null;
     }
 
     HttpURLConnection open(String method, String path, Duration timeout) throws IOException {
-        URL url = new URL(address.getScheme(), address.getHost(), address.getPort(), path);
+        URL url = new URL(address.getScheme(), address.getHost(), address.getPort(), prefix + path);
         HttpURLConnection http = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
         if (tls != null) {
             ((HttpsURLConnection) http).setSSLSocketFactory(tls);

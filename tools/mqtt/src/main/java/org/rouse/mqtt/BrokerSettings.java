@@ -2,8 +2,10 @@ package org.rouse.mqtt;
 
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.client.Trust;
+import org.rouse.client.Urls;
 
 /**
  * How to reach a broker. As with the API, there is no way to speak to one beyond loopback without TLS.
@@ -21,11 +23,10 @@ public record BrokerSettings(
     private static final int TLS_PORT = 8883;
 
     public BrokerSettings {
-        if (url.getHost() == null
-                || url.getUserInfo() != null
-                || !String.valueOf(url.getScheme()).matches("mqtts?")) {
+        Urls.check(url, "the broker", List.of("mqtt", "mqtts"), "mqtts://HOST[:PORT], with no user in it");
+        if (!url.getRawPath().matches("/?")) {
             throw new IllegalArgumentException(
-                    "a broker is mqtts://HOST[:PORT] or mqtt://HOST[:PORT], with no user in it");
+                    "the URL of the broker has a path, which MQTT does not use; give topics a prefix instead");
         }
         if (url.getScheme().equals("mqtt") && !Trust.isLoopback(url.getHost())) {
             throw new IllegalArgumentException(

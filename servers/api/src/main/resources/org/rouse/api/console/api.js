@@ -32,7 +32,7 @@ export function get(path, query = {}) {
 export const post = (path, body) => send(path, {method: 'POST', body: JSON.stringify(body)});
 
 async function send(path, options) {
-  const response = await fetch(`/v1/${path}`, {
+  const response = await fetch(`../v1/${path}`, {
     ...options,
     headers: {authorization: `Bearer ${sessionStorage.getItem(KEY)}`},
     signal: AbortSignal.timeout(PATIENCE_MS),

@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
+import org.rouse.client.Urls;
 import org.rouse.coordinator.TokenGrant;
 import org.rouse.network.Credentials;
 import org.rouse.network.Identity;
@@ -70,6 +71,7 @@ public final class InitCommand implements Callable<Integer> {
         }
 
         hosts.forEach(Credentials::checkHost);
+        servers.forEach(Urls::checkCoordinator);
         Map<String, Set<String>> cells =
                 site == null ? Map.of() : GatewayShell.cellsByGateway(SiteLoader.load(SiteFiles.read(site)));
 

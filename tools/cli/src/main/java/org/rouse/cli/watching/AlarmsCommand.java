@@ -1,7 +1,6 @@
 package org.rouse.cli.watching;
 
 import java.io.IOException;
-import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -44,7 +43,7 @@ public final class AlarmsCommand implements Callable<Integer> {
             names = "--webhook",
             paramLabel = "URL",
             description = "Run until stopped, and POST each alarm as it opens and clears.")
-    private @Nullable URI url;
+    private @Nullable String url;
 
     @Mixin
     private ClusterOptions cluster;
@@ -94,7 +93,7 @@ public final class AlarmsCommand implements Callable<Integer> {
         }
     }
 
-    private static String post(Webhook webhook) throws InterruptedException {
+    private static String post(Webhook webhook) {
         try {
             webhook.post();
             return "";

@@ -1,25 +1,15 @@
 package org.rouse.cli.watching;
 
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.OpenAlarm;
 
@@ -32,9 +22,7 @@ final class Webhook {
     private static final int MOST_IN_A_POST = 100;
     private static final String CLUSTER = "cluster";
 
-    private final URI url;
-    private final Duration patience;
-    private final HttpClient http;
+    private final WebhookReceiver receiver;
     private final Map<String, OpenAlarm> owed = new LinkedHashMap<>();
     private Map<String, OpenAlarm> open = Map.of();
     private final Map<String, OpenAlarm> told = new LinkedHashMap<>();
@@ -52,16 +40,8 @@ final class Webhook {
     private record News(
             Map<String, OpenAlarm> opened, Map<String, OpenAlarm> cleared, Set<String> keys, boolean isAll) {}
 
-    Webhook(URI url, Duration patience) {
-        if (url.getHost() == null || !List.of("http", "https").contains(url.getScheme())) {
-            throw Exit.badInput("a webhook is an http or https URL");
-        }
-        this.url = url;
-        this.patience = patience;
-        http = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .connectTimeout(patience)
-                .build();
+    Webhook(String url, Duration patience) {
+        receiver = new WebhookReceiver(url, patience);
     }
 
     synchronized void saw(Map<String, OpenAlarm> seen) {
@@ -76,10 +56,10 @@ final class Webhook {
     }
 
     /** Posts all that is news, a part at a time. */
-    void post() throws IOException, InterruptedException {
+    void post() throws IOException {
         for (News news = news(); news != null; news = news.isAll ? null : news()) {
             try {
-                send(Output.json(Map.of("opened", news.opened.values(), "cleared", news.cleared.values())));
+                receiver.post(Output.json(Map.of("opened", news.opened.values(), "cleared", news.cleared.values())));
             } catch (IOException failure) {
                 failed(news);
                 throw failure;
@@ -153,26 +133,5 @@ final class Webhook {
                 || mayThinkCleared.contains(key)
                 || !known.subject().equals(alarm.subject())
                 || (alarm.id() != null && !known.text().equals(alarm.text()));
-    }
-
-    /** The request's own timeout would end with the answer's headers, and its body may never come. */
-    private void send(String json) throws IOException, InterruptedException {
-        HttpRequest request = HttpRequest.newBuilder(url)
-                .header("content-type", "application/json")
-                .POST(HttpRequest.BodyPublishers.ofString(json))
-                .build();
-        CompletableFuture<HttpResponse<Void>> answer = http.sendAsync(request, HttpResponse.BodyHandlers.discarding());
-        try {
-            int status = answer.get(patience.toMillis(), TimeUnit.MILLISECONDS).statusCode();
-            if (status / 100 != 2) {
-                throw new IOException("the webhook answered " + status);
-            }
-        } catch (TimeoutException late) {
-            throw new IOException("the webhook did not finish its answer in " + patience.toMillis() + " ms", late);
-        } catch (ExecutionException failed) {
-            throw new IOException("the webhook could not be reached: " + failed.getCause(), failed);
-        } finally {
-            answer.cancel(true);
-        }
     }
 }

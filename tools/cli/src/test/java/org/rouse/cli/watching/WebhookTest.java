@@ -7,7 +7,6 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
@@ -194,7 +193,7 @@ class WebhookTest {
     }
 
     private Webhook webhook(Duration patience) {
-        return new Webhook(URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/"), patience);
+        return new Webhook("http://127.0.0.1:" + server.getAddress().getPort() + "/", patience);
     }
 
     private void tell(Map<String, OpenAlarm> seen) throws IOException, InterruptedException {

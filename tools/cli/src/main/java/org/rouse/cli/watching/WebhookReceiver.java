@@ -1,0 +1,64 @@
+package org.rouse.cli.watching;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import okhttp3.Credentials;
+import okhttp3.HttpUrl;
+import okhttp3.MediaType;
+import okhttp3.OkHttpClient;
+import okhttp3.Request;
+import okhttp3.RequestBody;
+import okhttp3.Response;
+import okio.Okio;
+import org.rouse.cli.terminal.Exit;
+
+/** The URL that a webhook posts to. It may hold a password, so no message repeats it. */
+final class WebhookReceiver {
+    private static final MediaType JSON = MediaType.get("application/json");
+
+    private final Request target;
+    private final OkHttpClient http;
+
+    WebhookReceiver(String text, Duration patience) {
+        HttpUrl url = HttpUrl.parse(text);
+        if (url == null) {
+            throw Exit.badInput("a webhook is an http or https URL, such as https://user:password@host:8443/alarms;"
+                    + " in a password, write / as %2F, ? as %3F and # as %23");
+        }
+        if (url.fragment() != null) {
+            throw Exit.badInput("what follows # in the webhook's URL would not be sent; remove it, or write # as %23");
+        }
+        Request.Builder request = new Request.Builder().url(url);
+        if (!url.username().isEmpty() || !url.password().isEmpty()) {
+            request.header("Authorization", Credentials.basic(url.username(), url.password(), StandardCharsets.UTF_8));
+        }
+        target = request.build();
+        http = new OkHttpClient.Builder()
+                .followRedirects(false)
+                .connectTimeout(patience)
+                .readTimeout(patience)
+                .writeTimeout(patience)
+                .callTimeout(patience)
+                .build();
+    }
+
+    /** Returns once a whole 2xx answer has come. */
+    void post(String json) throws IOException {
+        RequestBody body = RequestBody.create(json.getBytes(StandardCharsets.UTF_8), JSON);
+        int status;
+        try (Response answer =
+                http.newCall(target.newBuilder().post(body).build()).execute()) {
+            answer.body().source().readAll(Okio.blackhole());
+            status = answer.code();
+        } catch (InterruptedIOException late) {
+            throw new IOException("the webhook did not finish its answer in " + http.callTimeoutMillis() + " ms", late);
+        } catch (IOException failed) {
+            throw new IOException("the webhook could not be reached: " + failed, failed);
+        }
+        if (status / 100 != 2) {
+            throw new IOException("the webhook answered " + status);
+        }
+    }
+}
