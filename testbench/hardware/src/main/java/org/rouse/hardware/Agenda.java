@@ -17,6 +17,7 @@ public final class Agenda {
     private static final long FINE_LAG_BUCKET_US = 50;
     private static final long COARSE_LAG_BUCKET_US = 5_000;
     private static final long FINE_LAG_LIMIT_US = 20_000;
+    private static final int OFFSET_TRIES = 100;
 
     private final Loop loop;
     private final long wallOffsetUs;
@@ -36,7 +37,26 @@ public final class Agenda {
     public Agenda(Loop loop) {
         this.loop = loop;
         this.nowUs = loop.nowUs();
-        this.wallOffsetUs = loop.wallUs() - nowUs;
+        this.wallOffsetUs = wallOffsetUs(loop);
+    }
+
+    /**
+     * How far the wall clock is ahead of the monotonic one. A thread can lose its processor between reading the two, which would shift a
+     * cell's whole record. So the wall clock is read between two readings of the other, several times, and the closest pair counts.
+     */
+    public static long wallOffsetUs(Loop loop) {
+        long offsetUs = 0;
+        long narrowestUs = Long.MAX_VALUE;
+        for (int tries = 0; tries < OFFSET_TRIES && narrowestUs > 1; tries++) {
+            long beforeUs = loop.nowUs();
+            long wallUs = loop.wallUs();
+            long widthUs = loop.nowUs() - beforeUs;
+            if (widthUs < narrowestUs) {
+                narrowestUs = widthUs;
+                offsetUs = wallUs - beforeUs - widthUs / 2;
+            }
+        }
+        return offsetUs;
     }
 
     long nowUs() {

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.rouse.gateway.Protocol;
+import org.rouse.hardware.Agenda;
 import org.rouse.platform.Loop;
 import org.rouse.record.RecordLine;
 import org.rouse.record.Recorder;
@@ -143,7 +144,7 @@ public final class Play {
     private void begin() {
         long leadUs = Math.max(LEAD_US, notBeforeWallUs - loop.wallUs());
         zeroUs = loop.nowUs() + leadUs;
-        zeroWallUs = loop.wallUs() + leadUs;
+        zeroWallUs = zeroUs + Agenda.wallOffsetUs(loop);
         cluster.playStimuli(zeroWallUs);
         faults.play(zeroUs);
         clients.play(zeroUs, scenario.requests());
