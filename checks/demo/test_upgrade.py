@@ -12,6 +12,7 @@ from visitors import Visitors
 
 FIRST_RELEASE = os.environ.get("ROUSE_0_1_0")
 SECOND_RELEASE = os.environ.get("ROUSE_0_2_0")
+THIRD_RELEASE = os.environ.get("ROUSE_0_3_0")
 NEXT_RELEASE = os.environ.get("ROUSE_NEXT")
 LAMPS = ["b1/lamp", "b1/pending", "b1/locked", "b1/slow", "b2/lamp"]
 SITE = {
@@ -126,37 +127,53 @@ class UpgradeTest(ClusterCase):
         self.assertEqual({node["release"] for node in status["coordinators"]}, {self.release})
         self.assertEqual(status["buildings"][0]["gateway_releases"], {"b1/gw": self.release, "b1/spare": self.release})
 
-    @unittest.skipUnless(SECOND_RELEASE, "set ROUSE_0_2_0 to the launcher of a build of 0.2.0")
-    def test_one_rule_moves_firmware_of_both_radio_protocols_through_a_takeover(self):
+    @unittest.skipUnless(THIRD_RELEASE, "set ROUSE_0_3_0 to the launcher of a build of 0.3.0")
+    def test_a_cluster_of_the_third_release_is_upgraded_in_turn_while_rules_fire(self):
+        self.launcher = THIRD_RELEASE
         self.write_site(SITE)
-        self.issue(1)
-        self.start_coordinators()
-        self.rouse("apply", "site")
+        self.issue(5)
+        self.coordinators = self.start_coordinators()
+        with self.start_site() as visitors:
+            self.launcher = ROUSE
+            for number in self.apis:
+                self.assertEqual(self.rouse("status")["cluster_version"], 3)
+                self.restart(number)
+                visitors.await_more(5)
+            until("the version to rise", lambda: self.rouse("status")["cluster_version"] > 3)
+            for name in "b1/spare", "b1/gw":
+                self.gateways[name].stop()
+                self.start_gateway(name).printed("running")
+                visitors.await_more(20)
+
+        self.assert_each_admitted_once(visitors, "from 0.3.0")
+
+    @unittest.skipUnless(SECOND_RELEASE, "set ROUSE_0_2_0 to the launcher of a build of 0.2.0")
+    def test_nodes_of_the_second_release_are_refused_until_all_are_upgraded(self):
         self.launcher = SECOND_RELEASE
+        self.write_site(SITE)
+        self.issue(3)
+        old = self.start_coordinators()
+        self.rouse("apply", "site")
         gateway = self.start_gateway("b1/gw")
-        cell = self.start_devices("--elsewhere", "b1/lamp")
-        lamp = self.start_devices("--device", "b1/lamp")
+        self.rouse("put", "b1/admitted", "(1)")
+
         self.launcher = ROUSE
+        old[1].stop()
+        self.start_coordinator(1).printed("runs release 0.2.0.*Stop every coordinator and gateway")
+        for number in 2, 3:
+            kill(old[number])
+        for number in 2, 3:
+            self.start_coordinator(number)
+        until("the gateway to be named", lambda: "b1/gw runs release 0.2.0" in self.run_rouse("alarms").stdout)
+        kill(gateway)
+        self.start_gateway("b1/gw")
+        cell = self.start_devices()
         self.await_joined(6)
+        type_in(cell, "b1/door badge 2")
+        cell.printed(r'b2/lamp act \("level", 2\)')
 
-        def admit(badge):
-            type_in(cell, f"b1/door badge {badge}")
-            lamp.printed(rf'b1/lamp act \("level", {badge}\)')
-            cell.printed(rf'b2/lamp act \("level", {badge}\)')
-
-        admit(1)
-        kill(gateway)
-        gateway = self.start_gateway("b1/gw")
-        self.start_gateway("b1/spare")
-        admit(2)
-        kill(lamp)
-        lamp = self.start_devices("--device", "b1/lamp")
-        admit(3)
-        self.assertNotIn("restore", lamp.text())
-        self.assertRegex(self.run_rouse("status", "--devices").stdout, "b1/door .* 2\nb1/lamp .* 3\n")
-        kill(gateway)
-        admit(4)
-        self.assertNotIn("protocol", self.run_rouse("alarms").stdout)
+        self.assertEqual(self.tuples("b1/admitted"), [[1], [2]])
+        self.assertNotIn("runs release", self.run_rouse("alarms").stdout)
 
     @unittest.skipUnless(FIRST_RELEASE, "set ROUSE_0_1_0 to the launcher of a build of 0.1.0")
     def test_a_cluster_of_the_first_release_goes_on_with_its_locks_and_pending_parts(self):

@@ -116,6 +116,9 @@ class Cluster:
         if self._campus.annex:
             self._campus.annex.start()
 
+    def can_upgrade_in_turn(self):
+        return _release(self._program) not in ("0.1.0", "0.2.0")
+
     def is_on_first_release(self):
         """Whether it runs 0.1.0, which knew no owners of holds, and cannot be upgraded one node at a time."""
         return _release(self._program) == "0.1.0"

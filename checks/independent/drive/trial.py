@@ -129,6 +129,8 @@ class Trial:
         if self._cluster.is_on_first_release():
             self._ordeals.upgrade_at_once(upkeep, self._random("upgrade"))
             return []
+        if not self._cluster.can_upgrade_in_turn():
+            raise SystemExit("this check cannot start on 0.2.0; start on 0.1.0, or on 0.3.0 or later")
         groups = self._cluster.coordinators, self._cluster.gateways
         still_old = [node for group in groups for node in group[1::2] if self._options.mixed]
         first = [node for group in groups for node in group if node not in still_old]

@@ -11,8 +11,8 @@ import java.util.function.ToIntFunction;
  * @param since the cluster version that brought each logged field and enum value, by its full name
  */
 public record Release(String name, int newestVersion, ToIntFunction<String> since) {
-    /** Version 1 is read but never written, so a cluster leaves it with all of its nodes stopped. */
-    public static final int FIRST_ROLLING_VERSION = 2;
+    /** Earlier versions are read but never written, so a cluster leaves them with all of its nodes stopped. */
+    public static final int FIRST_ROLLING_VERSION = 3;
 
     public static final int NEWEST_VERSION = 4;
     public static final Release CURRENT =
@@ -34,6 +34,17 @@ public record Release(String name, int newestVersion, ToIntFunction<String> sinc
                                     .distinct()
                                     .toList());
         }
+    }
+
+    /** Whether a node that says that it knows up to this version can work beside this release. */
+    public static boolean worksBeside(int newestVersion) {
+        return newestVersion >= FIRST_ROLLING_VERSION;
+    }
+
+    /** For a node that cannot. The first release does not give its name. */
+    public static String outdated(String node, String release) {
+        return node + " runs release " + (release.isEmpty() ? "0.1.0" : release)
+                + ", and nothing older than 0.3.0 can work beside this release";
     }
 
     public void requireReadable(int version, String what) {

@@ -27,7 +27,6 @@ import org.rouse.client.Maintenance;
 import org.rouse.client.Paused;
 import org.rouse.client.RouseClient;
 import org.rouse.messages.proto.Mended;
-import org.rouse.messages.proto.Revocations;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.network.Credentials;
 import org.rouse.site.SiteFiles;
@@ -98,7 +97,6 @@ class BackupFilesTest extends ApiFixture {
     void aBackupFromTheMiddleOfAnUpgradeSuitsTheNodesThatAreStillOld() throws Exception {
         cluster.buildings = List.of("b1");
         cluster.site = SITE;
-        cluster.revocations = Revocations.newBuilder().setFirstToken("revoked").build();
         Maintenance maintenance = client("admin").maintenance();
         Path file = scratch.resolve("campus.backup");
         try (SeekableByteChannel saved =
@@ -107,7 +105,7 @@ class BackupFilesTest extends ApiFixture {
         }
 
         try (DataInputStream plain = new DataInputStream(new GZIPInputStream(Files.newInputStream(file)))) {
-            assertThat(plain.readInt()).as("the format").isEqualTo(2);
+            assertThat(plain.readInt()).as("the format").isEqualTo(3);
         }
         assertThat(whileObeying(() -> maintenance.restore(file))).hasSize(1);
     }

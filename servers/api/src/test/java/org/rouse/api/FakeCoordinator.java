@@ -125,7 +125,7 @@ final class FakeCoordinator implements Coordinator {
                 .build();
         return completedFuture(new ClusterStatus(
                 1,
-                2,
+                3,
                 name(),
                 List.of(new ClusterStatus.Node(name(), true, false, 2, 1, "", "0.2.0")),
                 List.of(

@@ -71,7 +71,7 @@ public interface Coordinator {
     CompletableFuture<InstalledSite> apply(
             SiteFiles files, String who, String why, long base, List<Unit> units, boolean abandonsHolds);
 
-    /** Fails as an apply of these files and units would, that abandons holds, and changes nothing. It needs cluster version 3. */
+    /** Fails as an apply of these files and units would, that abandons holds, and changes nothing. */
     CompletableFuture<Void> check(SiteFiles files, List<Unit> units);
 
     /** The versions of the site that the catalog still keeps, oldest first. */
@@ -116,7 +116,7 @@ public interface Coordinator {
     /** For a backup: the units that have left their cells. */
     CompletableFuture<List<Unit>> departedUnits();
 
-    /** For a backup: the version of the site that last changed each building. A catalog's leader of release 0.2.0 names none. */
+    /** For a backup: the version of the site that last changed each building. */
     CompletableFuture<Map<String, Long>> planVersions();
 
     /** For a backup, from this node's copy. */

@@ -5,9 +5,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.rouse.coordinator.catalog.ClusterVersions;
 import org.rouse.coordinator.proto.Directory;
-import org.rouse.messages.Release;
 import org.rouse.platform.Loop;
 import org.rouse.replication.disk.Disk;
 
@@ -48,11 +46,8 @@ final class DiskMark {
     }
 
     /** Whether the disk lacks a mark that it needs beside this directory. */
-    boolean isOwed(Directory stored, Release release) {
-        return stored.getVersion() > 0
-                && stored.getCluster() == 0
-                && mark == 0
-                && release.newestVersion() >= ClusterVersions.LINEAGE;
+    boolean isOwed(Directory stored) {
+        return stored.getVersion() > 0 && stored.getCluster() == 0 && mark == 0;
     }
 
     /** Marks the disk, unless it has a mark or is getting one. */

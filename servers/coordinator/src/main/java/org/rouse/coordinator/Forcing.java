@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
-import org.rouse.coordinator.catalog.ClusterVersions;
 import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.peers.NodeHeartbeats;
 import org.rouse.coordinator.peers.PeerSurvey;
@@ -92,7 +91,7 @@ final class Forcing {
         List<String> holders = group.placement().getHoldersList();
         for (String holder : holders) {
             Heartbeat beat = census.kin().get(holder);
-            if (beat != null && beat.getNewestVersion() >= ClusterVersions.LINEAGE && !replicas.containsKey(holder)) {
+            if (beat != null && !replicas.containsKey(holder)) {
                 return holder + " is up, and either has a leader or is still reading its log";
             }
         }

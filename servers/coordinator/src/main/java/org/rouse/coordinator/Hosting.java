@@ -144,7 +144,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
             adopt(first);
             peers.start();
         };
-        if (mark.isOwed(first, release)) {
+        if (mark.isOwed(first)) {
             long appliedUs =
                     Catalog.siteAppliedUs(shared.replicas().onDisk(Directories.CATALOG), first.getSiteVersion());
             loop.execute(() -> mark.make(() -> appliedUs != 0 ? appliedUs : randomId(), begin));
@@ -280,7 +280,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
             listener.fatal(release.tooOldFor(ClusterVersions.of(newer), "the cluster"));
             return;
         }
-        if (mark.isOwed(newer, release)) {
+        if (mark.isOwed(newer)) {
             mark.make(this::randomId, peers::announce);
         }
         transport.belongTo(newer.getCluster());

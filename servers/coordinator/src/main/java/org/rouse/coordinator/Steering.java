@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * For one term in which this node leads a group: steers the voters to the wanted members, and the leadership to the first
- * of them that is fit. It runs on the group's loop.
+ * of them that is fit. In the middle of an upgrade a newer release comes first, since a leader runs its own release's code, bugs
+ * included. It runs on the group's loop.
  *
  * <p>A holder is dropped only after a leader has reported that the voters are committed without it. That leader first
  * logs its directory's version as a fence, and no leader with an older directory changes the members. So a replica that
@@ -49,6 +50,7 @@ final class Steering {
     private final long begunUs;
     private volatile @Nullable Lead lead;
     private long unfitUntilUs;
+    private String awaited = "";
     private long load;
     private long countedUs;
     private long countedBytes;
@@ -163,24 +165,31 @@ final class Steering {
                 .toList();
         List<String> quick =
                 fit.stream().filter(peer -> !says(peer, Heartbeat::getSlow)).toList();
-        if (!quick.contains(preferred)) {
+        // Each group starts from another member, so that one node does not inherit everything.
+        Comparator<String> bestFirst = Comparator.comparing((String heir) -> -peers.newestVersion(heir))
+                .thenComparing(heir -> !heir.equals(preferred))
+                .thenComparing(
+                        heir -> Math.floorMod(fit.indexOf(heir) + group.name().hashCode(), fit.size()));
+        int own = peers.newestVersion(self);
+        String better = quick.stream()
+                .min(bestFirst)
+                .filter(heir ->
+                        peers.newestVersion(heir) > own || (peers.newestVersion(heir) == own && heir.equals(preferred)))
+                .orElse("");
+        if (better.isEmpty() || !(awaited.isEmpty() || awaited.equals(better))) {
             unfitUntilUs = loop.nowUs() + PROBATION_US;
         }
+        awaited = better;
         boolean leaving = says(self, this::mustLeave);
         if (leaving || says(self, Heartbeat::getSlow)) {
-            List<String> heirs = quick.isEmpty() && leaving ? fit : quick;
-            // Each group starts from another member, so that one node does not inherit everything.
-            return heirs.stream()
-                    .min(Comparator.comparing((String heir) -> !heir.equals(preferred))
-                            .thenComparing(heir -> Math.floorMod(
-                                    fit.indexOf(heir) + group.name().hashCode(), fit.size())))
-                    .orElse(null);
+            return (quick.isEmpty() && leaving ? fit : quick)
+                    .stream().min(bestFirst).orElse(null);
         }
-        // Going back is never urgent, and on a bad link it would leave the group without a leader for seconds.
+        // Such a move is never urgent, and on a bad link it would leave the group without a leader for seconds.
         return loop.nowUs() >= unfitUntilUs + Math.floorMod(group.name().hashCode(), RETURN_TURNS) * RETURN_APART_US
-                        && transport.delays(preferred).isSteady()
-                        && !says(preferred, Heartbeat::getLagging)
-                ? preferred
+                        && transport.delays(better).isSteady()
+                        && !says(better, Heartbeat::getLagging)
+                ? better
                 : null;
     }
 

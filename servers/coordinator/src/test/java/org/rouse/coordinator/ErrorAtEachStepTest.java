@@ -6,7 +6,7 @@ import static org.rouse.coordinator.TestCluster.SECOND_US;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.Protos;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Acknowledge;
@@ -30,7 +30,7 @@ class ErrorAtEachStepTest {
     private static final String MOVE = "get b1/notes (1); put b2/notes (1)";
 
     @ParameterizedTest
-    @CsvSource({"2", "3"})
+    @ValueSource(ints = {Release.FIRST_ROLLING_VERSION, Release.NEWEST_VERSION})
     void noCommitIsLostOrContradicted(int clusterVersion) {
         List<Outcome> outcomes = new ArrayList<>();
         Play play = new Play(clusterVersion, 1);

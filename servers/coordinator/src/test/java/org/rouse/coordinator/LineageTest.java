@@ -18,7 +18,6 @@ import org.rouse.replication.disk.simulated.SimulatedDisk;
 
 /** Empty and old disks, and those of another cluster, start no second past and spoil nobody's. */
 class LineageTest {
-    private static final Release OLD = new Release("0.2.0", 2, Release.CURRENT.since());
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3})
@@ -325,59 +324,33 @@ class LineageTest {
 
     @Test
     void twoClustersThatWereUpgradedAreToldApartAndEachTakesItsOwnOlderDisk() {
-        TestOperator site = new TestOperator(3, 3, 1);
+        TestOperator site = new TestOperator(5, 3, 1);
         TestCluster cluster = site.cluster;
-        foundOnVersion2AndUpgrade(site);
+        upgradeFromVersion2(site, "first", 3);
         site.commit(1, "b1", "of", "the", "first");
         SimulatedDisk foreign = cluster.disk(3).copy();
-        SimulatedDisk older = foundOnVersion2AndUpgrade(site);
+        SimulatedDisk older = upgradeFromVersion2(site, "second", 3);
         site.commit(1, "b1", "second");
 
-        site.kill(3);
-        cluster.swapDisk(3, foreign);
-        site.start(3);
-        site.waitS(10);
+        restartOn(site, 3, foreign);
         assertThat(site.put(3, "b1", "foreign").getUnavailable()).contains("another cluster");
 
-        site.kill(3);
-        cluster.swapDisk(3, older);
-        site.start(3);
+        restartOn(site, 3, older);
         cluster.runUntil(() -> cluster.status(1).margin().failuresToSpare() == 1, 30);
         assertThat(site.notes(3, "b1")).isOne();
     }
 
     @Test
     void anotherClustersDiskFromBeforeTheUpgradeStandsApart() {
-        TestOperator site = new TestOperator(3, 3, 1);
-        SimulatedDisk foreign = foundOnVersion2AndUpgrade(site);
-        foundOnVersion2AndUpgrade(site);
+        TestOperator site = new TestOperator(5, 3, 1);
+        SimulatedDisk foreign = upgradeFromVersion2(site, "first", 3);
+        upgradeFromVersion2(site, "second", 3);
 
-        site.kill(3);
-        site.cluster.swapDisk(3, foreign);
-        site.start(3);
-        site.waitS(10);
+        restartOn(site, 3, foreign);
 
         assertThat(site.put(3, "b1", "foreign").getUnavailable())
                 .as("the answer through the foreign disk")
                 .contains("another cluster");
-    }
-
-    @Test
-    void norDoesItTakeTheClustersNameWhileItStillRunsTheOldRelease() {
-        TestOperator site = new TestOperator(3, 3, 1);
-        SimulatedDisk foreign = foundOnVersion2AndUpgrade(site);
-        foundOnVersion2AndUpgrade(site);
-        site.kill(3);
-        site.cluster.swapDisk(3, foreign);
-        site.cluster.start(3, OLD);
-        site.waitS(10);
-        assertThat(site.cluster.status(1).coordinators().get(2).up()).isFalse();
-
-        site.kill(3);
-        site.start(3);
-        site.waitS(10);
-
-        assertThat(site.put(3, "b1", "foreign").getUnavailable()).contains("another cluster");
     }
 
     /** The fourth and fifth hold no catalog, so only their marks show whose their disks are. */
@@ -385,12 +358,9 @@ class LineageTest {
     void aPowerCutAtAnyMomentOfTheUpgradeShutsNoMemberOut() {
         for (int ms = 0; ms < 1_000; ms += ms < 10 ? 1 : 30) {
             TestOperator site = new TestOperator(5, 3, 1);
-            site.wipe(1, 2, 3, 4, 5);
-            List.of(1, 2, 3, 4, 5).forEach(node -> site.cluster.start(node, OLD));
-            site.waitS(3);
-            site.apply(1, Sites.of(2, ""));
-            List.of(1, 2, 3, 4).forEach(site::restart);
-            site.kill(5);
+            Version2Disks.load(site, "first");
+            site.start(1, 2, 3, 4);
+            site.waitS(5);
             site.start(5);
             site.waitS(ms / 1000.0);
             site.kill(1, 2, 3, 4, 5);
@@ -405,36 +375,35 @@ class LineageTest {
 
     @Test
     void aMemberWithoutTheCatalogThatMissedTheUpgradeIsKnownByItsMark() {
-        TestOperator site = new TestOperator(4, 3, 1);
-        site.wipe(1, 2, 3, 4);
-        List.of(1, 2, 3, 4).forEach(node -> site.cluster.start(node, OLD));
-        site.waitS(3);
-        site.apply(1, Sites.of(1, ""));
-        List.of(4, 3, 2).forEach(site::restart);
-        SimulatedDisk missed = site.cluster.disk(4).copy();
-        site.restart(1);
-        site.kill(4);
-        site.cluster.swapDisk(4, missed);
-
-        site.start(4);
+        TestOperator site = new TestOperator(5, 3, 1);
+        Version2Disks.load(site, "first");
+        site.start(2, 3, 4, 5);
         site.waitS(5);
+        SimulatedDisk missed = site.cluster.disk(4).copy();
+        site.start(1);
+        site.waitS(5);
+
+        restartOn(site, 4, missed);
 
         assertThat(site.cluster.status(4).clusterVersion()).isEqualTo(Release.NEWEST_VERSION);
         site.commit(4, "b1", "its own");
     }
 
-    /** Gives the third node's disk from before the upgrade. */
-    private static SimulatedDisk foundOnVersion2AndUpgrade(TestOperator site) {
-        site.wipe(1, 2, 3);
-        List.of(1, 2, 3).forEach(node -> site.cluster.start(node, OLD));
-        site.waitS(3);
-        site.apply(1, Sites.of(1, ""));
-        site.waitS(1);
-        SimulatedDisk before = site.cluster.disk(3).copy();
-        List.of(1, 2, 3).forEach(site::restart);
+    /** Gives that node's disk from before the upgrade. */
+    private static SimulatedDisk upgradeFromVersion2(TestOperator site, String cluster, int node) {
+        Version2Disks.load(site, cluster);
+        SimulatedDisk before = site.cluster.disk(node).copy();
+        site.start(1, 2, 3, 4, 5);
         site.cluster.runUntil(() -> site.cluster.status(1).clusterVersion() == Release.NEWEST_VERSION, 10);
         site.waitS(1);
         return before;
+    }
+
+    private static void restartOn(TestOperator site, int node, SimulatedDisk disk) {
+        site.kill(node);
+        site.cluster.swapDisk(node, disk);
+        site.start(node);
+        site.waitS(10);
     }
 
     private static TestOperator grownToFive() {

@@ -1,10 +1,12 @@
 package org.rouse.coordinator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -78,6 +80,25 @@ class UpgradeTest {
         assertThat(cluster.await(cluster.node(1).apply(SiteFiles.of(files), "a test", ""))
                         .changed())
                 .isTrue();
+    }
+
+    @Test
+    void upgradedNodesLeadWhatTheyCanUntilTheUpgradeIsOver() {
+        cluster.await(cluster.node(1).apply(Sites.of(5, ""), "a test", ""));
+        restart(2, NEXT);
+        restart(4, NEXT);
+        cluster.clock.advance(30_000_000);
+        assertThat(leaders()).containsOnly("coordinator-2", "coordinator-4");
+
+        List.of(1, 3, 5).forEach(number -> restart(number, NEXT));
+        cluster.clock.advance(30_000_000);
+        assertThat(new HashSet<>(leaders())).hasSize(5);
+    }
+
+    private List<String> leaders() {
+        return cluster.status(1).buildings().stream()
+                .map(building -> requireNonNull(building.status()).getLeader())
+                .toList();
     }
 
     @Test

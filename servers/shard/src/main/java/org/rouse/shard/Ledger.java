@@ -17,7 +17,6 @@ import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.SnapshotHeader;
 import org.rouse.shard.proto.StateImage;
-import org.rouse.shard.state.ActuatorHolds;
 import org.rouse.shard.state.Capture;
 import org.rouse.shard.state.Indexer;
 import org.rouse.shard.state.KeyBook;
@@ -46,13 +45,7 @@ final class Ledger implements ShardState.Listener {
         recent = new RecentDecisions(loop);
         indexer = new Indexer(() -> state.shelves(), loop::after, bag -> {});
         visibility = new VisibilityReports(host);
-        clock = new SteadyClock(loop, this::timesAHold);
-    }
-
-    private boolean timesAHold() {
-        return state.roll().stream()
-                .flatMap(device -> device.holds().stream())
-                .anyMatch(hold -> ActuatorHolds.isTimed(hold) && !ActuatorHolds.isBrief(hold));
+        clock = new SteadyClock(loop);
     }
 
     ShardState state() {

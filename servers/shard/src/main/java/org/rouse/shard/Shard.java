@@ -241,7 +241,7 @@ public final class Shard implements Replica.Machine {
                         own.nowUs() + steadyOffsetUs,
                         ledger,
                         random),
-                ledger.clock().takeOver(ledger.clusterVersion()),
+                ledger.clock().takeOver(),
                 ending -> {
                     if (term == leadingTerm) {
                         mishap = ending;

@@ -130,7 +130,7 @@ final class ShardLeader {
         submissions = new Submissions(tenure, home, warrants, ledger::keys);
         pages = new StorePages(
                 tenure, peers, submissions::answers, key -> ledger.keys().find(key) != null);
-        mender = new Mender(tenure, cells, healthBag, participant::hasForeignBranches, pages, this::heardInPause);
+        mender = new Mender(tenure, cells, healthBag, pages, this::heardInPause);
         leases = new Leases(tenure, cells, mender);
         release = host.release();
         changeover = new Changeover(tenure, release, participant, this::followPlan);
@@ -374,9 +374,7 @@ final class ShardLeader {
     }
 
     private void logBooks(Booked.Builder booked) {
-        if (tenure.clusterVersion() >= 3) {
-            tenure.log().recordLazily(Fact.newBuilder().setBooked(booked));
-        }
+        tenure.log().recordLazily(Fact.newBuilder().setBooked(booked));
     }
 
     private void vital(String what, Runnable work) {

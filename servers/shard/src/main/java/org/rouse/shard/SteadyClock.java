@@ -1,7 +1,6 @@
 package org.rouse.shard;
 
 import java.util.OptionalLong;
-import java.util.function.BooleanSupplier;
 import org.rouse.platform.Loop;
 import org.rouse.shard.leading.SlowCommits;
 import org.rouse.shard.proto.Fact;
@@ -18,19 +17,15 @@ final class SteadyClock {
     private static final long LAST_ENTRIES_US = 5_000_000;
 
     private final Loop loop;
-    private final BooleanSupplier timesAHold;
     private long offsetUs;
     private boolean hasRun;
     private boolean keptUp = true;
-    /** What the date and time were ahead of the steady clock at the last entry. */
-    private long wallAheadUs;
 
     private long lastEntryUs;
     /** The time of the last entry that this replica saw committed soon after it was proposed. */
     private long promptEntryUs;
 
-    SteadyClock(Loop loop, BooleanSupplier timesAHold) {
-        this.timesAHold = timesAHold;
+    SteadyClock(Loop loop) {
         this.loop = loop;
         offsetUs = -loop.nowUs();
     }
@@ -46,7 +41,6 @@ final class SteadyClock {
         offsetUs = hasRun && !isNewClock ? Math.max(offsetUs, shownUs) : shownUs;
         keptUp &= hasRun && !isNewClock;
         hasRun = true;
-        wallAheadUs = entry.getWallUs() - entry.getSteadyUs();
         lastEntryUs = entry.getSteadyUs();
         if (nowUs() - lastEntryUs < SlowCommits.SLOW_US) {
             promptEntryUs = lastEntryUs;
@@ -64,7 +58,6 @@ final class SteadyClock {
         offsetUs = header.getSteadyUs() - loop.nowUs();
         keptUp = false;
         hasRun = true;
-        wallAheadUs = header.getWallUs() - header.getSteadyUs();
         lastEntryUs = header.getSteadyUs();
         promptEntryUs = lastEntryUs;
     }
@@ -74,18 +67,8 @@ final class SteadyClock {
         keptUp = true;
     }
 
-    /**
-     * A new leader's first fact. Version 2 ages holds by an outage, so while one is being timed the length is given as unknown,
-     * which 0.2.0 takes for none. Otherwise it is the date's, by which a later leader on 0.2.0 ages events.
-     */
-    TookOver.Builder takeOver(int clusterVersion) {
-        TookOver.Builder fact = TookOver.newBuilder();
-        if (keptUp) {
-            return fact;
-        }
-        long byDateUs = loop.wallUs() - nowUs() - wallAheadUs;
-        return clusterVersion >= 3
-                ? fact.setAfterOutage(true)
-                : fact.setOutageUs(timesAHold.getAsBoolean() || byDateUs <= 0 ? -1 : byDateUs);
+    /** A new leader's first fact. */
+    TookOver.Builder takeOver() {
+        return TookOver.newBuilder().setAfterOutage(!keptUp);
     }
 }

@@ -6,10 +6,8 @@ import static org.rouse.messages.proto.Outcome.COMMITTED;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.Protos;
-import org.rouse.messages.Release;
 import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.tuples.Nameplate;
@@ -98,9 +96,9 @@ class NewerValueTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"a, 0, 3", "b, 0, 3", "a, 1, 0", "b, 1, 0"})
-    void withOldFirmwareOrAnOldGatewayTheNewerValueIsPutToTheVote(String building, int revision, int gatewayVersion) {
-        begin(building, PUT.replace("a/", building + "/"), revision, gatewayVersion);
+    @ValueSource(strings = {"a", "b"})
+    void withOldFirmwareTheNewerValueIsPutToTheVote(String building) {
+        begin(building, PUT.replace("a/", building + "/"), 0);
         finish(building, 12);
 
         assertThat(campus.tuples(building + "/fan")).containsExactly("(\"v\", 12)");
@@ -113,13 +111,12 @@ class NewerValueTest {
     }
 
     private void begin(String building, String actions) {
-        begin(building, actions, Nameplate.TAKES_NEWER_VALUES, Release.NEWEST_VERSION);
+        begin(building, actions, Nameplate.TAKES_NEWER_VALUES);
     }
 
-    private void begin(String building, String actions, int revision, int gatewayVersion) {
+    private void begin(String building, String actions, int revision) {
         campus = new TestCampus("rule follow\nwhen\n rd a/co2 (\"v\", ?x > 0)\ndo\n" + actions + "put " + building
                 + "/lamp (\"v\", 1)\nend");
-        campus.gateway(building).newestVersion = gatewayVersion;
         campus.gateway(building).boot(building + "/fan", revision);
         campus.pass(200);
         campus.gateway(building).mute.add(building + "/lamp");

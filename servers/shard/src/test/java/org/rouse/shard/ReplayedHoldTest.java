@@ -53,21 +53,13 @@ class ReplayedHoldTest {
 
     @Test
     void aNewLeaderWhoseDateIsAheadTakesNothingFromIt() {
-        assertTakeOverOnAFastClockKeepsTheEnd(Release.NEWEST_VERSION);
-    }
-
-    @Test
-    void norDoesOneInTheMiddleOfAnUpgrade() {
-        assertTakeOverOnAFastClockKeepsTheEnd(2);
-    }
-
-    private static void assertTakeOverOnAFastClockKeepsTheEnd(int format) {
+        int format = Release.NEWEST_VERSION;
         Ledger ledger = replay(format);
         long endsUs = endsUs(ledger);
 
         ledger.apply(LogEntry.newBuilder()
                 .setFormat(format)
-                .addFacts(Fact.newBuilder().setTookOver(ledger.clock().takeOver(format)))
+                .addFacts(Fact.newBuilder().setTookOver(ledger.clock().takeOver()))
                 .build());
 
         assertThat(endsUs(ledger)).as("the end after the take-over").isEqualTo(endsUs);

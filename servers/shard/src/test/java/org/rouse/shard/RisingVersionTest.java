@@ -2,47 +2,59 @@ package org.rouse.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashSet;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
-import org.rouse.messages.proto.GatewayItem;
-import org.rouse.messages.proto.ShardRequest;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.Sample;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Joined;
+import org.rouse.shard.proto.Sampled;
+import org.rouse.shard.state.ShardState;
 
-/** A wiped device joins with a part pending. At cluster version 2 that settles the part, and at version 3 it does not. */
+/** A device's second sample is an overflow. An entry of cluster version 2 counts that, and one of version 3 does not. */
 class RisingVersionTest {
-    private static final long JOINS_AFTER_US = 150_000;
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 1"})
+    void theLeaderAppliesAFactAsItsFollowersDoWheneverTheVersionRises(boolean risesFirst, long overflows) {
+        TestCampus campus = new TestCampus();
+        Ledger follower = new Ledger("a", campus.clock, campus);
+        AtomicInteger version = new AtomicInteger(2);
+        Tenure leader = new Tenure(
+                "a",
+                1,
+                campus.clock,
+                0,
+                new ShardState(),
+                campus.heap(),
+                follower::apply,
+                version::get,
+                bag -> {},
+                txn -> {});
+        BuildingPlan.Builder plan = BuildingPlan.newBuilder().setBuilding("a").setVersion(1);
+        leader.log()
+                .record(Fact.newBuilder()
+                        .setInstalled(plan.addDevices(DeviceSpec.newBuilder().setName("a/reader"))));
+        leader.log().record(Fact.newBuilder().setJoined(Joined.newBuilder().setDevice("a/reader")));
+        campus.pass(100);
 
-    @Test
-    void theLeaderAppliesAFactAsItsFollowersDoWheneverTheVersionRises() {
-        Set<Long> seen = new HashSet<>();
-        for (long risesAfterUs = 0; risesAfterUs <= 2 * JOINS_AFTER_US; risesAfterUs += 2_000) {
-            TestCampus campus = new TestCampus(0, 0, 2);
-            campus.gateway("a").boot("a/fan", 1);
-            campus.gateway("a").asleep.add("a/fan");
-            campus.submit("put a/fan (\"v\", 1)");
-            campus.pass(500);
-            assertThat(pendingParts(campus)).isOne();
+        version.set(risesFirst ? 3 : 2);
+        leader.log().keepTime();
+        Sample.Builder overflow = Sample.newBuilder().setNumber(2).setPoint(-1).setKind(Sample.Kind.OVERFLOW);
+        leader.log()
+                .record(Fact.newBuilder()
+                        .setSampled(Sampled.newBuilder().setDevice("a/reader").setSample(overflow)));
+        version.set(3);
+        leader.log().keepTime();
+        campus.pass(100);
 
-            campus.clock.after(risesAfterUs, () -> campus.clusterVersion = 3);
-            campus.clock.after(JOINS_AFTER_US, () -> campus.gateway("a")
-                    .send("a/fan", GatewayItem.newBuilder().setJoin(8)));
-            campus.pass(1_000);
-            long atLeader = pendingParts(campus);
-            campus.log("a").electAnother();
-            campus.pass(100);
-
-            assertThat(pendingParts(campus))
-                    .as("a rise after %d us", risesAfterUs)
-                    .isEqualTo(atLeader);
-            seen.add(atLeader);
-        }
-        assertThat(seen).containsExactlyInAnyOrder(0L, 1L);
-    }
-
-    private static long pendingParts(TestCampus campus) {
-        return campus.ask("a", ShardRequest.newBuilder().setStatus(true))
-                .get(0)
-                .getStatus()
-                .getPendingParts();
+        assertThat(leader.state().device("a/reader").overflows())
+                .as("at the leader")
+                .isEqualTo(overflows);
+        assertThat(follower.state().device("a/reader").overflows())
+                .as("at a follower")
+                .isEqualTo(overflows);
     }
 }

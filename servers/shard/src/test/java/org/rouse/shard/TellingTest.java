@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.Release;
 import org.rouse.messages.proto.FromGateway;
 import org.rouse.messages.proto.ReadBag;
 import org.rouse.messages.proto.ShardReply;
@@ -167,7 +168,10 @@ class TellingTest {
     }
 
     private void greet(String from) {
-        FromGateway.Builder hello = FromGateway.newBuilder().setCell("a/gw").setBoot(2);
+        FromGateway.Builder hello = FromGateway.newBuilder()
+                .setNewestVersion(Release.NEWEST_VERSION)
+                .setCell("a/gw")
+                .setBoot(2);
         campus.transport(from).send("a", "cells/a", hello.build().toByteArray());
     }
 

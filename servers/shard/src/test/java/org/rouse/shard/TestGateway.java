@@ -50,7 +50,7 @@ final class TestGateway {
     /** How long each of its messages takes to reach the leader. */
     long delayMs;
 
-    int newestVersion = Release.NEWEST_VERSION;
+    private int newestVersion = Release.NEWEST_VERSION;
     int strain;
     int rosters;
     int rostersToLose;
@@ -165,6 +165,13 @@ final class TestGateway {
                         .setIncarnation(Math.max(1, item.getIncarnation()))
                         .build())
                 .toList());
+    }
+
+    void restartAs(int itsNewestVersion) {
+        newestVersion = itsNewestVersion;
+        boot++;
+        session = 0;
+        told.clear();
     }
 
     private void heartbeat() {

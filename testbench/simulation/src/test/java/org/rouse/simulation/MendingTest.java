@@ -26,7 +26,6 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.BackupPiece;
 import org.rouse.messages.proto.EntryData;
-import org.rouse.messages.proto.Mend;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.ShardReply;
@@ -152,51 +151,6 @@ class MendingTest {
                 .contains("b1/lamp UNHEARD")
                 .anyMatch(found -> found.startsWith("b1/fan"));
         shop.commit("put b2/notes (1)");
-    }
-
-    @Test
-    void noBackupBehindGatesHoldsHalfOfACommitAcrossBuildings() throws IOException {
-        Workshop shop = new Workshop(folder);
-        int[] committed = new int[2];
-        for (int client = 0; client < 6; client++) {
-            int way = client % 2;
-            String lines = way == 0 ? "put b1/notes (1); put b2/notes (1)" : "put b2/notes (1); put b1/notes (1)";
-            shop.keepSubmitting(lines, Urgency.NORMAL, reply -> {
-                committed[way] += reply.getAnswer().getDecision().getOutcome() == Outcome.COMMITTED ? 1 : 0;
-            });
-        }
-        List<Integer> sizes = new ArrayList<>();
-        for (int taken = 0; taken < 20; taken++) {
-            shop.passMs(70);
-            byte[] backup = shop.backUp(besideOldLeaders(shop.node()));
-            List<Integer> notes = List.of(
-                    entries(backup, "b1/notes").size(),
-                    entries(backup, "b2/notes").size());
-            assertThat(notes.get(0)).isEqualTo(notes.get(1));
-            sizes.add(notes.get(0));
-        }
-        assertThat(sizes).doesNotHaveDuplicates();
-        assertThat(committed).doesNotContain(0);
-
-        shop.keepSubmitting("put b1/notes (1); put b2/notes (1)", Urgency.SAFETY, reply -> {});
-        shop.keepSubmitting("put b2/notes (1); put b1/notes (1)", Urgency.SAFETY, reply -> {});
-        shop.passMs(70);
-        assertThatThrownBy(() -> shop.backUp(besideOldLeaders(shop.node()))).hasMessageContaining("disturbed");
-    }
-
-    /** A leader of release 0.2.0 answers an order that it does not know with nothing. */
-    private static Coordinator besideOldLeaders(Coordinator node) {
-        return (Coordinator) Proxy.newProxyInstance(
-                Coordinator.class.getClassLoader(), new Class<?>[] {Coordinator.class}, (proxy, method, arguments) -> {
-                    if (method.getName().equals("request")
-                            && arguments[1] instanceof ShardRequest request
-                            && request.getMend().hasReadyCut()) {
-                        arguments[1] = request.toBuilder()
-                                .setMend(Mend.getDefaultInstance())
-                                .build();
-                    }
-                    return method.invoke(node, arguments);
-                });
     }
 
     @ParameterizedTest

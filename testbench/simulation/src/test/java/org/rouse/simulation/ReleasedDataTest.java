@@ -36,7 +36,7 @@ import org.rouse.verification.Verifier;
 /** What each release stored opens whole. {@code src/test/releases/README.md} says what the data holds. */
 @SuppressWarnings("NullAway.Init")
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
 class ReleasedDataTest {
     private static final String QUOTED_NOTE = "(\"a \\\"quoted\\\" text\", -2.5, true)";
 

@@ -13,14 +13,24 @@ public final class AlarmWatch {
 
     /** The conditions that only a leader's memory holds, and how long its successor may take to notice each. */
     private static final Map<String, Duration> NOTICED_WITHIN = Map.of(
-            "radio", SOON,
-            "protocol", SOON,
-            "halted", SOON,
-            "in-doubt", SOON,
-            "throttled", SOON,
-            "too-slow", SOON,
-            "crowded", Duration.ofMinutes(5),
-            "battery", Duration.ofHours(1));
+            "radio",
+            SOON,
+            "protocol",
+            SOON,
+            "outdated",
+            SOON,
+            "halted",
+            SOON,
+            "in-doubt",
+            SOON,
+            "throttled",
+            SOON,
+            "too-slow",
+            SOON,
+            "crowded",
+            Duration.ofMinutes(5),
+            "battery",
+            Duration.ofHours(1));
 
     private final LongSupplier clockNs;
     private final Map<String, Shown> shown = new LinkedHashMap<>();

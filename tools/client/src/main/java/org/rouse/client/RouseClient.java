@@ -220,7 +220,7 @@ public final class RouseClient {
         return page("/v1/holds?limit=" + devices + "&after=" + encode(after) + "&search=" + encode(search), Hold.class);
     }
 
-    /** As {@link #holds}, with those that commits have yet to make after {@code then}. It needs cluster version 3. */
+    /** As {@link #holds}, with those that commits have yet to make after {@code then}. */
     public Rows<Hold> holdsMadeOrOwed(String after, int devices) {
         return page("/v1/holds?owed=1&limit=" + devices + "&after=" + encode(after), Hold.class);
     }

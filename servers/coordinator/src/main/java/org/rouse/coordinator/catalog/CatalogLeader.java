@@ -225,7 +225,7 @@ final class CatalogLeader {
         } else {
             revoke(
                     request,
-                    d -> withRevoked(d, node, 0, RollCall.isLogged(d) ? loop.wallUs() / SECOND_US : 0),
+                    d -> withRevoked(d, node, 0, loop.wallUs() / SECOND_US),
                     result -> loop.after(isSuccess(result) ? SECOND_US : 0, () -> answer.accept(result)));
         }
     }

@@ -7,7 +7,7 @@ import org.rouse.coordinator.proto.Heartbeat;
 /**
  * What a disk can show of the cluster that it belongs to.
  *
- * @param cluster odd if it was drawn at the founding, even if at the upgrade to {@link ClusterVersions#LINEAGE}, and zero before that
+ * @param cluster odd if it was drawn at the founding, even if at the upgrade from a release before 0.3.0, and zero before that
  * @param ownMarks the disks from before the upgrade that the cluster knows for its own
  * @param mark that of a disk from before the upgrade, or zero if it has none
  */

@@ -9,8 +9,6 @@ import org.rouse.messages.Release;
 
 /** The cluster version that is in force, and when it may rise. See {@link Release}. */
 public final class ClusterVersions {
-    /** It brought the cluster's identity, the record of who was removed and of what was founded. */
-    public static final int LINEAGE = 3;
 
     private ClusterVersions() {}
 

@@ -221,7 +221,7 @@ public final class Directories {
                 .filter(seat -> !hasLeft(directory, seat.getNode()) || !isInformed.test(seat.getNode()))
                 .toList();
         List<String> removed = directory.getCoordinatorsList().stream()
-                .filter(seat -> !seats.contains(seat) && ClusterVersions.of(directory) >= ClusterVersions.LINEAGE)
+                .filter(seat -> !seats.contains(seat))
                 .map(Seat::getNode)
                 .toList();
         return directory.toBuilder()

@@ -18,6 +18,7 @@ import org.rouse.coordinator.proto.Seat;
 import org.rouse.coordinator.proto.SiteChange;
 import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.coordinator.proto.StoredSite;
+import org.rouse.messages.Release;
 import org.rouse.messages.proto.BuildingPlan;
 
 /**
@@ -32,25 +33,25 @@ final class Lineage {
 
     private Lineage() {}
 
-    /** If an older release is among the founders, the identity waits for its upgrade. */
+    /** At the newest version that the founders who are up all know. */
     static Directory founded(Directory founding, CatalogHost host, long wallUs) {
-        Directory.Builder first = founding.toBuilder().setVersion(dated(wallUs));
         int version = founding.getCoordinatorsList().stream()
                 .map(seat -> host.heartbeat(seat.getNode()))
                 .filter(Objects::nonNull)
                 .mapToInt(Heartbeat::getNewestVersion)
                 .reduce(host.release().newestVersion(), Math::min);
-        if (version >= ClusterVersions.LINEAGE) {
-            first.setClusterVersion(version).setCluster(ClusterIds.atFounding(host.randomId()));
-        }
-        return first.build();
+        return founding.toBuilder()
+                .setVersion(dated(wallUs))
+                .setClusterVersion(version)
+                .setCluster(ClusterIds.atFounding(host.randomId()))
+                .build();
     }
 
     /** At the newest version that every coordinator knows. The identity waits until each has shown what its disk is known by. */
     static Directory upgraded(CatalogState state, CatalogHost host) {
         Directory directory = state.directory();
         int version = ClusterVersions.knownToAll(directory, host);
-        if (version < ClusterVersions.LINEAGE || directory.getVersion() == 0) {
+        if (!Release.worksBeside(version) || directory.getVersion() == 0) {
             return directory;
         }
         Directory.Builder next =
@@ -74,9 +75,6 @@ final class Lineage {
 
     /** Notes which shards have had a leader, and leaves those that cannot begin to their living founders. */
     static Directory withFoundings(Directory directory, CatalogHost host, Predicate<String> isUp) {
-        if (ClusterVersions.of(directory) < ClusterVersions.LINEAGE) {
-            return directory;
-        }
         Directory next = directory;
         for (int i = 0; i < directory.getShardsCount(); i++) {
             Placement shard = directory.getShards(i);

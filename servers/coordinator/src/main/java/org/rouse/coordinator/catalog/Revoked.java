@@ -50,10 +50,6 @@ public final class Revoked {
                                     .build());
         }
         Directory restored = next.build();
-        if (!RollCall.isLogged(restored) && !Certificates.issuedAfterS(restored).isEmpty()) {
-            throw new Directories.Objection(
-                    "not every coordinator is known to read this backup's revocations; start or upgrade them all first");
-        }
         for (Placement group : Directories.placements(restored)) {
             List<String> shutOut = group.getWantedList().stream()
                     .filter(node -> Certificates.least(Certificates.standing(restored, node))

@@ -11,10 +11,8 @@ import org.rouse.coordinator.proto.Placement;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.Seat;
-import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.TokenRoll;
-import org.rouse.shard.clients.Warrants;
 
 /** Takes revocations to every shard, and knows which have yet to confirm them. One that does not answer is asked again at the next {@link #push}. */
 final class RollCall {
@@ -32,13 +30,7 @@ final class RollCall {
 
     /** Marks a change as one that every shard must hear of, whichever node leads the catalog by then. */
     static Directory withRevocation(Directory edited) {
-        return isLogged(edited)
-                ? edited.toBuilder().setRevokedIn(edited.getVersion() + 1).build()
-                : edited;
-    }
-
-    static boolean isLogged(Directory directory) {
-        return ClusterVersions.of(directory) >= Warrants.LOGGED_FROM_VERSION;
+        return edited.toBuilder().setRevokedIn(edited.getVersion() + 1).build();
     }
 
     /** Has every shard confirm the present directory, and gives its version. */
@@ -65,10 +57,7 @@ final class RollCall {
         }
     }
 
-    /**
-     * The shards, and the coordinators, through which something that this version has revoked may still act. Until the shards
-     * can log it, that includes a coordinator that is down, since it may lead on its old copy.
-     */
+    /** The shards, and the coordinators, through which something that this version has revoked may still act. */
     List<String> unreached(long version) {
         Directory directory = state.directory();
         List<String> unreached = new ArrayList<>();
@@ -79,10 +68,7 @@ final class RollCall {
         }
         for (Seat seat : directory.getCoordinatorsList()) {
             Heartbeat beat = host.heartbeat(seat.getNode());
-            boolean mayLeadUnaware = !isLogged(directory)
-                    && !Certificates.standing(directory, seat.getNode()).getRevoked();
-            boolean isBehind = beat == null || beat.getDirectoryVersion() < version;
-            if (isBehind && (mayLeadUnaware || (beat != null && !beat.getDiskHangs()))) {
+            if (beat != null && !beat.getDiskHangs() && beat.getDirectoryVersion() < version) {
                 unreached.add(seat.getNode());
             }
         }
@@ -90,9 +76,7 @@ final class RollCall {
     }
 
     private void answered(String building, Directory sent, Result result, LongConsumer confirm) {
-        ShardReply reply = result.getShard();
-        // A leader of release 0.2.0 takes the roll for an empty request.
-        if (isLogged(sent) ? reply.getRolled() >= sent.getVersion() : reply.hasRolled() || reply.hasMistake()) {
+        if (result.getShard().getRolled() >= sent.getVersion()) {
             confirm.accept(sent.getVersion());
         }
         asking.remove(building);

@@ -147,15 +147,14 @@ final class SiteEditor {
             if (edit.onlyChecks) {
                 return () -> DisableCarrier.check(host, moves, refusal);
             }
-            Runnable logging = () -> leader.errors.guard(
-                    edit.answer, () -> log(edit, draft, strandings.needsVersion3() || moves.movesAny()));
+            Runnable logging = () -> leader.errors.guard(edit.answer, () -> log(edit, draft));
             RenameNotice notice = RenameNotice.newBuilder()
                     .setEdit(edit.id)
                     .setVersion(draft.version)
                     .build();
             DisableCarrier carrier = new DisableCarrier(host, moves, notice, logging, refusal);
             Runnable carrying = () -> {
-                if (ClusterVersions.of(state.directory()) >= 3 && !hasAnotherBase(edit, draft.version)) {
+                if (!hasAnotherBase(edit, draft.version)) {
                     edit.whenOver.add(carrier::conclude);
                     carrier.next();
                 } else {
@@ -247,7 +246,7 @@ final class SiteEditor {
         }
     }
 
-    private void log(Edit edit, Draft draft, boolean needsVersion3) {
+    private void log(Edit edit, Draft draft) {
         if (stopped) {
             return;
         }
@@ -266,9 +265,7 @@ final class SiteEditor {
                             + ", but version " + (version - 1) + " is in force; plan it again")));
             return;
         }
-        boolean beforeVersion3 = ClusterVersions.of(state.directory()) < 3;
-        if ((needsVersion3 && beforeVersion3)
-                || !ClusterVersions.canInstall(state.directory(), host.release(), compiled.changedPlans())) {
+        if (!ClusterVersions.canInstall(state.directory(), host.release(), compiled.changedPlans())) {
             refuse(
                     edit,
                     CatalogLeader.mistakes(List.of(
@@ -282,14 +279,9 @@ final class SiteEditor {
                         .setVersion(version)
                         .setAtUs(loop.wallUs()))
                 .addAllPlans(compiled.changedPlans())
-                .addAllCells(compiled.book().stream()
-                        .map(cell -> beforeVersion3
-                                ? cell.toBuilder().clearBuildings().build()
-                                : cell)
-                        .toList())
+                .addAllCells(compiled.book())
                 .build();
-        boolean replaces =
-                !beforeVersion3 && version == 1 && change.getSite().getWhy().equals(ActionLog.AFTER_A_LOST_CLUSTER);
+        boolean replaces = version == 1 && change.getSite().getWhy().equals(ActionLog.AFTER_A_LOST_CLUSTER);
         leader.change(
                 edit.request,
                 d -> Directories.withSite(

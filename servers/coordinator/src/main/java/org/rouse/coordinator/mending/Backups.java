@@ -34,7 +34,6 @@ import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.Revocations;
 import org.rouse.messages.proto.StorePage;
 import org.rouse.messages.proto.Unit;
-import org.rouse.shard.clients.Warrants;
 import org.rouse.site.SiteFiles;
 
 /** Takes a backup of a running cluster, and restores one. */
@@ -80,12 +79,13 @@ public final class Backups {
                     })
                     .thenCompose(
                             wanted -> new Imaging(new Shards(coordinator, coordinator.buildings())).imagesOf(wanted))
+                    .thenCompose(images ->
+                            formatOf(images.values()).thenAccept(format::accept).thenApply(told -> images))
                     .thenCompose(images -> version().thenCompose(after -> {
                         if (!after.equals(version)) {
                             throw new UnavailableException("the site changed during the backup; ask again");
                         }
                         backup.setEarliestWallUs(RestoredEpoch.earliestWallUs(sites, images.values(), wallUs));
-                        format.accept(formatOf(images.values()));
                         return Shards.all(
                                 images.keySet(), building -> fetch(requireNonNull(images.get(building)), 0, pages));
                     }))
@@ -93,8 +93,7 @@ public final class Backups {
                         backup.addAllBuildings(images.values());
                         // One that is in both lists has left during the backup.
                         List<String> former = coordinator.formerBuildings().stream()
-                                .filter(building -> !images.containsKey(building)
-                                        && images.values().stream().anyMatch(BuildingImage::hasOversight))
+                                .filter(building -> !images.containsKey(building))
                                 .toList();
                         return Shards.all(former, building -> remainsOf(building, pages));
                     })
@@ -129,10 +128,15 @@ public final class Backups {
         return oversight.getAlarmsCount() > 0 || oversight.getStandingCount() > 0;
     }
 
-    private static int formatOf(Collection<Mended> images) {
-        return images.stream().anyMatch(saved -> saved.getImage().hasOversight())
-                ? BackupWriter.FORMAT
-                : Release.FIRST_ROLLING_VERSION;
+    /** The cluster's version, of which a shard may have heard before this node. */
+    private CompletableFuture<Integer> formatOf(Collection<Mended> images) {
+        return coordinator
+                .status()
+                .thenApply(status -> images.stream()
+                                .allMatch(saved ->
+                                        Release.CURRENT.isReadableAt(status.clusterVersion(), saved.getImage()))
+                        ? status.clusterVersion()
+                        : BackupWriter.FORMAT);
     }
 
     /**
@@ -170,14 +174,12 @@ public final class Backups {
                 .build();
         SiteFiles files = SiteFiles.of(backup.getFilesMap());
         Supplier<CompletableFuture<InstalledSite>> apply = () -> coordinator.apply(files, who, why, 0, units, true);
-        return checkVersion(backup).thenCompose(clusterVersion -> revokeAgain(
-                        backup.getRevocations(), clusterVersion, who)
+        return checkVersion(backup)
+                .thenCompose(readable -> revokeAgain(backup.getRevocations(), who))
                 .thenCompose(revoked -> makeShards(buildings, former, who))
-                .thenCompose(made -> made || clusterVersion < 3
-                        ? CompletableFuture.completedFuture(null)
-                        : coordinator.check(files, units))
+                .thenCompose(made -> made ? CompletableFuture.completedFuture(null) : coordinator.check(files, units))
                 .thenCompose(checked -> new Repairs(coordinator).pause(withShards(buildings, former), pause))
-                .thenCompose(paused -> (clusterVersion >= 3 ? applyWithLoadsOwed(apply, paused) : apply.get())
+                .thenCompose(paused -> applyWithLoadsOwed(apply, paused)
                         .thenCompose(applied -> loadPages(pieces, paused))
                         .thenCompose(loaded -> Shards.all(
                                 paused.keySet(),
@@ -187,7 +189,7 @@ public final class Backups {
                                         paused,
                                         MOST_TRIES)))
                         .thenCompose(loaded -> resumeFormer(loaded, former, who))
-                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(afterPausing(failure)))));
+                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(afterPausing(failure))));
     }
 
     /** A cluster that has a site of its own may never have had a former building. */
@@ -254,7 +256,7 @@ public final class Backups {
                 : failure;
     }
 
-    /** What a backup of an earlier release, or from the middle of an upgrade, does not hold. */
+    /** What a backup of a release before 0.3.0 does not hold. */
     public static List<String> lacks(Backup backup) {
         List<String> lacks = new ArrayList<>();
         if (!backup.getBuildingsList().stream().allMatch(BuildingImage::hasOversight)) {
@@ -267,25 +269,18 @@ public final class Backups {
         return lacks;
     }
 
-    /** A new cluster too has an older version until it has heard from all of its coordinators. */
-    private CompletableFuture<Integer> checkVersion(Backup backup) {
-        return coordinator.status().thenApply(status -> {
+    private CompletableFuture<Void> checkVersion(Backup backup) {
+        return coordinator.status().thenAccept(status -> {
             if (!backup.getBuildingsList().stream()
                     .allMatch(image -> Release.CURRENT.isReadableAt(status.clusterVersion(), image))) {
                 throw new UnavailableException(
                         "not every coordinator is known to read this backup; start or upgrade them all, or remove those that are gone");
             }
-            return status.clusterVersion();
         });
     }
 
-    /** A catalog's leader of release 0.2.0 refuses the request, so one that would change nothing is not made of it. */
-    private CompletableFuture<Void> revokeAgain(Revocations revocations, int clusterVersion, String who) {
+    private CompletableFuture<Void> revokeAgain(Revocations revocations, String who) {
         return revocations.equals(Revocations.getDefaultInstance())
-                        || (clusterVersion < Warrants.LOGGED_FROM_VERSION
-                                && revocations.equals(coordinator.revocations().toBuilder()
-                                        .setCredentials(revocations.getCredentials())
-                                        .build()))
                 ? CompletableFuture.completedFuture(null)
                 : coordinator.restoreRevocations(revocations, who);
     }

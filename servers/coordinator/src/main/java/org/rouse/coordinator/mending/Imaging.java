@@ -27,7 +27,7 @@ record Imaging(Shards shards) {
         return images().thenApply(images -> {
             images.forEach((building, saved) -> {
                 long wanted = planVersions.getOrDefault(building, 0L);
-                if (saved.hasPlanVersion() && saved.getPlanVersion() < wanted) {
+                if (saved.getPlanVersion() < wanted) {
                     throw new UnavailableException(building + " has yet to install version " + wanted
                             + " of the site; ask again once 'rouse apply' has answered");
                 }
@@ -37,10 +37,7 @@ record Imaging(Shards shards) {
     }
 
     private CompletableFuture<Map<String, Mended>> images() {
-        return shards.order(building -> Mend.newBuilder().setReadyCut(true))
-                .thenCompose(ready -> ready.values().stream().allMatch(answer -> answer.getTicket() != 0)
-                        ? atACut(ready)
-                        : behindGates());
+        return shards.order(building -> Mend.newBuilder().setReadyCut(true)).thenCompose(this::atACut);
     }
 
     private CompletableFuture<Map<String, Mended>> atACut(Map<String, Mended> ready) {
@@ -48,10 +45,10 @@ record Imaging(Shards shards) {
         ready.forEach((building, answer) -> tickets.putTickets(building, answer.getTicket()));
         Cut cut = tickets.build();
         return shards.order(building -> Mend.newBuilder().setCut(cut))
-                .thenApply(taken -> undisturbed(taken, "another backup"))
+                .thenApply(Imaging::undisturbed)
                 .thenCompose(
                         taken -> shards.order(building -> Mend.newBuilder().setCutImage(imageOrder(building, taken))))
-                .thenApply(images -> undisturbed(images, "another backup"));
+                .thenApply(Imaging::undisturbed);
     }
 
     private static CutImage.Builder imageOrder(String building, Map<String, Mended> taken) {
@@ -64,28 +61,11 @@ record Imaging(Shards shards) {
         return order;
     }
 
-    /**
-     * For leaders of release 0.2.0. A commit across buildings needs a branch in a shard other than its home, from before its
-     * decision until that shard has applied it. So if every gate waited for those to end, and let none in, each such commit is
-     * wholly before all the images or wholly after them.
-     */
-    private CompletableFuture<Map<String, Mended>> behindGates() {
-        return shards.order(building -> Mend.newBuilder().setCloseGate(true)).thenCompose(closed -> shards.order(
-                        building -> Mend.newBuilder().setImage(true))
-                .thenCompose(images -> shards.order(building -> Mend.newBuilder()
-                                .setOpenGate(
-                                        requireNonNull(closed.get(building)).getTicket()))
-                        .thenApply(opened -> {
-                            undisturbed(opened, "a transaction across buildings");
-                            return images;
-                        })));
-    }
-
-    private static Map<String, Mended> undisturbed(Map<String, Mended> answers, String cause) {
+    private static Map<String, Mended> undisturbed(Map<String, Mended> answers) {
         answers.forEach((building, answer) -> {
             if (answer.getTicket() == 0) {
                 throw new UnavailableException(
-                        cause + ", or a failover, disturbed the backup of " + building + "; ask again");
+                        "another backup, or a failover, disturbed the backup of " + building + "; ask again");
             }
         });
         return answers;

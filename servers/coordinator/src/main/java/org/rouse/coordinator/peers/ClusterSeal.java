@@ -5,8 +5,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ends each message between the coordinators of a cluster that has an identity. Two foundings use the same names, certificates,
- * terms and indexes, so nothing else tells their messages apart. Cluster zero has no seal, since its nodes may be of 0.2.0.
+ * Ends each message between the coordinators of a cluster. Two foundings use the same names, certificates,
+ * terms and indexes, so nothing else tells their messages apart. The seal also shuts out releases before 0.3.0, which have none.
  */
 record ClusterSeal(long cluster) {
     /** The start of a protobuf field numbered 129 and 16 bytes long, so a sealed message still parses. */
@@ -15,20 +15,18 @@ record ClusterSeal(long cluster) {
     private static final int BYTES = MARK.length + Long.BYTES;
 
     byte[] add(byte[] message) {
-        return cluster == 0
-                ? message
-                : ByteBuffer.allocate(message.length + BYTES)
-                        .put(message)
-                        .put(MARK)
-                        .putLong(cluster)
-                        .array();
+        return ByteBuffer.allocate(message.length + BYTES)
+                .put(message)
+                .put(MARK)
+                .putLong(cluster)
+                .array();
     }
 
     /** Null if the message is of another cluster, or only one end has yet taken up the identity that an upgrade drew. */
-    byte @Nullable [] remove(byte[] message) {
+    byte @Nullable [] remove(byte[] message, boolean mayLackIt) {
         int end = message.length - BYTES;
         if (end < 0 || !Arrays.equals(message, end, end + MARK.length, MARK, 0, MARK.length)) {
-            return cluster == 0 ? message : null;
+            return cluster == 0 && mayLackIt ? message : null;
         }
         return ByteBuffer.wrap(message).getLong(end + MARK.length) == cluster ? Arrays.copyOf(message, end) : null;
     }

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.rouse.messages.Release;
 import org.rouse.platform.Delays;
 import org.rouse.platform.Loop;
 import org.rouse.platform.TokenBucket;
@@ -43,6 +44,8 @@ public final class GuardedTransport implements Transport {
     private volatile ClusterSeal seal = new ClusterSeal(0);
     private volatile Predicate<String> isWelcomeStranger = node -> false;
     private volatile boolean apart;
+    /** By node, the newest cluster version in its last heartbeat. */
+    private final Map<String, Integer> newestVersions = new ConcurrentHashMap<>();
 
     public GuardedTransport(Transport transport, Predicate<String> isCoordinator) {
         this.transport = transport;
@@ -61,7 +64,7 @@ public final class GuardedTransport implements Transport {
             if (gossipsWith(node)) {
                 transport.send(node, mailbox, message);
             }
-        } else if (!apart && (!Transport.isCoordinator(node) || isCoordinator.test(node))) {
+        } else if (!apart && (!Transport.isCoordinator(node) || (isCoordinator.test(node) && !isOutdated(node)))) {
             transport.send(node, mailbox, Transport.isCoordinator(node) ? seal.add(message) : message);
         }
     }
@@ -86,7 +89,9 @@ public final class GuardedTransport implements Transport {
                 dropped(from, mailbox, "the sender is not one of this cluster's coordinators");
                 return;
             }
-            byte[] opened = gossip ? message : seal.remove(message);
+            // Release 0.3.0 seals nothing until its cluster has an identity.
+            byte[] opened =
+                    gossip ? message : seal.remove(message, Release.worksBeside(newestVersions.getOrDefault(from, 0)));
             // While a node fetches its first directory, this is no fault. The heartbeats show when it is one.
             if (opened != null) {
                 receiver.receive(from, opened);
@@ -102,6 +107,15 @@ public final class GuardedTransport implements Transport {
     /** A node that stands apart says nothing but its heartbeats, to coordinators or to gateways. */
     void setApart(boolean standsApart) {
         apart = standsApart;
+    }
+
+    void heardVersion(String node, int newestVersion) {
+        newestVersions.put(node, newestVersion);
+    }
+
+    private boolean isOutdated(String node) {
+        Integer version = newestVersions.get(node);
+        return version != null && !Release.worksBeside(version);
     }
 
     void welcome(Predicate<String> strangers) {

@@ -1,5 +1,7 @@
 package org.rouse.coordinator.peers;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +39,7 @@ public final class NodeHeartbeats {
     private final Node node;
     private final Post<Gossip> post;
     private final Map<String, Heard> heard = new ConcurrentHashMap<>();
-    /** From nodes of another cluster, and from those that the directory lacks. They count as down. */
+    /** From nodes of another cluster or too old a release, and from those that the directory lacks. They count as down. */
     private final Map<String, Heard> outsiders = new ConcurrentHashMap<>();
 
     private final String self;
@@ -125,6 +127,15 @@ public final class NodeHeartbeats {
         return fresh(peer, heard.get(peer));
     }
 
+    /** The newest cluster version that the node's release knows, or zero if it is down. Any thread may ask. */
+    public int newestVersion(String peer) {
+        if (peer.equals(self)) {
+            return node.release().newestVersion();
+        }
+        Heartbeat beat = heartbeat(peer);
+        return beat == null ? 0 : beat.getNewestVersion();
+    }
+
     /** Whether it was up at any time since this node started. Any thread may ask. */
     public boolean wasEverUp(String peer) {
         return heard.containsKey(peer);
@@ -154,7 +165,7 @@ public final class NodeHeartbeats {
                 .map(this::heartbeat)
                 .anyMatch(beat -> beat != null
                         && beat.getDirectoryVersion() > own.getVersion()
-                        && (!beat.hasBuildings() || beat.getBuildings() != hashOfBuildings(own)));
+                        && beat.getBuildings() != hashOfBuildings(own));
     }
 
     private boolean hasStoodStill() {
@@ -165,7 +176,7 @@ public final class NodeHeartbeats {
         return Hashes.of(directory.getShardsCount() + " " + directory.getBuildingsList());
     }
 
-    /** Empty unless this node's disk is of another cluster than most of its peers', or it has been removed. Any thread may ask. */
+    /** Empty unless this node's disk is of another cluster than most of its peers', they are too old, or it has been removed. Any thread may ask. */
     public String whyApart() {
         return whyApart;
     }
@@ -263,21 +274,34 @@ public final class NodeHeartbeats {
     }
 
     private void judgeLineage(PeerSurvey census) {
-        String foreigners = String.join(", ", census.foreigners());
-        whyApart = census.isOutnumbered()
-                ? self + " has the disk of another cluster than " + foreigners
-                        + ", as after a restore, or one from before the upgrade that they cannot tell from such. It takes no part."
-                        + " Stop it, move its data folder aside, and start it again"
-                : whyRemoved(census);
+        List<String> foreigners = census.foreigners();
+        List<String> outdated = census.outdated();
+        String tooOld = outdated.isEmpty()
+                ? ""
+                : Release.outdated(
+                        outdated.get(0),
+                        requireNonNull(census.others().get(outdated.get(0))).getRelease());
+        if (census.isOutnumberedBy(outdated)) {
+            whyApart = tooOld + ", so " + self
+                    + " takes no part. Stop every coordinator and gateway, and start them all on this release";
+        } else if (census.isOutnumberedBy(foreigners)) {
+            whyApart = self + " has the disk of another cluster than " + String.join(", ", foreigners)
+                    + ", as after a restore, or one from before the upgrade that they cannot tell from such. It takes no part."
+                    + " Stop it, move its data folder aside, and start it again";
+        } else {
+            whyApart = whyRemoved(census);
+        }
         transport.setApart(!whyApart.isEmpty());
-        if (!foreigners.isEmpty() && census.hasListened() && loop.nowUs() >= complainAtUs) {
+        if (foreigners.size() + outdated.size() > 0 && census.hasListened() && loop.nowUs() >= complainAtUs) {
             complainAtUs = loop.nowUs() + COMPLAIN_US;
-            if (whyApart.isEmpty()) {
+            if (!whyApart.isEmpty()) {
+                LOG.error("{}.", whyApart);
+            } else if (!outdated.isEmpty()) {
+                LOG.warn("{}. It counts as down until it is upgraded.", tooOld);
+            } else {
                 LOG.warn(
                         "{} counts as down, because its disk is of another cluster. Start it with an empty one.",
-                        foreigners);
-            } else {
-                LOG.error("{}.", whyApart);
+                        String.join(", ", foreigners));
             }
         }
     }
@@ -294,7 +318,8 @@ public final class NodeHeartbeats {
         if (gossip.hasHeartbeat()) {
             heardBeat(from, gossip.getHeartbeat());
 
-        } else if (gossip.hasSendDirectory() && transport.isMember(from) && mayHaveDirectory(from, gossip)) {
+        } else if (gossip.hasSendDirectory() && transport.isMember(from) && gossip.getChecksCluster()) {
+            // A release before 0.3.0 would store the directory of any cluster, and pass for its member ever after.
             post.send(from, Gossip.newBuilder().setDirectory(node.directory()).build());
         } else if (gossip.hasForce() && heartbeat(from) != null) {
             node.force(gossip.getForce());
@@ -304,13 +329,9 @@ public final class NodeHeartbeats {
         }
     }
 
-    /** A node of 0.2.0 would store the directory of any cluster, and pass for its member ever after. */
-    private boolean mayHaveDirectory(String asker, Gossip ask) {
-        return ask.getChecksCluster() || node.directory().getCluster() == 0 || heartbeat(asker) != null;
-    }
-
     private void heardBeat(String from, Heartbeat beat) {
 
+        transport.heardVersion(from, beat.getNewestVersion());
         Directory own = node.directory();
         boolean foreign = PeerSurvey.isForeign(own, node.mark(), beat);
         boolean inside = !foreign && transport.isMember(from);

@@ -3,10 +3,12 @@ package org.rouse.coordinator.peers;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.rouse.coordinator.catalog.ClusterIds;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.Leaderless;
+import org.rouse.messages.Release;
 
 /**
  * What the other nodes that are up say at one moment, of whichever cluster they are.
@@ -16,11 +18,16 @@ import org.rouse.coordinator.proto.Leaderless;
  * @param hasListened whether this node has run for long enough to have heard each that sends to it
  */
 public record PeerSurvey(Directory own, long mark, SortedMap<String, Heartbeat> others, boolean hasListened) {
-    /** A node without a directory is of no cluster yet, and so foreign to none. */
+    /** Whether the node is of another cluster, or too old to work with. A node without a directory is of no cluster yet. */
     static boolean isForeign(Directory own, long mark, Heartbeat beat) {
-        return own.getVersion() > 0
-                && beat.getDirectoryVersion() > 0
-                && !ClusterIds.of(own, mark).isKin(ClusterIds.of(beat));
+        return isOutdated(beat)
+                || (own.getVersion() > 0
+                        && beat.getDirectoryVersion() > 0
+                        && !ClusterIds.of(own, mark).isKin(ClusterIds.of(beat)));
+    }
+
+    private static boolean isOutdated(Heartbeat beat) {
+        return !Release.worksBeside(beat.getNewestVersion());
     }
 
     public SortedMap<String, Heartbeat> kin() {
@@ -50,14 +57,23 @@ public record PeerSurvey(Directory own, long mark, SortedMap<String, Heartbeat> 
 
     /** The coordinators of this node's directory that now belong to another cluster. */
     List<String> foreigners() {
-        return own.getCoordinatorsList().stream()
-                .map(seat -> seat.getNode())
-                .filter(node -> others.containsKey(node) && isForeign(own, mark, others.get(node)))
-                .toList();
+        return seated(beat -> isForeign(own, mark, beat) && !isOutdated(beat));
     }
 
-    boolean isOutnumbered() {
-        return foreigners().size() > members(ClusterIds.of(own, mark));
+    /** Those that run too old a release. */
+    List<String> outdated() {
+        return seated(PeerSurvey::isOutdated);
+    }
+
+    boolean isOutnumberedBy(List<String> outsiders) {
+        return outsiders.size() > members(ClusterIds.of(own, mark));
+    }
+
+    private List<String> seated(Predicate<Heartbeat> test) {
+        return own.getCoordinatorsList().stream()
+                .map(seat -> seat.getNode())
+                .filter(node -> others.containsKey(node) && test.test(others.get(node)))
+                .toList();
     }
 
     /** For a node without a directory: whether to take this node's. It goes by a leader, or else by the greater number. */
@@ -73,7 +89,8 @@ public record PeerSurvey(Directory own, long mark, SortedMap<String, Heartbeat> 
 
     private long members(ClusterIds cluster) {
         return others.values().stream()
-                .filter(beat -> beat.getDirectoryVersion() > 0 && cluster.isKin(ClusterIds.of(beat)))
+                .filter(beat ->
+                        beat.getDirectoryVersion() > 0 && !isOutdated(beat) && cluster.isKin(ClusterIds.of(beat)))
                 .count();
     }
 }

@@ -89,9 +89,6 @@ public final class RuleMoves {
     }
 
     /** Whether a rule gets another name or home. */
-    public boolean movesAny() {
-        return !heirs.isEmpty();
-    }
 
     /** Where there may be an order that matters. */
     public NavigableSet<String> buildings() {

@@ -22,7 +22,6 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.rules.Names;
 import org.rouse.rules.Owners;
 import org.rouse.shard.state.Fittings;
-import org.rouse.shard.state.GainedOwners;
 import org.rouse.shard.state.Succession;
 import org.rouse.tuples.HoldTerms;
 
@@ -41,7 +40,6 @@ public final class Strandings {
     private final Map<String, List<String>> lastingEvents = new TreeMap<>();
 
     private final Map<String, Long> reseated = new TreeMap<>();
-    private boolean needsVersion3;
 
     /** {@code after} is null if the device's building no longer has it. */
     private record Change(DeviceSpec before, @Nullable DeviceSpec after, boolean leavesItsNameToAnother) {
@@ -127,11 +125,6 @@ public final class Strandings {
         return reseated;
     }
 
-    /** Whether a shard of release 0.2.0 would make something else of the change. */
-    public boolean needsVersion3() {
-        return needsVersion3;
-    }
-
     /** A sentence for each of these locks that is a pending part, and would be cut off. */
     public List<String> amongParts(Collection<LockRow> locks) {
         return locks.stream()
@@ -156,7 +149,6 @@ public final class Strandings {
 
     private void compare(BuildingPlan old, BuildingPlan plan) {
         Succession succession = new Succession(old, plan);
-        needsVersion3 |= !succession.isClearBeforeVersion3() || GainedOwners.between(old, plan);
         if (!succession.unseated().isEmpty()) {
             reseated.put(old.getBuilding(), old.getVersion());
         }

@@ -182,10 +182,10 @@ final class CellSession {
             return;
         }
         GatewayRation ration = rations.computeIfAbsent(gateway, any -> new GatewayRation(tenure.steadyUs()));
-        if (!ration.allowsBatch(message.getItemsCount(), tenure.steadyUs())) {
+        if (!ration.allowsBatch(message.getItemsCount(), tenure.steadyUs())
+                || !versions.admits(gateway, message, tenure.loop().wallUs())) {
             return;
         }
-        versions.gatewayRuns(gateway, message.getRelease(), message.getNewestVersion());
         boolean isOwner = gateway.equals(spec.getGateway());
         if (isOwner) {
             ownerHeardUs = tenure.steadyUs();
@@ -214,10 +214,7 @@ final class CellSession {
     }
 
     private boolean canKeepWireApart() {
-        return !wired.isEmpty()
-                && tenure.clusterVersion() >= 3
-                && versions.knows(spec.getGateway(), 3)
-                && tenure.lateness().readUpToUs() - ownerHeardUs < UNSERVED_AFTER_US;
+        return !wired.isEmpty() && tenure.lateness().readUpToUs() - ownerHeardUs < UNSERVED_AFTER_US;
     }
 
     /** Whoever serves the cell is given the whole of it again. */

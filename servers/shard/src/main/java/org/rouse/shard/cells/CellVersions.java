@@ -7,8 +7,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import org.rouse.messages.Release;
 import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.FromGateway;
 import org.rouse.messages.proto.ShardStatus;
 import org.rouse.wire.GatewayLink;
 
@@ -18,16 +21,27 @@ final class CellVersions {
 
     private final Map<String, String> releases = new HashMap<>();
     private final Map<String, Integer> newestVersions = new HashMap<>();
+    private final Map<String, Long> outdatedSinceUs = new TreeMap<>();
     private final Map<Integer, Integer> radioVersions = new HashMap<>();
     private final Map<Integer, Long> foreignSinceUs = new LinkedHashMap<>();
     /** Counted again after a change, and not for each status. */
     private final Map<Integer, Integer> devicesByVersion = new HashMap<>(2);
 
-    void gatewayRuns(String gateway, String release, int newestVersion) {
-        if (!release.isEmpty() && release.length() <= MOST_RELEASE_CHARS) {
-            releases.put(gateway, release);
-            newestVersions.put(gateway, newestVersion);
+    /** Whether the gateway may be served. It says what it runs when it asks for a roster, and in each session's first batch. */
+    boolean admits(String gateway, FromGateway message, long wallUs) {
+        if (message.getSession() == 0 || message.getBatch() == 1) {
+            String release = message.getRelease();
+            if (!release.isEmpty() && release.length() <= MOST_RELEASE_CHARS) {
+                releases.put(gateway, release);
+            }
+            newestVersions.put(gateway, message.getNewestVersion());
+            if (Release.worksBeside(message.getNewestVersion())) {
+                outdatedSinceUs.remove(gateway);
+            } else {
+                outdatedSinceUs.putIfAbsent(gateway, wallUs);
+            }
         }
+        return !outdatedSinceUs.containsKey(gateway);
     }
 
     /** False for a gateway that has not been heard. */
@@ -51,8 +65,10 @@ final class CellVersions {
     }
 
     void keepOnly(CellSpec cell, Set<Integer> addresses) {
-        releases.keySet().retainAll(List.of(cell.getGateway(), cell.getBackup()));
-        newestVersions.keySet().retainAll(releases.keySet());
+        List<String> gateways = List.of(cell.getGateway(), cell.getBackup());
+        releases.keySet().retainAll(gateways);
+        newestVersions.keySet().retainAll(gateways);
+        outdatedSinceUs.keySet().retainAll(gateways);
         radioVersions.keySet().retainAll(addresses);
         devicesByVersion.clear();
         foreignSinceUs.keySet().retainAll(addresses);
@@ -71,6 +87,12 @@ final class CellVersions {
                             + ", and takes no part until it has new firmware"
                             + (foreignSinceUs.size() > 1 ? "; so do " + (foreignSinceUs.size() - 1) + " more" : ""));
         });
+        outdatedSinceUs.forEach((gateway, sinceUs) -> status.addAlarmsBuilder()
+                .setKind("outdated")
+                .setSubject(gateway)
+                .setSinceUs(sinceUs)
+                .setText(Release.outdated(gateway, releases.getOrDefault(gateway, ""))
+                        + "; it serves no cell until it is upgraded"));
         status.putAllGatewayReleases(releases);
         if (devicesByVersion.isEmpty()) {
             radioVersions.values().stream()

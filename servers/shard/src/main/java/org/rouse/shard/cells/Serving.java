@@ -142,10 +142,9 @@ final class Serving {
         return true;
     }
 
-    /** To lose the radio is worse than to lose any number of shards. But until version 3 some shards would give up wired equipment with it. */
+    /** To lose the radio is worse than to lose any number of shards. */
     private long handicap(FromGateway message) {
-        boolean keepsItsCell = message.getRunsWired() && tenure.clusterVersion() < 3;
-        return (message.getRadioLost() && !keepsItsCell ? 1L << Integer.SIZE : 0) + message.getShardsUnheard();
+        return (message.getRadioLost() ? 1L << Integer.SIZE : 0) + message.getShardsUnheard();
     }
 
     private boolean keeps(CellSpec cell) {

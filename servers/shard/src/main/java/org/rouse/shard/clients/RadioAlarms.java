@@ -65,9 +65,7 @@ final class RadioAlarms {
             }
             alarms = standing;
             hasLooked = true;
-            if (tenure.clusterVersion() >= 3) {
-                logForTheNextLeader();
-            }
+            logForTheNextLeader();
         }
     }
 

@@ -17,9 +17,8 @@ public final class Warrants {
             ShardReply.newBuilder().setRevoked(true).build();
 
     /** The first cluster version whose logs can hold a revocation. */
-    public static final int LOGGED_FROM_VERSION = 3;
-
     private final Tenure tenure;
+
     private final ShardHost host;
 
     public Warrants(Tenure tenure, ShardHost host) {
@@ -45,8 +44,7 @@ public final class Warrants {
             reply.accept(Replies.unavailable("the leader of " + tenure.building() + " has yet to get the directory"));
             return;
         }
-        if (tenure.log().latestVersion() >= LOGGED_FROM_VERSION
-                && roll.getDirectoryVersion() > tenure.state().tokens().getDirectoryVersion()) {
+        if (roll.getDirectoryVersion() > tenure.state().tokens().getDirectoryVersion()) {
             tenure.log().record(Fact.newBuilder().setRolled(roll));
         }
         submissions.abortRevoked();

@@ -19,7 +19,6 @@ import org.rouse.shard.participant.Pending;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Fenced;
 import org.rouse.shard.proto.PendingPart;
-import org.rouse.shard.state.GainedOwners;
 import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.Succession;
 
@@ -49,12 +48,7 @@ public final class Changeover {
     private Set<TxnId> inDoubt = Set.of();
 
     /** {@code leaving} and {@code bags} have the names of the plan in force. */
-    private record Wanted(
-            BuildingPlan plan,
-            Set<String> bags,
-            List<String> leaving,
-            Map<String, String> renames,
-            boolean needsVersion3) {}
+    private record Wanted(BuildingPlan plan, Set<String> bags, List<String> leaving, Map<String, String> renames) {}
 
     public Changeover(Tenure tenure, Release release, Participant participant, Runnable onInstalled) {
         this.release = release;
@@ -76,8 +70,7 @@ public final class Changeover {
                 old.devices().keySet().stream()
                         .filter(name -> succession.heirOf(name) == null)
                         .toList(),
-                succession.renames(),
-                !succession.isClearBeforeVersion3() || GainedOwners.between(old.source(), plan));
+                succession.renames());
         participant.sweeps().reopen();
         closedSinceUs = OPEN;
         patienceUs = FIRST_PATIENCE_US;
@@ -114,14 +107,13 @@ public final class Changeover {
 
     /** The catalog may have heard of a new cluster version before this leader. */
     private boolean canLog(Wanted next) {
-        int version = tenure.log().latestVersion();
-        return (version >= 3 || !next.needsVersion3) && release.isReadableAt(version, next.plan);
+        return release.isReadableAt(tenure.log().latestVersion(), next.plan);
     }
 
     private void log(Wanted next) {
         wanted = null;
         participant.devices().forgetUnlogged(next.bags);
-        for (String device : tenure.clusterVersion() >= 3 ? next.leaving : List.<String>of()) {
+        for (String device : next.leaving) {
             for (PendingPart part :
                     List.copyOf(tenure.state().device(device).pending().values())) {
                 participant.devices().drop(device, part, "the device left its building's site");
@@ -129,10 +121,7 @@ public final class Changeover {
         }
         participant.devices().rename(next.renames);
         List<String> newcomers = newcomers(next);
-        tenure.log()
-                .record(Fact.newBuilder()
-                        .setInstalled(next.plan)
-                        .setRenamesHealth(!next.renames.isEmpty() && tenure.clusterVersion() >= 3));
+        tenure.log().record(Fact.newBuilder().setInstalled(next.plan).setRenamesHealth(!next.renames.isEmpty()));
         for (String device : newcomers) {
             // The last word of a unit that had this name before must not pass for the new one's.
             if (tenure.state().device(device).loggedSample() > 0) {

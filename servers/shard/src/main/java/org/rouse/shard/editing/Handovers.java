@@ -76,7 +76,7 @@ public final class Handovers {
     public void heard(String building, Handover message) {
         if (!message.hasCounters()) {
             answer(building, message);
-        } else if (message.getVersion() == version() && tenure.clusterVersion() >= 3) {
+        } else if (message.getVersion() == version()) {
             answers.put(building, message.getCounters());
             takeOver();
         }

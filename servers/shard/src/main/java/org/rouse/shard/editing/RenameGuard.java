@@ -27,15 +27,13 @@ public final class RenameGuard {
     }
 
     public void notice(RenameNotice notice, Consumer<ShardReply> reply) {
-        if (tenure.log().latestVersion() >= 3) {
-            record(RenameNotice.newBuilder()
-                    .setEdit(notice.getEdit())
-                    .setVersion(notice.getVersion())
-                    .addAllRules(notice.getRulesList())
-                    .setInstalled(notice.getInstalled())
-                    .setSinceSteadyUs(tenure.steadyUs())
-                    .setUntilSteadyUs(tenure.steadyUs() + ABANDONED_AFTER_US));
-        }
+        record(RenameNotice.newBuilder()
+                .setEdit(notice.getEdit())
+                .setVersion(notice.getVersion())
+                .addAllRules(notice.getRulesList())
+                .setInstalled(notice.getInstalled())
+                .setSinceSteadyUs(tenure.steadyUs())
+                .setUntilSteadyUs(tenure.steadyUs() + ABANDONED_AFTER_US));
         answer(ShardReply.newBuilder().setExplanation(Explanation.getDefaultInstance()), reply);
     }
 

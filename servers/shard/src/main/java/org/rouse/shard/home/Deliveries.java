@@ -38,9 +38,7 @@ public final class Deliveries {
         Decided.Builder decided = Decided.newBuilder();
         boolean countsAtHome = watched.stream().flatMap(List::stream).anyMatch(write -> tenure.plan()
                 .isFarAlternative(write.getOp().getBag()));
-        if (tenure.clusterVersion() >= 3
-                && (countsAtHome
-                        || watched.stream().filter(writes -> !writes.isEmpty()).count() > 1)) {
+        if (countsAtHome || watched.stream().filter(writes -> !writes.isEmpty()).count() > 1) {
             watched.forEach(decided.getSpreadBuilder().setTxn(txn).setCountsAtHome(countsAtHome)::addAllWrites);
         }
         for (Share share : shares) {
@@ -74,10 +72,6 @@ public final class Deliveries {
     }
 
     public void settled(Settled settled) {
-        if (tenure.clusterVersion() < 3 && settled.getDroppedCount() + settled.getSupersededCount() > 0) {
-            // That shard has learnt of the new version first. It is asked again.
-            return;
-        }
         for (Delivery delivery : of(settled.getTxn())) {
             if (delivery.getBuilding().equals(settled.getBuilding())
                     && !delivery.getLast().equals(settled)) {

@@ -113,7 +113,6 @@ public final class FollowUps {
         Long committedUs = tenure.isPaused() ? null : course(txn).committedUs;
         if (committedUs != null
                 && tenure.steadyUs() - committedUs >= DATED_AFTER_US
-                && tenure.clusterVersion() >= 3
                 && tenure.state().staged().of(txn).stream()
                         .anyMatch(part -> part.getOpsCount() > 0 && !part.hasCommittedSteadyUs())) {
             tenure.log()

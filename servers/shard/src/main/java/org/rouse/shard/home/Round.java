@@ -271,19 +271,7 @@ final class Round {
     }
 
     private void adopt(List<Binding> pinned) {
-        if (!values.adopt(pinned)) {
-            return;
-        }
-        if (takes != null && tenure.clusterVersion() < 3) {
-            // A leader of version 2 would keep the values that its commands were bound with.
-            stop(
-                    Progress.newBuilder()
-                            .setStatus(Progress.Status.LOST)
-                            .setReason(Reason.NOK)
-                            .setDetail("a reading changed before the decision")
-                            .build(),
-                    -1);
-        } else {
+        if (values.adopt(pinned)) {
             shares.all().forEach(share -> share.outdated = share.holds && takes != null);
         }
     }
@@ -457,10 +445,9 @@ final class Round {
                 && shares.all().stream().noneMatch(other -> other.holds && other != share);
     }
 
-    /** Values that go to actuators have to come home between two requests, and a leader of version 2 would miss the first. */
+    /** Values that go to actuators have to come home between two requests. */
     private boolean takesTwoAtOnce(String building, int secondStep) {
         return !isHome(building)
-                && tenure.clusterVersion() >= 3
                 && script.sent().isEmpty()
                 && secondStep < script.steps().size()
                 && script.steps().get(secondStep).building().equals(building);

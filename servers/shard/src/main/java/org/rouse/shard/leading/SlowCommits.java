@@ -39,7 +39,7 @@ public final class SlowCommits {
 
     private static void date(Tenure tenure, Stream<TxnId> commits) {
         List<TxnId> txns = commits.toList();
-        if (!txns.isEmpty() && tenure.clusterVersion() >= 3 && !tenure.isPaused()) {
+        if (!txns.isEmpty() && !tenure.isPaused()) {
             tenure.log()
                     .recordLazily(Fact.newBuilder()
                             .setPartsDated(

@@ -34,9 +34,7 @@ public final class Tenure {
     private final Rations rations;
     private final Lateness lateness;
     private final Suspensions suspensions;
-    private final BackupGate gate = new BackupGate(this);
     private final Quarantine quarantine = new Quarantine(this);
-    private final EarlySettlings earlySettlings = new EarlySettlings();
     private final Duties duties;
     private long serial;
     private @Nullable String halted;
@@ -104,14 +102,6 @@ public final class Tenure {
     /** What is recorded or sent now may use whatever this cluster version brought. */
     public int clusterVersion() {
         return log.version();
-    }
-
-    public BackupGate gate() {
-        return gate;
-    }
-
-    public EarlySettlings earlySettlings() {
-        return earlySettlings;
     }
 
     public Quarantine quarantine() {

@@ -3,7 +3,6 @@ package org.rouse.shard.mending;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
@@ -34,14 +33,12 @@ import org.rouse.shard.state.DeviceState;
  */
 public final class Mender implements Cells.Listener {
     private static final long SEEK_EVERY_US = 4_000_000;
-    private static final long POLL_US = 10_000;
     /** An incarnation has 20 bits on the radio. */
     private static final int HIGHEST_FENCE = (1 << 20) - 1_024;
 
     private final Tenure tenure;
     private final Cells cells;
     private final Cells.Listener serving;
-    private final BooleanSupplier hasForeignBranches;
     private final BiConsumer<DeviceSpec, GatewayItem> onUnlogged;
     private final @Nullable Pause pause;
     private final StorePages pages;
@@ -53,14 +50,12 @@ public final class Mender implements Cells.Listener {
             Tenure tenure,
             Cells cells,
             Cells.Listener serving,
-            BooleanSupplier hasForeignBranches,
             StorePages pages,
             BiConsumer<DeviceSpec, GatewayItem> onUnlogged) {
         this.onUnlogged = onUnlogged;
         this.tenure = tenure;
         this.cells = cells;
         this.serving = serving;
-        this.hasForeignBranches = hasForeignBranches;
         pause = tenure.state().epoch().pause();
         this.pages = pages;
     }
@@ -86,10 +81,6 @@ public final class Mender implements Cells.Listener {
         Mended.Builder answer = Mended.newBuilder();
         switch (order.getKindCase()) {
             case COMPARE -> compare(order.getCompare(), answer);
-            case CLOSE_GATE -> {
-                whenStill(answer.setTicket(tenure.gate().close()), reply);
-                return;
-            }
             case READY_CUT -> answer.setTicket(pages.ready());
             case CUT -> pages.cut(order.getCut(), answer);
             case IMAGE, CUT_IMAGE -> {
@@ -110,7 +101,6 @@ public final class Mender implements Cells.Listener {
                     return;
                 }
             }
-            case OPEN_GATE -> answer.setTicket(tenure.gate().open(order.getOpenGate()) ? order.getOpenGate() : 0);
             case REPLACEMENTS_OF -> {
                 String name = order.getReplacementsOf();
                 DeviceSpec device = tenure.plan().devices().get(name);
@@ -208,16 +198,6 @@ public final class Mender implements Cells.Listener {
         ShardItem.Builder probe =
                 ShardItem.newBuilder().setProbe(Effort.newBuilder().setWidth(1));
         tenure.log().afterCommit(() -> cells.send(device, probe));
-    }
-
-    private void whenStill(Mended.Builder answer, Consumer<ShardReply> reply) {
-        if (!hasForeignBranches.getAsBoolean()) {
-            answer(answer, reply);
-        } else if (tenure.gate().isOverdue()) {
-            answer(answer.clearTicket(), reply);
-        } else {
-            tenure.agenda().after(POLL_US, () -> whenStill(answer, reply));
-        }
     }
 
     private void answer(Mended.Builder answer, Consumer<ShardReply> reply) {

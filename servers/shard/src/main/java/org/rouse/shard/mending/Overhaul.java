@@ -99,7 +99,7 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply, boolean resumesAt
         boolean mayHaveLost =
                 order.hasLoad() || resumesAtOnce || order.getPause().getWhy().equals(FORCED);
         Mending.Builder mending = Mending.newBuilder()
-                .setLiftsAlarmIds(mayHaveLost && clusterVersion >= 3)
+                .setLiftsAlarmIds(mayHaveLost)
                 .setLogTerm(logTerm)
                 .setSteadyUs(steadyUs);
         Fact.Builder next = resumesAtOnce
@@ -110,8 +110,7 @@ public record Overhaul(Mend order, Consumer<ShardReply> reply, boolean resumesAt
                 .setFormat(clusterVersion)
                 .setSteadyUs(steadyUs)
                 .setWallUs(wallUs)
-                .addFacts(Fact.newBuilder()
-                        .setMending(mending.setOrder(logged).setNotesUnjudged(order.hasLoad() && clusterVersion >= 3)))
+                .addFacts(Fact.newBuilder().setMending(mending.setOrder(logged).setNotesUnjudged(order.hasLoad())))
                 .addFacts(next)
                 .build();
     }

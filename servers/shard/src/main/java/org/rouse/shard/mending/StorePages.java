@@ -44,7 +44,7 @@ public final class StorePages {
     private long ticket;
     private long askedUs;
 
-    private record Taken(BuildingMoment moment, boolean isWhole, List<Iterator<Decided>> answers, long planVersion) {}
+    private record Taken(BuildingMoment moment, List<Iterator<Decided>> answers, long planVersion) {}
 
     public StorePages(
             Tenure tenure, ShardSender peers, Supplier<List<Iterator<Decided>>> answers, Predicate<String> knowsKey) {
@@ -96,7 +96,7 @@ public final class StorePages {
         }
     }
 
-    /** Behind a closed gate, where no other shard has a branch here. */
+    /** For a building that has left the site, where no other shard has a branch. */
     void freezeNow(Mended.Builder answer) {
         freeze(now(), Set.of(), answer);
     }
@@ -112,12 +112,9 @@ public final class StorePages {
     }
 
     private Taken now() {
-        // A backup from the middle of an upgrade must be one that the same cluster can load.
-        boolean isWhole = tenure.log().latestVersion() >= 3;
         return new Taken(
                 new BuildingMoment(tenure.state(), tenure.term(), tenure.steadyUs()),
-                isWhole,
-                isWhole ? answers.get() : List.of(),
+                answers.get(),
                 tenure.plan().source().getVersion());
     }
 
@@ -132,9 +129,6 @@ public final class StorePages {
                 .setTicket(ticket)
                 .setAgeUs(tenure.steadyUs())
                 .setPlanVersion(then.planVersion);
-        if (!then.isWhole) {
-            answer.getImageBuilder().clearOversight();
-        }
     }
 
     /** Null if the page is in the answer. */
@@ -153,9 +147,6 @@ public final class StorePages {
     /** Null if the page, or the word that pages are owed, is in the log. */
     @Nullable
     ShardReply load(Mend order) {
-        if (order.hasOweLoad() && tenure.clusterVersion() < 3) {
-            return Replies.unavailable(tenure.building() + " has yet to take up the new cluster version; try again");
-        }
         ShardReply refusal = Overhaul.refusal(
                 order, tenure.building(), tenure.state(), tenure.loop().wallUs());
         if (refusal == null) {

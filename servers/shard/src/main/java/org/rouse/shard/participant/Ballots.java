@@ -272,13 +272,11 @@ final class Ballots {
     }
 
     private boolean mayRepin(BagClaim claim) {
-        return tenure.clusterVersion() >= 3
-                && !claim.branch.toldPins
-                && claim.branch.commands.canFollow(claim.branch, this::takesNewerValues);
+        return !claim.branch.toldPins && claim.branch.commands.canFollow(claim.branch, this::takesNewerValues);
     }
 
     boolean takesNewerValues(DeviceSpec device) {
-        return SentCommands.takesNewerValues(device, tenure, cells);
+        return SentCommands.takesNewerValues(device, tenure);
     }
 
     private void drift(NumberedPart part) {

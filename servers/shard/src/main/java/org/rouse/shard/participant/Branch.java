@@ -351,7 +351,7 @@ final class Branch {
         return ops;
     }
 
-    Prepared promise(int clusterVersion) {
+    Prepared promise() {
         return Prepared.newBuilder()
                 .setTxn(txn)
                 .setRound(round)
@@ -361,7 +361,6 @@ final class Branch {
                 .setStaged(request.getStaged())
                 .addAllOps(ops(UnaryOperator.identity()))
                 .addAllDeadEnds(claims.values().stream()
-                        .filter(claim -> clusterVersion >= 3)
                         .flatMap(claim -> claim.deadEnds.stream())
                         .map(DeadEnds::write)
                         .toList())

@@ -99,7 +99,7 @@ final class BranchEndings {
         if (branch.prepared) {
             Resolved.Builder resolved =
                     Resolved.newBuilder().setTxn(branch.txn).setCommit(commit).setSteadyUs(tenure.steadyUs());
-            if (branch.spread != null && tenure.clusterVersion() >= 3) {
+            if (branch.spread != null) {
                 resolved.setSpread(branch.spread);
             }
             tenure.log().record(Fact.newBuilder().setResolved(resolved));

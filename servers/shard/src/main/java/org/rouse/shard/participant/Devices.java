@@ -138,9 +138,7 @@ public final class Devices implements Cells.Listener {
                 .setFloor(claims.floor(device.getName()))
                 .setLoggedSample(state.loggedSample())
                 .putAllBriefHoldsLeftMs(
-                        device.hasModbus() && tenure.clusterVersion() >= 3
-                                ? ActuatorHolds.leftOfBriefMs(state.holds(), tenure.steadyUs())
-                                : Map.of())
+                        device.hasModbus() ? ActuatorHolds.leftOfBriefMs(state.holds(), tenure.steadyUs()) : Map.of())
                 .setOverridden(device.hasModbus() && state.condition() == Fitness.OVERRIDE && !state.mustJoin())
                 .setRadioVersion(Fittings.radioVersion(tenure.state(), device))
                 .build();
@@ -179,8 +177,7 @@ public final class Devices implements Cells.Listener {
             ballots.showsMoreThanTheLog(device);
         } else if (item.getIncarnation() == state.incarnation() && state.incarnation() > 0) {
             switch (item.getKindCase()) {
-                case SAMPLE ->
-                    sample(device, state, filter.sound(device.getName(), item.getSample(), tenure.clusterVersion()));
+                case SAMPLE -> sample(device, state, filter.sound(device.getName(), item.getSample()));
                 case SPENDING -> tenure.rations().heard(device, item.getSpending());
                 case OVER -> {
                     if (item.getOver() >= state.nextNumber()) {
@@ -200,9 +197,7 @@ public final class Devices implements Cells.Listener {
 
     /** The sample as it would be logged. */
     public Sample inPlan(DeviceSpec device, Sample heard) {
-        return Nameplates.inPlan(
-                tenure.state().device(device.getName()),
-                filter.sound(device.getName(), heard, tenure.clusterVersion()));
+        return Nameplates.inPlan(tenure.state().device(device.getName()), filter.sound(device.getName(), heard));
     }
 
     /** Removes the events whose time is up. */
@@ -240,11 +235,9 @@ public final class Devices implements Cells.Listener {
                     removeEvent(device.getName(), entry.id());
                 }
             }
-            if (tenure.clusterVersion() >= 3 && state.fits()) {
+            if (state.fits()) {
                 noteWhatNoSnapshotCarries(device, state);
                 recallThePause(device, state);
-            } else if (tenure.clusterVersion() < 3) {
-                tenure.earlySettlings().note(device.getName(), state.pending().values());
             }
             tenure.log()
                     .record(Fact.newBuilder()
@@ -353,14 +346,13 @@ public final class Devices implements Cells.Listener {
                     name,
                     "it ran out of room and lost some of what it sensed, so a rule may have missed a match");
         }
-        if (state.overflows() > 0 && tenure.clusterVersion() >= 3) {
+        if (state.overflows() > 0) {
             tenure.log()
                     .record(alarm("overflow", name, "events were lost for lack of room")
                             .setClearsOverflows(true));
         }
         if (sample.getNumber() == 1 && state.hasTakenItsSnapshot()) {
             tookSnapshot(device, state);
-            tenure.earlySettlings().end(name).forEach(onApplied);
         }
         tenure.trace()
                 .sampled(name, DeviceTupleIds.sampled(state.incarnation(), sample.getNumber()), tenure.wallUs(takenUs));

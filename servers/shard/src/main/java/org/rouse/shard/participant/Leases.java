@@ -100,7 +100,7 @@ public final class Leases implements Cells.Listener {
                     .addAllOutputs(sound(device, request.getOutputsList()))
                     .setOutputsIn(incarnation);
         }
-        if (tenure.clusterVersion() >= 3 && !leased.build().equals(state.leased())) {
+        if (!leased.build().equals(state.leased())) {
             tenure.log().record(Fact.newBuilder().setLeased(leased.setDevice(device.getName())));
         }
         if (tenure.steadyUs() >= leased.getFromSteadyUs()) {

@@ -163,8 +163,7 @@ public final class Participant {
                 return;
             }
             if (tenure.halted() != null
-                    || (isForeign(branch.txn)
-                            && !(tenure.log().hasRoom() && tenure.gate().admits(branch.urgency)))) {
+                    || (isForeign(branch.txn) && !tenure.log().hasRoom())) {
                 tell(branch.stop(
                         Progress.Status.UNREADY,
                         Reason.UNREACHABLE,
@@ -260,10 +259,6 @@ public final class Participant {
         return troubles.hasExcused(cause, txn, round);
     }
 
-    public boolean hasForeignBranches() {
-        return branches.keySet().stream().anyMatch(this::isForeign);
-    }
-
     public void conclude(Conclusion conclusion) {
         Branch branch = branches.get(conclusion.getTxn());
         boolean named = branch != null && branch.token == conclusion.getToken();
@@ -357,7 +352,7 @@ public final class Participant {
         if (branch.request.getGoal() == Advance.Goal.PREPARE && !branch.promised) {
             branch.prepared = true;
             branch.promised = true;
-            tenure.log().record(Fact.newBuilder().setPrepared(branch.promise(tenure.clusterVersion())));
+            tenure.log().record(Fact.newBuilder().setPrepared(branch.promise()));
             branch.awaitLog(tenure.log());
         }
         branch.reachedGoal = true;

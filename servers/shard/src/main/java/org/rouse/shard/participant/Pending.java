@@ -31,9 +31,6 @@ public final class Pending {
                 }
             }
         }
-        tenure.earlySettlings().devicesOf(txn).stream()
-                .filter(tenure.plan().devices()::containsKey)
-                .forEach(settled::addPending);
         int stage = tenure.state().staged().firstUnfinished(txn);
         if (stage != StagedParts.NO_STAGE) {
             Set<String> told = new HashSet<>(settled.getPendingList());

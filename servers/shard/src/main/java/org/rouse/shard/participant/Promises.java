@@ -133,11 +133,8 @@ final class Promises {
                 .anyMatch(op -> DeviceLines.point(device, Ops.effect(op, tenure.plan())) == waiter.point);
     }
 
-    /** Version 2 dates no part, and counts from the proposal of its commit. */
     private boolean isKept(StagedPart part) {
-        return part.hasCommittedSteadyUs()
-                ? tenure.steadyUs() - part.getCommittedSteadyUs() < KEPT_US
-                : tenure.clusterVersion() >= 3 || tenure.steadyUs() - part.getSinceSteadyUs() < KEPT_US;
+        return !part.hasCommittedSteadyUs() || tenure.steadyUs() - part.getCommittedSteadyUs() < KEPT_US;
     }
 
     private boolean isBehindAnother(Waiter waiter) {

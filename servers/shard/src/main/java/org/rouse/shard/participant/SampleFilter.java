@@ -21,13 +21,13 @@ final class SampleFilter {
     private long dropped;
 
     /** A copy, since a parsed message also carries any fields that this release does not know. */
-    Sample sound(String device, Sample heard, int clusterVersion) {
+    Sample sound(String device, Sample heard) {
         Sample.Builder sample = Sample.newBuilder()
                 .setNumber(heard.getNumber())
                 .setKindValue(heard.getKindValue())
                 .setPoint(heard.getPoint())
-                .setFollowsGap(heard.getFollowsGap() && clusterVersion >= 3)
-                .setHoldsGoOn(heard.getHoldsGoOn() && clusterVersion >= 3);
+                .setFollowsGap(heard.getFollowsGap())
+                .setHoldsGoOn(heard.getHoldsGoOn());
         if (heard.hasAfterPreviousMs()) {
             sample.setAfterPreviousMs(bounded(heard.getAfterPreviousMs()));
         } else {

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.rules.Line;
 import org.rouse.rules.matching.Effect;
-import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.state.Fittings;
 import org.rouse.tuples.Entry;
@@ -26,16 +25,15 @@ import org.rouse.wire.Cover;
  * votes stand, and the commit brings the new value.
  *
  * <p>That is safe for a part that is one command to an actuator: the device would have said ok to any value in its range.
- * The part's prepare never changes, so a gateway can always tell that the commit's value is news. A gateway or firmware
- * of release 0.2.0 would drop that news, and so its device is asked afresh.
+ * The part's prepare never changes, so a gateway can always tell that the commit's value is news. Older firmware
+ * would drop that news, and so its device is asked afresh.
  */
 final class SentCommands {
     private final List<Line.Put> lines = new ArrayList<>(0);
     private Map<String, Value> bindings = Map.of();
 
-    static boolean takesNewerValues(DeviceSpec device, Tenure tenure, Cells cells) {
-        return cells.gatewaysKnow(device, 3)
-                && Fittings.hasRevision(tenure.state(), device, Nameplate.TAKES_NEWER_VALUES);
+    static boolean takesNewerValues(DeviceSpec device, Tenure tenure) {
+        return Fittings.hasRevision(tenure.state(), device, Nameplate.TAKES_NEWER_VALUES);
     }
 
     /** These lines have been bound so. */

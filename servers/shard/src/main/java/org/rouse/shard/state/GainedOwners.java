@@ -15,7 +15,7 @@ public final class GainedOwners {
     private GainedOwners() {}
 
     /** Whether some rule of the new plan is one of the old with its owners written out. */
-    public static boolean between(BuildingPlan old, BuildingPlan plan) {
+    private static boolean between(BuildingPlan old, BuildingPlan plan) {
         List<String> ownerless =
                 old.getRulesList().stream().filter(GainedOwners::lacksAnOwner).toList();
         Map<Long, Long> ids = ownerless.isEmpty() ? Map.of() : idsByFormer(plan);

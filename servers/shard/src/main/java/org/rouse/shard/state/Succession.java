@@ -79,9 +79,4 @@ public final class Succession {
         });
         return names;
     }
-
-    /** Whether a replica of release 0.2.0 would come to the same renames. */
-    public boolean isClearBeforeVersion3() {
-        return renames.equals(Renames.byAddress(before.values(), after.values()));
-    }
 }

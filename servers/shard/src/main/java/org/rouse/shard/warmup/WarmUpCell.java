@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
 import org.rouse.messages.Protos;
+import org.rouse.messages.Release;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.FromGateway;
 import org.rouse.messages.proto.GatewayItem;
@@ -127,6 +128,7 @@ final class WarmUpCell {
 
     private void flush() {
         FromGateway message = FromGateway.newBuilder()
+                .setNewestVersion(Release.NEWEST_VERSION)
                 .setCell(transport.self())
                 .setBoot(1)
                 .setSession(session)

@@ -33,6 +33,16 @@ class OutageTest {
     }
 
     @Test
+    void anOutageOfUnknownLengthInAnOldLogLeavesAnUntimedEventInDoubt() {
+        eventAndThenOutage(-1);
+
+        assertThat(state.device("b/reader")
+                        .hasLostCount(
+                                Sample.newBuilder().setAfterPreviousMs(100).build()))
+                .isTrue();
+    }
+
+    @Test
     void anOutageThatOnlyAWallClockTellsOfDoesNotAgeTheEventOfADeviceThatKeptRunning() {
         eventAndThenOutage();
         sample(Sample.newBuilder().setNumber(2).setKind(Sample.Kind.FIT).setAgeMs(0));
@@ -54,6 +64,10 @@ class OutageTest {
     }
 
     private void eventAndThenOutage() {
+        eventAndThenOutage(HOUR_US);
+    }
+
+    private void eventAndThenOutage(long outageUs) {
         apply(Fact.newBuilder()
                 .setInstalled(BuildingPlan.newBuilder()
                         .setBuilding("b")
@@ -72,7 +86,7 @@ class OutageTest {
         apply(Fact.newBuilder()
                 .setTookOver(
                         version < 3
-                                ? TookOver.newBuilder().setOutageUs(HOUR_US)
+                                ? TookOver.newBuilder().setOutageUs(outageUs)
                                 : TookOver.newBuilder().setAfterOutage(true)));
     }
 

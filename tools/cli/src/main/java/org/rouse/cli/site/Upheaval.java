@@ -83,7 +83,7 @@ record Upheaval(
         Strandings strandings = preview.strandings();
         ActiveHolds active = strandings.buildings().isEmpty()
                 ? new ActiveHolds(List.of(), new TreeSet<>())
-                : status.clusterVersion() >= 3 ? ActiveHolds.madeOrOwed(client) : ActiveHolds.of(client, "");
+                : ActiveHolds.madeOrOwed(client);
         List<LockRow> locks = strandings.buildingsWithParts().stream()
                 .flatMap(building -> client.locks(building, OLDEST_LOCKS).rows().stream())
                 .map(lock -> LockRow.newBuilder()
