@@ -1,23 +1,30 @@
 package org.rouse.launch.fleet;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * A worker's flat folder of files, and what faults do to it. A coordinator's files only grow or go away, so a link to
- * each and its length is as good as a copy, and is made in a moment however large they are.
+ * A worker's flat folder of files, and what faults do to it. A coordinator's file grows, fills in the zeros that
+ * its log wrote ahead, or goes away. So a link to it and a copy of its end are as good as a whole copy, and are made in a moment
+ * however large it is.
  */
 final class DataFolder {
+    /** More than a log writes ahead of itself. */
+    private static final int END_BYTES = 1 << 20;
+
     private final Path folder;
     private final Path kept;
-    private final Map<Path, Long> keptLengths = new LinkedHashMap<>();
+    private final List<KeptFile> keptFiles = new ArrayList<>();
+
+    private record KeptFile(Path link, long settledBytes, ByteBuffer end) {}
 
     DataFolder(Path folder) throws IOException {
         this.folder = Files.createDirectories(folder);
@@ -28,7 +35,12 @@ final class DataFolder {
     void keep() throws IOException {
         Files.createDirectories(kept);
         for (Path file : files()) {
-            keptLengths.put(Files.createLink(kept.resolve(file.getFileName()), file), Files.size(file));
+            Path link = Files.createLink(kept.resolve(file.getFileName()), file);
+            long settledBytes = Math.max(0, Files.size(link) - END_BYTES);
+            try (InputStream bytes = Files.newInputStream(link)) {
+                bytes.skipNBytes(settledBytes);
+                keptFiles.add(new KeptFile(link, settledBytes, ByteBuffer.wrap(bytes.readAllBytes())));
+            }
         }
     }
 
@@ -40,11 +52,12 @@ final class DataFolder {
 
     void rollBack() throws IOException {
         wipe();
-        for (Map.Entry<Path, Long> old : keptLengths.entrySet()) {
-            Path copy = Files.copy(old.getKey(), folder.resolve(old.getKey().getFileName()));
+        for (KeptFile old : keptFiles) {
+            Path copy = Files.copy(old.link, folder.resolve(old.link.getFileName()));
             try (FileChannel file = FileChannel.open(copy, StandardOpenOption.WRITE)) {
-                file.truncate(old.getValue());
+                file.truncate(old.settledBytes);
             }
+            Files.write(copy, old.end.array(), StandardOpenOption.APPEND);
         }
     }
 

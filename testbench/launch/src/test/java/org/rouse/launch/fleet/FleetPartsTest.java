@@ -3,15 +3,20 @@ package org.rouse.launch.fleet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rouse.launch.proto.Job;
 import org.rouse.launch.proto.Layout;
+import org.rouse.replication.disk.Disk;
+import org.rouse.replication.disk.file.FileDisk;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.generation.Generator;
@@ -57,5 +62,33 @@ class FleetPartsTest {
             assertThat(folder.resolve("snapshot")).hasContent("whole");
             assertThat(folder.resolve("later")).doesNotExist();
         }
+    }
+
+    @Test
+    void aRollbackUndoesWhatARealLogWroteOverItsZeros(@TempDir Path parent) throws IOException {
+        Path folder = parent.resolve("data");
+        DataFolder data = new DataFolder(folder);
+        byte[] then;
+        try (FileDisk disk = new FileDisk(folder)) {
+            append(disk, "old".repeat(1 << 20));
+            then = Files.readAllBytes(folder.resolve("log"));
+            data.keep();
+            append(disk, "new");
+        }
+        data.rollBack();
+
+        assertThat(then).endsWith(0);
+        assertThat(Arrays.mismatch(Files.readAllBytes(folder.resolve("log")), then))
+                .isEqualTo(-1);
+    }
+
+    private static void append(Disk disk, String text) {
+        CompletableFuture<Boolean> written = new CompletableFuture<>();
+        disk.append(
+                Disk.Lane.LOG,
+                "log",
+                List.of(StandardCharsets.UTF_8.encode(text)),
+                failure -> written.complete(failure == null));
+        assertThat(written.join()).isTrue();
     }
 }
