@@ -11,8 +11,10 @@ import org.rouse.coordinator.TokenGrant;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.Explanation;
+import org.rouse.messages.proto.HandBack;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
+import org.rouse.rules.Names;
 
 /** Questions and orders about a rule, a bag, a transaction or an alarm. A rule's name need not say where its home is, so every building is asked. */
 final class Explanations {
@@ -101,6 +103,24 @@ final class Explanations {
                     throw Rejection.of(reply);
                 }
                 call.reply(200, json -> json.writeStringField("name", Long.toString(id)));
+            }));
+        });
+    }
+
+    void handBack(Call call, TokenGrant token) {
+        call.readBody(ApiLimits.BODY_BYTES, body -> {
+            String device = RequestFields.ofBody(body, List.of("device")).text("device");
+            ShardRequest request = ShardRequest.newBuilder()
+                    .setHandBack(HandBack.newBuilder().setDevice(device).setBy(token.name()))
+                    .build();
+            coordinator.request(Names.building(device), request, call.resume(reply -> {
+                if (!reply.hasExplanation()) {
+                    throw Rejection.of(reply);
+                }
+                call.reply(
+                        200,
+                        json -> json.writeBooleanField(
+                                "was_overridden", reply.getExplanation().getFactsCount() > 0));
             }));
         });
     }

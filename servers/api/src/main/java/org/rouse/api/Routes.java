@@ -121,6 +121,9 @@ final class Routes {
         router.post("/v1/alarms/acknowledge")
                 .handler(forRole(
                         OPERATOR, (call, token) -> explanations.apply(call).acknowledge(call, token)));
+        router.post("/v1/devices/hand-back")
+                .handler(forRole(
+                        OPERATOR, (call, token) -> explanations.apply(call).handBack(call, token)));
         router.put("/v1/site")
                 .handler(forRole(ADMIN, (call, token) -> admin.apply(call).apply(call, token, siteBytes)));
         router.get("/v1/site/versions")

@@ -24,7 +24,7 @@ final class RowWriter {
         }
     }
 
-    private static void value(JsonGenerator json, Object value) throws IOException {
+    static void value(JsonGenerator json, Object value) throws IOException {
         if (value instanceof List<?> items) {
             json.writeStartArray();
             for (Object item : items) {

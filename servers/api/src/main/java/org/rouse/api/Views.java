@@ -79,6 +79,11 @@ final class Views {
         if (bag.getHoldsCount() > 0) {
             JsonWriter.objects(json, "holds", bag.getHoldsList(), hold -> RowWriter.write(json, hold));
         }
+        if (!bag.getHealth().isEmpty()) {
+            json.writeStringField("health", bag.getHealth());
+            json.writeFieldName("standing");
+            RowWriter.value(json, bag.getStandingList());
+        }
     }
 
     static void token(JsonGenerator json, TokenGrant token) throws IOException {

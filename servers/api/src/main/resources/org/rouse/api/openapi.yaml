@@ -278,6 +278,20 @@ paths:
           description: The shard has recorded it.
           content: {application/json: {schema: {$ref: "#/components/schemas/Named"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/devices/hand-back:
+    post:
+      operationId: handBack
+      summary: Have overridden wired equipment written what is commanded. Needs the role operator.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [device], properties: {device: {type: string}}}
+      responses:
+        "200":
+          description: If it was overridden, its gateway has been sent the order, once. Its health shows whether the override ended.
+          content: {application/json: {schema: {type: object, required: [was_overridden], properties: {was_overridden: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/backup:
     get:
       operationId: backUp
@@ -554,7 +568,7 @@ components:
         name: {type: string}
         cell: {type: string}
         health: {type: string}
-        tuples: {type: array, maxItems: 32, items: {type: array, items: {}}}
+        tuples: {type: array, items: {type: array, items: {}}}
         sampled_us: {$ref: "#/components/schemas/TimeUs"}
         locks: {type: integer, format: int64}
         pending: {type: integer, format: int64}
@@ -564,6 +578,7 @@ components:
         radio_version: {type: integer, format: int64, description: The version of the radio protocol in which it was last heard. Zero until it has been.}
         hardware_id: {type: string, nullable: true, description: "Of its present unit, as in f4:ce:36:00:1a:2b:3c:4d. Null for wired equipment."}
         outputs: {type: array, description: "Each actuator at its hold in force, or else at its tuple.", items: {type: array, items: {}}}
+        standing: {type: array, description: Where the actuators of wired equipment were last read to stand. Empty while it does not answer., items: {type: array, items: {}}}
         holds: {type: array, items: {$ref: "#/components/schemas/HoldRow"}}
     Holds:
       allOf:
@@ -795,6 +810,8 @@ components:
         size: {type: integer, format: int64, description: How many tuples it holds in all.}
         entries: {type: array, items: {$ref: "#/components/schemas/Entry"}}
         holds: {type: array, description: "Of a device, if it has any. Its entries are the base values.", items: {$ref: "#/components/schemas/HoldRow"}}
+        health: {type: string, description: Of wired equipment.}
+        standing: {type: array, description: "Of wired equipment: where its actuators were last read to stand. Empty while it does not answer.", items: {$ref: "#/components/schemas/Tuple"}}
     Bags:
       type: object
       properties:

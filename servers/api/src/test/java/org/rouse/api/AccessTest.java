@@ -57,7 +57,7 @@ class AccessTest extends ApiFixture {
                 guarded++;
             }
         }
-        assertThat(guarded).isEqualTo(39);
+        assertThat(guarded).isEqualTo(40);
         assertThat(cluster.asked).isEmpty();
     }
 

@@ -41,6 +41,7 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.mending.Mender;
 import org.rouse.shard.mending.Overhaul;
 import org.rouse.shard.mending.StorePages;
+import org.rouse.shard.participant.HandBacks;
 import org.rouse.shard.participant.Leases;
 import org.rouse.shard.participant.Participant;
 import org.rouse.shard.proto.Booked;
@@ -290,6 +291,7 @@ final class ShardLeader {
                     renameGuard.notice(request.getRenameNotice(), reply);
                     firings.reviewAll();
                 }
+                case HAND_BACK -> new HandBacks(tenure, cells).request(request.getHandBack(), reply);
                 case INSPECT -> inspector.inspect(request.getInspect(), reply);
                 case MEND -> mender.request(request.getMend(), reply);
                 case DUMP -> reads.dump(request.getMostBytes(), reply);

@@ -23,6 +23,7 @@ import org.rouse.cli.bags.RdCommand;
 import org.rouse.cli.bags.TxnCommand;
 import org.rouse.cli.mending.BackupCommand;
 import org.rouse.cli.mending.CompareCommand;
+import org.rouse.cli.mending.HandBackCommand;
 import org.rouse.cli.mending.PauseCommand;
 import org.rouse.cli.mending.ReplaceCommand;
 import org.rouse.cli.mending.RestoreCommand;
@@ -110,6 +111,7 @@ public final class Main {
         commands.put("compare", CompareCommand.class);
         commands.put("resume", ResumeCommand.class);
         commands.put("replace", ReplaceCommand.class);
+        commands.put("hand-back", HandBackCommand.class);
         commands.put("status", StatusCommand.class);
         commands.put("alarms", AlarmsCommand.class);
         commands.put("why", WhyCommand.class);

@@ -3,10 +3,19 @@ package org.rouse.client;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** The tuples of a bag that fitted, oldest first, and its {@code size} in all. A device's are base values, and {@code holds} may stand above them. */
-public record Bag(String bag, long size, List<Entry> entries, List<Hold> holds) {
+/** The tuples of a bag that fitted, oldest first, and its {@code size} in all. A device's are base values, and {@code holds} may stand above them.
+ * Only wired equipment has a {@code health} here, and {@code standing} as in {@link Device}. */
+public record Bag(
+        String bag,
+        long size,
+        List<Entry> entries,
+        List<Hold> holds,
+        @Nullable String health,
+        List<List<Object>> standing) {
     public Bag {
+        standing = tuples(standing);
         holds = Objects.requireNonNullElse(holds, List.of());
     }
 
@@ -15,6 +24,10 @@ public record Bag(String bag, long size, List<Entry> entries, List<Hold> holds) 
         public Entry {
             tuple = decimals(tuple);
         }
+    }
+
+    static List<List<Object>> tuples(@Nullable List<List<Object>> given) {
+        return given == null ? List.of() : given.stream().map(Bag::decimals).toList();
     }
 
     static List<Object> decimals(List<Object> fields) {

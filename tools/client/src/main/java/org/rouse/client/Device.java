@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What the log knows of a device. A tuple is a point's name and its value, a String, Boolean or BigDecimal.
  * {@code hops} and {@code lossPercent}, on each hop, are what its gateway has seen. Both are zero until it has.
- * {@code slowerPercent} is how much longer collisions or slow wake calls make the votes of many devices take. */
+ * {@code slowerPercent} is how much longer collisions or slow wake calls make the votes of many devices take.
+ * {@code standing} is where the actuators of wired equipment were last read to stand, and is empty while it does not answer. */
 public record Device(
         String name,
         String cell,
@@ -16,8 +17,10 @@ public record Device(
         int lossPercent,
         int slowerPercent,
         @Nullable String hardwareId,
-        int radioVersion) {
+        int radioVersion,
+        List<List<Object>> standing) {
     public Device {
-        tuples = tuples.stream().map(Bag::decimals).toList();
+        tuples = Bag.tuples(tuples);
+        standing = Bag.tuples(standing);
     }
 }

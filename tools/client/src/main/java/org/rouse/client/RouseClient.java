@@ -202,6 +202,14 @@ public final class RouseClient {
         change("POST", "/v1/alarms/acknowledge", Map.of("building", building, "id", alarm), Object.class);
     }
 
+    /** Has overridden wired equipment written what is commanded. False if it was not overridden. Its health shows whether that worked. */
+    public boolean handBack(String device) {
+        return change("POST", "/v1/devices/hand-back", Map.of("device", device), HandedBack.class)
+                .wasOverridden();
+    }
+
+    private record HandedBack(boolean wasOverridden) {}
+
     /** The devices that drain fastest, of those that have all the words of {@code search} in their name or rule. */
     public Rows<Battery> batteries(String search, int limit) {
         return page("/v1/batteries?limit=" + limit + "&search=" + encode(search), Battery.class);

@@ -35,7 +35,8 @@ final class Readings {
     private record Reading(
             String health,
             Map<String, Object> values,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Holder> held) {}
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Holder> held,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Object> standing) {}
 
     private record Holder(@Nullable String owner, String priority) {}
 
@@ -90,8 +91,7 @@ final class Readings {
     }
 
     private void publish(Device device) {
-        Map<String, Object> values = new TreeMap<>();
-        device.tuples().forEach(tuple -> values.put(tuple.get(0).toString(), tuple.get(1)));
+        Map<String, Object> values = byPoint(device.tuples());
         Map<String, Holder> held = new TreeMap<>();
         for (Hold hold : device.holds()) {
             if (hold.inForce()) {
@@ -99,10 +99,16 @@ final class Readings {
                 held.put(hold.point(), new Holder(hold.owner(), hold.priority()));
             }
         }
-        byte[] payload = Payloads.write(new Reading(device.health(), values, held));
+        byte[] payload = Payloads.write(new Reading(device.health(), values, held, byPoint(device.standing())));
         if (!Arrays.equals(published.put(device.name(), payload), payload)) {
             broker.publish(topic(device.name()), payload, true);
         }
+    }
+
+    private static Map<String, Object> byPoint(List<List<Object>> tuples) {
+        Map<String, Object> values = new TreeMap<>();
+        tuples.forEach(tuple -> values.put(tuple.get(0).toString(), tuple.get(1)));
+        return values;
     }
 
     private static String topic(String device) {

@@ -78,7 +78,7 @@ final class ShardItems {
             case LOGGED -> peer.loggedNews |= peer.samples.log(item.getLogged());
             case WELCOME -> welcome(peer, item.getWelcome());
             case PROBE -> probe(peer, item.getProbe(), nowUs);
-            case RELEASE, EXPECT, LEASE, KIND_NOT_SET -> {}
+            case RELEASE, EXPECT, LEASE, HAND_BACK, KIND_NOT_SET -> {}
         }
     }
 

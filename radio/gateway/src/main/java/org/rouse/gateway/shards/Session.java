@@ -316,9 +316,10 @@ public final class Session {
                 .setStrain(cell.strain())
                 .setRadioLost(cell.hasLostRadio(transport.self()))
                 .setRunsWired(wired.runsAnyOf(cell.name()))
+                .setNewestVersion(Release.NEWEST_VERSION)
                 .setChannelPercent(cell.channelPercent());
         if (id == 0 || batchesSent == 0) {
-            message.setRelease(Release.CURRENT.name()).setNewestVersion(Release.NEWEST_VERSION);
+            message.setRelease(Release.CURRENT.name());
         }
         if (id != 0) {
             message.setSession(id).setBatch(++batchesSent).addAllItems(outgoing);

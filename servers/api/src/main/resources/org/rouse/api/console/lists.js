@@ -64,6 +64,13 @@ export const rules = list({
 const owner = hold => hold.owner ?? 'no owner';
 const inForce = (device, base) => device.outputs.find(output => output[0] === base[0]) ?? base;
 
+/** Wired equipment is shown as it was read, and beside that its command if the two differ. */
+function stands(device, base) {
+  const commanded = tuple(inForce(device, base));
+  const read = device.standing?.find(output => output[0] === base[0]);
+  return !read || tuple(read) === commanded ? commanded : `${tuple(read)} but commanded ${commanded}`;
+}
+
 export const devices = list({
   title: 'Devices',
   path: 'devices',
@@ -73,7 +80,7 @@ export const devices = list({
     ['Device', row => link('why', row.name)],
     ['Cell', row => searchLink('cells', row.cell, row.cell)],
     ['Health', row => [badge(row.health), row.locks > 0 && badge('locked'), row.pending > 0 && badge('pending')]],
-    ['Stands at', row => row.tuples.map(base => tuple(inForce(row, base))).join(' '), 'code'],
+    ['Stands at', row => row.tuples.map(base => stands(row, base)).join(' '), 'code'],
     ['Held by', row => row.holds.filter(hold => hold.in_force).map(hold => [searchLink('holds', row.name, owner(hold)), ' '])],
     ['Last report', row => ago(row.sampled_us, nowUs), 'number'],
   ],

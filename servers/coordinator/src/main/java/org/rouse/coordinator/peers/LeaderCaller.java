@@ -121,6 +121,7 @@ public final class LeaderCaller {
             case SHARD ->
                 question.getShard().hasDisable()
                         || question.getShard().hasMend()
+                        || question.getShard().hasHandBack()
                         || question.getShard().hasAcknowledge();
             case CATALOG ->
                 !question.getCatalog().hasVersions()

@@ -236,7 +236,11 @@ final class CellSession {
         int epoch = link == main ? serving.issuedEpoch(spec) : 0;
         Session current = link.session;
         if (current == null || current.epoch != epoch || !continues(current, gateway, message)) {
-            List<DeviceSpec> members = link == main ? devices() : wired;
+            List<DeviceSpec> members = versions.readableBy(
+                    gateway,
+                    message.getNewestVersion(),
+                    link == main ? devices() : wired,
+                    tenure.loop().wallUs());
             ration.chargeRoster(members.size(), nowUs);
             current = new Session(random.nextLong() | 1, gateway, message.getBoot(), epoch);
             open(link, current, members, listener);

@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Release;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.FromGateway;
@@ -26,6 +29,34 @@ final class CellVersions {
     private final Map<Integer, Long> foreignSinceUs = new LinkedHashMap<>();
     /** Counted again after a change, and not for each status. */
     private final Map<Integer, Integer> devicesByVersion = new HashMap<>(2);
+
+    /** About wired equipment that its gateway is too old for. */
+    private @Nullable Alarm withheld;
+
+    /**
+     * Leaves out the wired equipment whose mapping the gateway's release would misread, as by passing over an offset. A gateway of
+     * 0.3.0 tells its version only now and then.
+     */
+    List<DeviceSpec> readableBy(String gateway, int newestVersion, List<DeviceSpec> members, long wallUs) {
+        Map<Boolean, List<DeviceSpec>> byReadable = members.stream()
+                .collect(Collectors.partitioningBy(device -> !device.hasModbus()
+                        || Release.CURRENT.isReadableAt(
+                                Math.max(newestVersion, Release.FIRST_ROLLING_VERSION), device.getModbus())));
+        if (members.stream().anyMatch(device -> device.getCell().equals(gateway))) {
+            long sinceUs = withheld == null ? wallUs : withheld.getSinceUs();
+            withheld = requireNonNull(byReadable.get(false)).stream()
+                    .findFirst()
+                    .map(device -> Alarm.newBuilder()
+                            .setKind("outdated")
+                            .setSubject(device.getName())
+                            .setSinceUs(sinceUs)
+                            .setText("its rows use columns that the release of " + gateway
+                                    + " would misread, so it takes no part; upgrade that gateway")
+                            .build())
+                    .orElse(null);
+        }
+        return requireNonNull(byReadable.get(true));
+    }
 
     /** Whether the gateway may be served. It says what it runs when it asks for a roster, and in each session's first batch. */
     boolean admits(String gateway, FromGateway message, long wallUs) {
@@ -93,6 +124,9 @@ final class CellVersions {
                 .setSinceUs(sinceUs)
                 .setText(Release.outdated(gateway, releases.getOrDefault(gateway, ""))
                         + "; it serves no cell until it is upgraded"));
+        if (withheld != null) {
+            status.addAlarms(withheld);
+        }
         status.putAllGatewayReleases(releases);
         if (devicesByVersion.isEmpty()) {
             radioVersions.values().stream()

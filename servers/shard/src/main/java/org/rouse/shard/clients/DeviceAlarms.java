@@ -132,6 +132,14 @@ final class DeviceAlarms {
         return alarm("battery", name, text, spending.sinceUs());
     }
 
+    private String override(String device) {
+        DeviceSpec spec = tenure.plan().devices().get(device);
+        return spec == null || !spec.hasModbus()
+                ? "the device is in manual override"
+                : "it is in manual override, or has restarted and lost its commands, and is written nothing; 'rouse rd "
+                        + device + "' shows where it stands, and 'rouse hand-back " + device + "' ends this";
+    }
+
     private String fault(String device) {
         DeviceState state = tenure.state().device(device);
         List<String> points =
@@ -167,7 +175,7 @@ final class DeviceAlarms {
                 switch (fitness) {
                     case SILENT -> "the device does not answer";
                     case FAULT -> fault(device);
-                    case OVERRIDE -> "the device is in manual override";
+                    case OVERRIDE -> override(device);
                     case MISMATCH ->
                         "it is installed with other points than the site's, and takes no part; install it again, or put its rows in points.csv back";
                     case LOW_BATTERY -> "its battery is low";

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BagContents;
+import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.EntryData;
 import org.rouse.messages.proto.ReadBag;
 import org.rouse.messages.proto.Recall;
@@ -17,8 +18,10 @@ import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.rules.Names;
 import org.rouse.shard.inspect.HoldRows;
 import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.state.HealthFacts;
 import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.RaisedAlarms;
+import org.rouse.shard.state.Standings;
 import org.rouse.shard.state.Unjudged;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.IndexedBag;
@@ -63,6 +66,13 @@ public final class Reads {
         Parcel contents = new Parcel(READ_MIB, mostBytes);
         contents.add(name, shown, found, limit);
         contents.contents.getBagsBuilder(0).addAllHolds(HoldRows.of(tenure, name));
+        DeviceSpec device = tenure.plan().devices().get(name);
+        if (device != null && device.hasModbus()) {
+            contents.contents
+                    .getBagsBuilder(0)
+                    .setHealth(HealthFacts.word(tenure.state(), device))
+                    .addAllStanding(Standings.of(tenure.state(), device));
+        }
         answer(contents.reply("lower the limit or narrow the pattern"), reply);
     }
 

@@ -24,7 +24,6 @@ import org.rouse.messages.proto.RuleRow;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.TimelineRow;
 import org.rouse.messages.proto.TupleData;
-import org.rouse.rules.Fitness;
 import org.rouse.rules.Rule;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.firing.Firings;
@@ -37,6 +36,7 @@ import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
 import org.rouse.shard.state.Notes;
+import org.rouse.shard.state.Standings;
 import org.rouse.shard.tracing.Timeline;
 import org.rouse.shard.tracing.Trace;
 import org.rouse.tuples.Entry;
@@ -142,6 +142,7 @@ public final class Inspector {
                 .setPending(state.pending().size())
                 .addAllOutputs(HoldRows.outputs(tenure, name, holds))
                 .addAllHolds(holds)
+                .addAllStanding(Standings.of(tenure.state(), device))
                 .setRadioVersion(cells.radioVersion(device))
                 .setHops(cells.path(device).getHops())
                 .setLossPercent(cells.path(device).getLossPercent())
@@ -178,9 +179,7 @@ public final class Inspector {
     }
 
     private String health(DeviceSpec device) {
-        Fitness fitness =
-                HealthFacts.toAPerson(tenure.state(), device, HealthFacts.shown(tenure.state(), device.getName()));
-        return fitness == null ? "unknown" : fitness.toString();
+        return HealthFacts.word(tenure.state(), device);
     }
 
     private Stream<HoldRow> holds(Inspect request, WordFilter search) {

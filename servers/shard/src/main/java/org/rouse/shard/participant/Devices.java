@@ -404,7 +404,7 @@ public final class Devices implements Cells.Listener {
     private void removeEvent(String name, long id) {
         long dueUs = tenure.state().device(name).expiries().getOrDefault(id, tenure.steadyUs());
         ballots.expired(name, id);
-        tenure.trace().expired(name);
+        tenure.trace().changed(name);
         tenure.log()
                 .recordAsOf(
                         dueUs,

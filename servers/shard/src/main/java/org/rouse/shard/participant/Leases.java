@@ -1,12 +1,15 @@
 package org.rouse.shard.participant;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.KnownOutput;
 import org.rouse.messages.proto.Lease;
 import org.rouse.messages.proto.LeaseRequest;
 import org.rouse.messages.proto.Member;
+import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.ShardItem;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.Tenure;
@@ -26,7 +29,7 @@ public final class Leases implements Cells.Listener {
     /** A write that is begun at the end of a lease has to connect, wait for busy equipment, and be answered. */
     private static final int LAST_WRITE_MS = 3_000;
 
-    private static final int WORDS_A_REGISTER = 2;
+    private static final int WORDS_A_REGISTER = 4;
 
     private final Tenure tenure;
     private final Cells cells;
@@ -102,6 +105,7 @@ public final class Leases implements Cells.Listener {
         }
         if (!leased.build().equals(state.leased())) {
             tenure.log().record(Fact.newBuilder().setLeased(leased.setDevice(device.getName())));
+            tenure.trace().changed(device.getName());
         }
         if (tenure.steadyUs() >= leased.getFromSteadyUs()) {
             Lease.Builder lease =
@@ -113,20 +117,29 @@ public final class Leases implements Cells.Listener {
     }
 
     /** Copies, since a parsed message also carries any fields that this release does not know. */
-    private static List<KnownOutput> sound(DeviceSpec device, List<KnownOutput> outputs) {
+    private List<KnownOutput> sound(DeviceSpec device, List<KnownOutput> outputs) {
+        Set<String> points =
+                device.getPointsList().stream().map(PointSpec::getName).collect(Collectors.toSet());
         return outputs.stream()
                 .limit(device.getPointsCount())
-                .filter(output -> SampleFilter.fitsADevice(output.getValue())
-                        && output.getInsteadCount() <= WORDS_A_REGISTER
-                        && device.getPointsList().stream()
-                                .anyMatch(point -> point.getName().equals(output.getPoint())))
-                .map(output -> KnownOutput.newBuilder()
-                        .setPoint(output.getPoint())
-                        .setPlace(output.getPlace())
-                        .setValue(output.getValue())
-                        .setOverridden(output.getOverridden())
-                        .addAllInstead(output.getInsteadList())
-                        .build())
+                .filter(output -> points.contains(output.getPoint()) && output.getInsteadCount() <= WORDS_A_REGISTER)
+                .map(this::sound)
+                .filter(output -> output.hasValue() || output.hasSeen())
                 .toList();
+    }
+
+    private KnownOutput sound(KnownOutput told) {
+        KnownOutput.Builder output = KnownOutput.newBuilder()
+                .setPoint(told.getPoint())
+                .setPlace(told.getPlace())
+                .setOverridden(told.getOverridden())
+                .addAllInstead(told.getInsteadList());
+        if (SampleFilter.fitsADevice(told.getValue())) {
+            output.setValue(told.getValue());
+        }
+        if (tenure.clusterVersion() >= 4 && SampleFilter.fitsADevice(told.getSeen())) {
+            output.setSeen(told.getSeen());
+        }
+        return output.build();
     }
 }

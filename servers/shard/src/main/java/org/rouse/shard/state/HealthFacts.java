@@ -44,6 +44,12 @@ public final class HealthFacts {
                 : shown;
     }
 
+    /** The word that a person is shown for the device's health. */
+    public static String word(ShardState state, DeviceSpec device) {
+        Fitness fitness = toAPerson(state, device, shown(state, device.getName()));
+        return fitness == null ? "unknown" : fitness.toString();
+    }
+
     /** The devices that show trouble, have lost events, or have had a part pending since before this time. */
     public static List<DeviceSpec> troubled(ShardState state, long pendingBeforeUs) {
         List<DeviceSpec> troubled = new ArrayList<>();

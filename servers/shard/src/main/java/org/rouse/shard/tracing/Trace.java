@@ -116,7 +116,8 @@ public final class Trace {
         usage.changed(loop.nowUs());
     }
 
-    public void expired(String device) {
+    /** What the device shows has changed with no sample: an event has expired, or an actuator stands elsewhere. */
+    public void changed(String device) {
         usages.computeIfAbsent(device, any -> new Usage()).changed(loop.nowUs());
     }
 

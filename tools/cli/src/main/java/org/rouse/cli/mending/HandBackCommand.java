@@ -1,0 +1,66 @@
+package org.rouse.cli.mending;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.terminal.Output;
+import org.rouse.client.RouseClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "hand-back",
+        description = "End the override of wired equipment, which is then written what is commanded.",
+        footer =
+                "%nThis may start a motor; 'rouse rd DEVICE' shows what would move. It exits with 1 if the override lasts.")
+@SuppressWarnings("NullAway.Init")
+public final class HandBackCommand implements Callable<Integer> {
+    private static final Duration PATIENCE = Duration.ofSeconds(15);
+    private static final long LOOK_EVERY_MS = 200;
+
+    @Parameters(paramLabel = "DEVICE")
+    private String device;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        RouseClient client = cluster.client();
+        boolean wasOverridden = client.handBack(device);
+        long untilNs = System.nanoTime() + PATIENCE.toNanos();
+        while (wasOverridden && !health(client).equals("ok") && System.nanoTime() < untilNs) {
+            Thread.sleep(LOOK_EVERY_MS);
+        }
+        String health = health(client);
+        output.result(
+                Map.of("device", device, "was_overridden", wasOverridden, "health", health),
+                () -> text(wasOverridden, health));
+        return wasOverridden && !health.equals("ok") ? Exit.FAILED : Exit.FINE;
+    }
+
+    private String health(RouseClient client) {
+        return String.valueOf(client.read(device, null, 1).health());
+    }
+
+    private String text(boolean wasOverridden, String health) {
+        if (!wasOverridden) {
+            return device + " is not overridden, so nothing was done. Its health is " + health + ".";
+        }
+        return switch (health) {
+            case "ok" -> device + " follows its commands again.";
+            case "override" ->
+                device
+                        + " is still overridden. It may be switched to local control at its panel, or be unable to keep what is"
+                        + " commanded. Compare the two with 'rouse rd " + device + "', and then try again.";
+            default -> device + " now shows " + health + ". If it returns overridden, hand it back again.";
+        };
+    }
+}
