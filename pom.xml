@@ -19,6 +19,7 @@
     <module>radio/device</module>
     <module>radio/gateway</module>
     <module>radio/tether</module>
+    <module>equipment/proxy</module>
     <module>equipment/modbus</module>
     <module>servers/replication</module>
     <module>servers/shard</module>
@@ -169,6 +170,11 @@
       <dependency>
         <groupId>org.rouse</groupId>
         <artifactId>rouse-gateway</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.rouse</groupId>
+        <artifactId>rouse-proxy</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -9,19 +9,11 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>rouse-modbus</artifactId>
-  <description>Modbus TCP equipment that takes part in transactions, hosted by a gateway</description>
+  <description>Modbus TCP, as an adapter for wired equipment</description>
   <dependencies>
     <dependency>
-      <groupId>org.rouse.testbench</groupId>
-      <artifactId>rouse-known-bugs</artifactId>
-    </dependency>
-    <dependency>
       <groupId>org.rouse</groupId>
-      <artifactId>rouse-device</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.rouse</groupId>
-      <artifactId>rouse-gateway</artifactId>
+      <artifactId>rouse-proxy</artifactId>
     </dependency>
     <dependency>
       <groupId>com.digitalpetri.modbus</groupId>

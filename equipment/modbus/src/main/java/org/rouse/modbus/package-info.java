@@ -1,4 +1,4 @@
-/** Runs a device's commit logic in a gateway, for equipment that can only be read and written. */
+/** Modbus TCP, as an adapter for the gateway's proxy of wired equipment. */
 @NullMarked
 package org.rouse.modbus;
 

@@ -19,9 +19,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.gateway.Gateway;
 import org.rouse.gateway.Protocol;
-import org.rouse.modbus.EquipmentHost;
-import org.rouse.modbus.Wiring;
-import org.rouse.modbus.io.RealWiring;
+import org.rouse.modbus.ModbusAdapter;
+import org.rouse.modbus.io.TcpNetwork;
 import org.rouse.network.Credentials;
 import org.rouse.network.Network;
 import org.rouse.network.NodeCredentials;
@@ -30,6 +29,8 @@ import org.rouse.network.TlsTransport;
 import org.rouse.network.UdpPort;
 import org.rouse.platform.Loop;
 import org.rouse.platform.mesh.Mesh;
+import org.rouse.proxy.EquipmentHost;
+import org.rouse.proxy.io.EquipmentFolder;
 import org.rouse.site.Site;
 import org.rouse.site.SiteGateway;
 import org.rouse.tether.RemoteRadios;
@@ -98,8 +99,12 @@ public final class GatewayShell {
             }
             if (settings.data() != null) {
                 Path own = Credentials.gatewayFolder(settings.data(), transport.self());
-                Wiring wiring = new RealWiring(own, loop, disk, GatewayShell::halt);
-                gateway.host(new EquipmentHost(transport.self(), loop, Threads.freshRandom(), wiring));
+                gateway.host(new EquipmentHost(
+                        transport.self(),
+                        loop,
+                        Threads.freshRandom(),
+                        new ModbusAdapter(new TcpNetwork(loop), loop),
+                        new EquipmentFolder(own, loop, disk, GatewayShell::halt)));
             }
             loop.execute(gateway::start);
         }

@@ -13,7 +13,6 @@ import java.util.TreeMap;
 import org.rouse.hardware.DeviceSetup;
 import org.rouse.hardware.Flash;
 import org.rouse.hardware.MemoryFlash;
-import org.rouse.modbus.EquipmentHost;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
 import org.rouse.scenario.Link;
@@ -81,7 +80,7 @@ final class ChangingPlant extends OperatedCampus {
         this.automation = automation;
         this.boards = boards;
         SplittableRandom wired = random.split();
-        campus.wire((gateway, loop) -> new EquipmentHost(gateway, loop, wired.split(), drive.wiredTo(gateway, loop)));
+        campus.wire((gateway, loop) -> drive.hostAt(gateway, loop, wired.split()));
         campus.startCoordinators();
         pass(3);
         await(campus.apply(files()));

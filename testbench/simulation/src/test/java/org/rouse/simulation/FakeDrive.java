@@ -2,6 +2,7 @@ package org.rouse.simulation;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,18 +10,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.rouse.device.Board;
 import org.rouse.messages.proto.DeviceSpec;
-import org.rouse.messages.proto.ModbusSpec;
 import org.rouse.messages.proto.RegisterSpec.Table;
 import org.rouse.messages.proto.WrittenOutputs;
-import org.rouse.modbus.Bus;
-import org.rouse.modbus.EquipmentStore;
-import org.rouse.modbus.Wiring;
+import org.rouse.modbus.ModbusAdapter;
+import org.rouse.modbus.Network;
 import org.rouse.platform.Loop;
+import org.rouse.proxy.EquipmentDisk;
+import org.rouse.proxy.EquipmentHost;
+import org.rouse.proxy.EquipmentStore;
 
 /** A drive's registers, and the disk of the gateway that hosts it. What a killed gateway had under way is lost. */
 final class FakeDrive {
@@ -56,13 +57,13 @@ final class FakeDrive {
         }
     }
 
-    Wiring wiredTo(String gateway, Loop loop) {
-        return new Wiring() {
-            @Override
-            public Bus connect(ModbusSpec equipment) {
-                return new FakeBus(gateway, loop);
-            }
+    EquipmentHost hostAt(String gateway, Loop loop, RandomGenerator random) {
+        Network network = (host, port, listener) -> new FakeConnection(gateway, loop, listener);
+        return new EquipmentHost(gateway, loop, random, new ModbusAdapter(network, loop), diskAt(loop));
+    }
 
+    private EquipmentDisk diskAt(Loop loop) {
+        return new EquipmentDisk() {
             @Override
             public boolean isReady(DeviceSpec device, long layout) {
                 return !diskIsFull;
@@ -87,47 +88,64 @@ final class FakeDrive {
         return registers.getOrDefault(Table.HOLDING + " " + address, 0);
     }
 
-    private final class FakeBus implements Bus {
+    private final class FakeConnection implements Network.Connection {
         private final String gateway;
         private final Loop loop;
+        private final Network.Listener listener;
+        private boolean isReset;
 
-        FakeBus(String gateway, Loop loop) {
+        FakeConnection(String gateway, Loop loop, Network.Listener listener) {
             this.gateway = gateway;
             this.loop = loop;
+            this.listener = listener;
+            after(0, listener::opened);
         }
 
         @Override
-        public void read(Table table, int address, int count, Consumer<Reply> then) {
-            serve(refusesReads, then, () -> {
-                readsUs.add(loop.nowUs());
-                return IntStream.range(address, address + count)
-                        .mapToObj(each -> registers.getOrDefault(table + " " + each, 0))
-                        .toList();
-            });
-        }
-
-        @Override
-        public void write(Table table, int address, List<Integer> words, Consumer<Reply> then) {
-            serve(refusesWrites, then, () -> {
-                writes.add(gateway + " " + table + " " + address + " " + words);
-                for (int index = 0; index < words.size(); index++) {
-                    registers.put(table + " " + (address + index), Math.min(ceiling, words.get(index)));
+        public void send(byte[] frame) {
+            after(oneWayUs, () -> {
+                if (answers) {
+                    ByteBuffer answer = ByteBuffer.allocate(260).put(frame, 0, 7);
+                    serve(ByteBuffer.wrap(frame).position(7), answer);
+                    answer.putShort(4, (short) (answer.position() - 6));
+                    after(oneWayUs, () -> listener.received(Arrays.copyOf(answer.array(), answer.position())));
                 }
-                afterWrite.run();
-                return words;
             });
         }
 
         @Override
-        public void close() {}
+        public void reset() {
+            isReset = true;
+        }
 
-        private void serve(boolean refuses, Consumer<Reply> then, Supplier<List<Integer>> work) {
-            loop.after(oneWayUs, () -> {
-                if (!answers) {
-                    loop.after(TIMEOUT_US, () -> then.accept(new Unanswered("timed out")));
-                } else {
-                    Reply reply = refuses ? new Refused("exception 4") : new Done(work.get());
-                    loop.after(oneWayUs, () -> then.accept(reply));
+        /** Functions 3, 4 and 6. */
+        private void serve(ByteBuffer request, ByteBuffer answer) {
+            byte function = request.get();
+            char address = request.getChar();
+            char operand = request.getChar();
+            String table = function == 4 ? "INPUT " : "HOLDING ";
+            if (function == 6 ? refusesWrites : refusesReads) {
+                answer.put((byte) (function | 0x80)).put((byte) 4);
+            } else if (function == 6) {
+                writes.add(gateway + " " + table + (int) address + " " + List.of((int) operand));
+                registers.put(table + (int) address, Math.min(ceiling, operand));
+                afterWrite.run();
+                answer.put(function).putChar(address).putChar(operand);
+            } else if (function == 3 || function == 4) {
+                readsUs.add(loop.nowUs());
+                answer.put(function).put((byte) (2 * operand));
+                IntStream.range(address, address + operand)
+                        .forEach(each -> answer.putShort(
+                                registers.getOrDefault(table + each, 0).shortValue()));
+            } else {
+                answer.put((byte) (function | 0x80)).put((byte) 1);
+            }
+        }
+
+        private void after(long delayUs, Runnable action) {
+            loop.after(delayUs, () -> {
+                if (!isReset) {
+                    action.run();
                 }
             });
         }

@@ -14,7 +14,6 @@ import org.rouse.hardware.MemoryFlash;
 import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.PartState;
 import org.rouse.messages.proto.Urgency;
-import org.rouse.modbus.EquipmentHost;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
 import org.rouse.site.SiteFiles;
@@ -28,8 +27,7 @@ class WiredEditTest {
     @BeforeEach
     void commitWhatTheDriveRefuses() {
         SplittableRandom random = new SplittableRandom(1);
-        site.campus.wire(
-                (gateway, loop) -> new EquipmentHost(gateway, loop, random.split(), drive.wiredTo(gateway, loop)));
+        site.campus.wire((gateway, loop) -> drive.hostAt(gateway, loop, random.split()));
         site.campus.startCoordinators();
         site.pass(3);
         site.await(site.campus.apply(files("b1/gw", 100)));

@@ -18,7 +18,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.mending.Repairs;
 import org.rouse.hardware.MemoryFlash;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Inspect;
@@ -28,7 +27,6 @@ import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Urgency;
-import org.rouse.modbus.EquipmentHost;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
 import org.rouse.site.SiteFiles;
@@ -88,8 +86,7 @@ class WiredFanTest {
     void start() {
         SplittableRandom random = new SplittableRandom(1);
         drive.registers.put("INPUT 0", 0b100);
-        site.campus.wire(
-                (gateway, loop) -> new EquipmentHost(gateway, loop, random.split(), drive.wiredTo(gateway, loop)));
+        site.campus.wire((gateway, loop) -> drive.hostAt(gateway, loop, random.split()));
         site.campus.startCoordinators();
         site.pass(3);
         site.await(site.campus.apply(SiteFiles.of(FILES)));
@@ -575,12 +572,11 @@ class WiredFanTest {
     }
 
     @Test
-    void aHoldThatAHungDiskKeepsFromEndingRaisesAnAlarm() {
+    void aHungDiskRaisesAnAlarmUntilItReturns() {
         decide(BOTH);
         site.submit("b1", Urgency.MANUAL, "hold b1/fan (\"speed\", 0) for 20s");
         drive.diskHangs = true;
         site.pass(40);
-        assertThat(drive.holding(1)).isZero();
         assertThat(alarms()).containsExactly("silent");
 
         drive.diskHangs = false;
@@ -590,7 +586,6 @@ class WiredFanTest {
     }
 
     @Test
-    @KnownBug(name = "gateway-hung-disk-keeps-a-timed-hold", failsWith = "the register once the hold has run out")
     void aTimedHoldEndsOnTimeThoughTheDiskHangs() {
         decide(BOTH);
         site.submit("b1", Urgency.MANUAL, "hold b1/fan (\"speed\", 0) for 20s");

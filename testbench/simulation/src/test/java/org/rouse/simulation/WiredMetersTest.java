@@ -7,11 +7,9 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.rouse.hardware.MemoryFlash;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.Urgency;
-import org.rouse.modbus.EquipmentHost;
 import org.rouse.site.SiteFiles;
 
 /** Wired equipment with many sensors. */
@@ -25,8 +23,7 @@ class WiredMetersTest {
         OperatedCampus site =
                 new OperatedCampus(files, Instant.parse("2027-01-04T12:00:00Z"), Map.of(), id -> new MemoryFlash());
         SplittableRandom random = new SplittableRandom(1);
-        site.campus.wire(
-                (gateway, loop) -> new EquipmentHost(gateway, loop, random.split(), drive.wiredTo(gateway, loop)));
+        site.campus.wire((gateway, loop) -> drive.hostAt(gateway, loop, random.split()));
         site.campus.startCoordinators();
         site.pass(3);
         site.await(site.campus.apply(files));
@@ -36,7 +33,6 @@ class WiredMetersTest {
     }
 
     @Test
-    @KnownBug(name = "modbus-survey-after-each-write-is-late", failsWith = "the writes within the bound")
     void eightWritesToADriveOfThirtyScatteredRegistersOnASerialLineAreMadeInTime() {
         StringBuilder points = new StringBuilder("device,point,role,type,initial,register\n");
         StringBuilder lines = new StringBuilder();

@@ -41,7 +41,8 @@ class ArchitectureTest {
             device: wire
             tether: wire platform
             gateway: wire messages platform
-            modbus: device gateway
+            proxy: device gateway
+            modbus: proxy
             replication: platform
             shard: messages replication
             coordinator: shard site
@@ -69,6 +70,7 @@ class ArchitectureTest {
             "device",
             "tether",
             "gateway",
+            "proxy",
             "modbus",
             "replication",
             "shard",
@@ -80,11 +82,13 @@ class ArchitectureTest {
 
     private static final String REAL_BUS = "org.rouse.modbus.io";
 
+    private static final String REAL_FILES = "org.rouse.proxy.io";
+
     private static final Pattern OUTSIDE_TYPES = Pattern.compile(String.join(
             "|",
             "java\\.lang\\.Thread",
             "org\\.rouse\\.replication\\.disk\\.file\\..*",
-            "org\\.rouse\\.modbus\\.io\\..*",
+            "org\\.rouse\\.(proxy|modbus)\\.io\\..*",
             "java\\.util\\.Timer",
             "java\\.util\\.concurrent\\.(\\w*Executor\\w+|ForkJoin\\w+|ThreadLocalRandom|locks\\.LockSupport)",
             "java\\.security\\.SecureRandom",
@@ -172,7 +176,7 @@ class ArchitectureTest {
                 .that()
                 .resideInAnyPackage(packages)
                 .and()
-                .resideOutsideOfPackages(REAL_DISK, REAL_BUS)
+                .resideOutsideOfPackages(REAL_DISK, REAL_BUS, REAL_FILES)
                 .should()
                 .accessTargetWhere(describe("it is a clock, thread, socket or random source", ArchitectureTest::leaks));
     }

@@ -1,4 +1,4 @@
-/** The real sockets and files behind the equipment of a gateway. */
+/** The real sockets behind the equipment of a gateway. */
 @NullMarked
 package org.rouse.modbus.io;
 

@@ -1,0 +1,155 @@
+package org.rouse.modbus;
+
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import org.rouse.modbus.Request.Answer;
+import org.rouse.platform.Loop;
+
+/**
+ * One of the connections to a host, with one request on it at a time. It is made when it is needed, and reset when a request times out.
+ *
+ * <p>Some equipment closes its connection after each answer, or when idle, and the next request may cross that close. So a request
+ * whose connection had been used before, and closes under it, is sent once more on a new one.
+ */
+final class BridgeConnection {
+    private final Network network;
+    private final Loop loop;
+    private final String host;
+    private final int port;
+    private final IntSupplier transactions;
+
+    private Network.@Nullable Connection connection;
+    private @Nullable Exchange exchange;
+    private Loop.@Nullable Timer timer;
+    private boolean hasAnswered;
+
+    /** A request, from when it is handed over until it ends. */
+    private static final class Exchange {
+        final Request request;
+        final int unit;
+        final long timeoutUs;
+        final long untilUs;
+        final Consumer<Answer> then;
+        /** Negative until it has been sent. */
+        int transaction = -1;
+
+        boolean sawOtherFrames;
+
+        Exchange(Request request, int unit, long timeoutUs, long untilUs, Consumer<Answer> then) {
+            this.request = request;
+            this.unit = unit;
+            this.timeoutUs = timeoutUs;
+            this.untilUs = untilUs;
+            this.then = then;
+        }
+    }
+
+    BridgeConnection(Network network, Loop loop, String host, int port, IntSupplier transactions) {
+        this.network = network;
+        this.loop = loop;
+        this.host = host;
+        this.port = port;
+        this.transactions = transactions;
+    }
+
+    boolean isFree() {
+        return exchange == null;
+    }
+
+    /** The request is not sent after {@code untilUs}. */
+    void ask(Request request, int unit, long timeoutUs, long untilUs, Consumer<Answer> then) {
+        if (exchange != null) {
+            throw new IllegalStateException("a connection to " + host + " has two requests");
+        }
+        exchange = new Exchange(request, unit, timeoutUs, untilUs, then);
+        if (connection == null) {
+            connect(exchange);
+        } else {
+            send(exchange);
+        }
+    }
+
+    void close() {
+        reset();
+        end(new Request.Lost("the connection was given up"));
+    }
+
+    private void connect(Exchange waiting) {
+        giveUpAfter(waiting, "no connection");
+        connection = network.connect(host, port, new Network.Listener() {
+            @Override
+            public void opened() {
+                send(waiting);
+            }
+
+            @Override
+            public void received(byte[] frame) {
+                Exchange current = exchange;
+                if (current != null) {
+                    current.request
+                            .answerIn(frame, current.transaction, current.unit)
+                            .ifPresentOrElse(
+                                    answer -> {
+                                        hasAnswered = true;
+                                        end(answer);
+                                    },
+                                    () -> current.sawOtherFrames = true);
+                }
+            }
+
+            @Override
+            public void closed(String why) {
+                boolean wasUsed = hasAnswered;
+                reset();
+                if (exchange != null && wasUsed) {
+                    connect(exchange);
+                } else {
+                    end(new Request.Lost(why));
+                }
+            }
+        });
+    }
+
+    private void send(Exchange current) {
+        if (loop.nowUs() >= current.untilUs) {
+            end(current.transaction < 0 ? new Request.Unsent() : new Request.Lost("the connection has closed"));
+        } else if (connection != null) {
+            current.transaction = transactions.getAsInt();
+            giveUpAfter(current, "no answer");
+            connection.send(current.request.frame(current.transaction, current.unit));
+        }
+    }
+
+    private void giveUpAfter(Exchange current, String what) {
+        cancelTimer();
+        timer = loop.after(current.timeoutUs, () -> {
+            reset();
+            end(new Request.Lost(what + " within " + current.timeoutUs / 1_000 + " ms"
+                    + (current.sawOtherFrames ? ", only frames for another unit or request" : "")));
+        });
+    }
+
+    private void end(Answer answer) {
+        cancelTimer();
+        Exchange ended = exchange;
+        exchange = null;
+        if (ended != null) {
+            ended.then.accept(answer);
+        }
+    }
+
+    private void reset() {
+        if (connection != null) {
+            connection.reset();
+        }
+        connection = null;
+        hasAnswered = false;
+    }
+
+    private void cancelTimer() {
+        if (timer != null) {
+            timer.cancel();
+        }
+    }
+}

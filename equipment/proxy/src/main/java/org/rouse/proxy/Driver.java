@@ -1,0 +1,369 @@
+package org.rouse.proxy;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rouse.device.BoardCondition;
+import org.rouse.platform.Loop;
+import org.rouse.proxy.Port.Urgency;
+import org.rouse.proxy.Survey.Batch;
+import org.rouse.tuples.Value;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Works the port of one piece of equipment, a request at a time: what the {@link Reconciler} chooses, then the readings that votes
+ * wait for, and then the routine ones.
+ *
+ * <pre>
+ * unread --every batch is answered--> answering --a request is not--> failing --nor is the next--> silent
+ * failing --the next is answered--> answering;   silent --every batch is answered--> answering
+ * </pre>
+ */
+final class Driver {
+    private static final Logger LOG = LoggerFactory.getLogger(Driver.class);
+    private static final long IDLE_PERIOD_US = 1_000_000;
+    private static final long FAULTY_PERIOD_US = 500_000;
+    private static final long WATCHFUL_PERIOD_US = 250_000;
+    private static final long READ_BACK_PERIOD_US = 50_000;
+    /** A routine reading that is so late takes every second turn, so that a stream of parts cannot blind the sensors. */
+    private static final long OVERDUE_US = 2_500_000;
+    /** How long a write may wait for a shared line. The shard allows for that at the end of a lease. */
+    private static final long WRITE_WAITS_US = 1_500_000;
+    /** The first failure may be an old connection's. */
+    private static final int FAILURES_FOR_SILENCE = 2;
+
+    private final Equipment equipment;
+    private final Loop loop;
+    private final Port port;
+    private final Outputs outputs;
+    private final WriteLease lease;
+    private final Survey survey;
+    private final Consumer<Round> onRound;
+    private final Map<Integer, Value> readings = new HashMap<>();
+    private final Map<Integer, Value> untold = new TreeMap<>();
+
+    private Attention attention = new Attention(Set.of(), false, Long.MAX_VALUE);
+    private Reach reach = Reach.UNREAD;
+    private int failures;
+    private @Nullable Batch unanswered;
+    private long requestsBegun;
+    private long requestsEnded;
+    private long askedUs;
+    private boolean wasRoutine;
+
+    // The numbers of the last requests before which no reading will do: for a write, a read-back, a vote, and anything.
+    private long staleUpTo;
+    private long lastWrite;
+    private long blindUpTo;
+    private long silentUpTo;
+
+    private long gapToldUs = Long.MIN_VALUE / 2;
+    private BoardCondition loggedFitness = BoardCondition.OK;
+    private boolean stopped;
+    private Loop.@Nullable Timer timer;
+
+    private enum Reach {
+        UNREAD,
+        ANSWERING,
+        SILENT
+    }
+
+    /**
+     * What the device's parts need.
+     *
+     * @param points those that are locked or asked about, which are read more often
+     * @param nextLapseUs when a timed hold may next run out, after which its value must not be sent
+     */
+    record Attention(Set<Integer> points, boolean forSafety, long nextLapseUs) {}
+
+    /** What a request has brought. If it {@code endsBlindTime}, nobody knows what the sensors showed for a while before it. */
+    record Round(Map<Integer, Value> readings, boolean endsBlindTime) {}
+
+    Driver(Equipment equipment, Loop loop, Port port, Outputs outputs, WriteLease lease, Consumer<Round> onRound) {
+        this.equipment = equipment;
+        this.loop = loop;
+        this.port = port;
+        this.outputs = outputs;
+        this.lease = lease;
+        this.onRound = onRound;
+        survey = new Survey(equipment, port, outputs.signals().points());
+    }
+
+    /** At the end of each of the device's turns, since anything may have changed. */
+    void attend(Attention now) {
+        attention = now;
+        if (requestsBegun == requestsEnded) {
+            stepAfter(0);
+        } else if (now.forSafety || !now.points.isEmpty() || !outputs.lines().isEmpty()) {
+            port.hurry(urgency());
+        }
+    }
+
+    /** Something else is wanted, and is not written before a reading has looked for an override. */
+    void lookAgain() {
+        staleUpTo = requestsBegun;
+    }
+
+    long requestsBegun() {
+        return requestsBegun;
+    }
+
+    long requestsEnded() {
+        return requestsEnded;
+    }
+
+    /** Whether the points, and those that show an override, have been read by later requests than this one. If not, they will be. */
+    boolean lookAt(Collection<Integer> points, long afterRequest) {
+        long after = Math.max(afterRequest, blindUpTo);
+        List<Batch> batches = survey.vouchingFor(points);
+        batches.forEach(batch -> batch.wantedAfter = Math.max(batch.wantedAfter, after));
+        return batches.stream().allMatch(batch -> batch.answeredIn > after);
+    }
+
+    void stop() {
+        stopped = true;
+        port.close();
+    }
+
+    boolean answers() {
+        return reach == Reach.ANSWERING && failures == 0;
+    }
+
+    boolean isSilent() {
+        return reach == Reach.SILENT;
+    }
+
+    BoardCondition fitness() {
+        return fault().isPresent()
+                ? BoardCondition.FAULT
+                : outputs.override().isPresent() ? BoardCondition.OVERRIDE : BoardCondition.OK;
+    }
+
+    Optional<Value> reading(int point) {
+        return Optional.ofNullable(readings.get(point));
+    }
+
+    private Optional<String> fault() {
+        return survey.first(batch -> batch.refusal != null)
+                .map(batch -> "it refuses to be read: " + batch.refusal)
+                .or(() -> outputs.refusal().filter(why -> outputs.override().isEmpty()));
+    }
+
+    private void stepAfter(long delayUs) {
+        if (timer != null) {
+            timer.cancel();
+        }
+        timer = loop.after(Math.max(0, delayUs), this::step);
+    }
+
+    private void step() {
+        if (stopped || requestsBegun > requestsEnded) {
+            return;
+        }
+        if (answers()) {
+            serve();
+        } else if (failures >= FAILURES_FOR_SILENCE && loop.nowUs() < askedUs + FAULTY_PERIOD_US && !isSought()) {
+            stepAfter(askedUs + FAULTY_PERIOD_US - loop.nowUs());
+        } else {
+            Batch batch = unanswered != null
+                    ? unanswered
+                    : survey.first(each -> each.answeredIn <= silentUpTo)
+                            .orElseGet(() -> survey.vouchingFor(List.of()).get(0));
+            read(batch, attention.forSafety || !outputs.lines().isEmpty() || isSought() ? urgency() : Urgency.POLL);
+        }
+    }
+
+    /** Whether the shard has asked after the equipment since the last request began. */
+    private boolean isSought() {
+        return survey.first(batch -> batch.wantedAfter >= requestsBegun).isPresent();
+    }
+
+    private void serve() {
+        long nowUs = loop.nowUs();
+        Reconciler.Step step = Reconciler.next(situation());
+        if (step instanceof Reconciler.Confirm) {
+            outputs.confirm();
+            onRound.accept(new Round(Map.of(), false));
+            return;
+        }
+        Map<Batch, Long> periodsUs = periodsUs();
+        Batch routine = survey.batches().stream()
+                .max(Comparator.comparingDouble(
+                        batch -> (double) (nowUs - batch.askedUs) / periodsUs.getOrDefault(batch, IDLE_PERIOD_US)))
+                .orElseThrow();
+        Batch oldest = survey.batches().stream()
+                .min(Comparator.comparingLong(batch -> batch.askedUs))
+                .orElseThrow();
+        Optional<Batch> needed = neededFor(step).or(() -> survey.first(batch -> batch.answeredIn <= batch.wantedAfter));
+        if (step instanceof Reconciler.Write write) {
+            write(write.point(), write.command());
+        } else if (needed.isPresent()) {
+            boolean yields = !wasRoutine && nowUs - oldest.askedUs >= OVERDUE_US;
+            read(yields ? oldest : needed.get(), urgency());
+            wasRoutine = yields;
+        } else if (nowUs - routine.askedUs >= periodsUs.getOrDefault(routine, IDLE_PERIOD_US)) {
+            boolean isWatched = periodsUs.containsKey(routine) && routine.refusal == null;
+            read(routine, isWatched ? Urgency.TRANSACTION : Urgency.POLL);
+            wasRoutine = true;
+        } else {
+            long dueUs = survey.batches().stream()
+                    .mapToLong(batch -> batch.askedUs + periodsUs.getOrDefault(batch, IDLE_PERIOD_US))
+                    .min()
+                    .orElseThrow();
+            stepAfter(Math.min(dueUs, step instanceof Reconciler.Wait wait ? wait.untilUs() : dueUs) - nowUs);
+        }
+    }
+
+    private Reconciler.Situation situation() {
+        long nowUs = loop.nowUs();
+        Signals signals = outputs.signals();
+        return new Reconciler.Situation(
+                equipment,
+                outputs.unsettled(),
+                outputs.lines(),
+                new Reconciler.Sight(
+                        signals.points(),
+                        survey.guards(),
+                        point -> survey.isFresh(point, staleUpTo, nowUs),
+                        point -> survey.of(point).readIn > Math.max(lastWrite, staleUpTo),
+                        signals.readIn()),
+                new Reconciler.Permits(
+                        !signals.isLocal() && lease.isHeld() && outputs.file().isSaved(),
+                        !signals.isLocal() && lease.permitsEndOfHold()),
+                nowUs);
+    }
+
+    /** A batch that is refused is tried again in its routine turn. */
+    private Optional<Batch> neededFor(Reconciler.Step step) {
+        if (!(step instanceof Reconciler.Read read)) {
+            return Optional.empty();
+        }
+        List<Batch> batches = read.points().stream().map(survey::of).toList();
+        return batches.stream().anyMatch(batch -> batch.refusal != null)
+                ? Optional.empty()
+                : batches.stream().min(Comparator.comparingLong(batch -> batch.readIn));
+    }
+
+    /** Of the batches that are not idle. */
+    private Map<Batch, Long> periodsUs() {
+        Map<Batch, Long> periodsUs = new HashMap<>();
+        if (!attention.points.isEmpty()) {
+            survey.vouchingFor(attention.points).forEach(batch -> periodsUs.put(batch, WATCHFUL_PERIOD_US));
+        }
+        outputs.unsettled().forEach((point, output) -> {
+            if (output.state() instanceof Output.Taken) {
+                boolean isDirect = equipment.point(point).reading() == Equipment.Reading.DIRECT;
+                periodsUs.merge(survey.of(point), isDirect ? READ_BACK_PERIOD_US : WATCHFUL_PERIOD_US, Math::min);
+            }
+        });
+        survey.batches().stream()
+                .filter(batch -> batch.refusal != null)
+                .forEach(batch -> periodsUs.put(batch, FAULTY_PERIOD_US));
+        return periodsUs;
+    }
+
+    private Urgency urgency() {
+        return attention.forSafety ? Urgency.SAFETY : Urgency.TRANSACTION;
+    }
+
+    private void read(Batch batch, Urgency urgency) {
+        long request = begin();
+        batch.askedUs = askedUs;
+        port.read(batch.points, urgency, reply -> {
+            survey.requestEnded(loop.nowUs() - askedUs, reply instanceof Port.Readings);
+            unanswered = reply instanceof Port.Unanswered ? batch : null;
+            if (reply instanceof Port.Refused refused) {
+                survey.refused(batch, request, refused.why());
+            }
+            end(reply, reply instanceof Port.Readings read && takeIn(batch, read.byPoint(), request));
+        });
+    }
+
+    /** Says whether the reading ends a blind time that nobody has been told of. */
+    private boolean takeIn(Batch batch, Map<Integer, Value> values, long request) {
+        boolean afterSilence = silentUpTo > 0 && batch.readIn <= silentUpTo;
+        long beforeUs = survey.read(batch, request, loop.nowUs());
+        long unwatchedUs = survey.unwatchedUs(loop.nowUs());
+        boolean isLate = unwatchedUs - beforeUs > Survey.LONGEST_UNREAD_US;
+        readings.putAll(values);
+        untold.putAll(values);
+        boolean isAlone = outputs.saw(values, loop.nowUs(), request, afterSilence);
+        if (batch.points.isEmpty()
+                || survey.guards().isEmpty()
+                || batch.points.stream().anyMatch(survey::isNeededToWrite)) {
+            lease.surveyed(isAlone, isLate);
+        }
+        if (unwatchedUs - Math.max(beforeUs, gapToldUs) <= Survey.LONGEST_UNREAD_US) {
+            return false;
+        }
+        // The gateway may have hung between the equipment's answer and now.
+        gapToldUs = unwatchedUs;
+        blindUpTo = request;
+        staleUpTo = request;
+        return true;
+    }
+
+    private void write(int point, Output.Command command) {
+        lastWrite = begin();
+        boolean wasInDoubt = outputs.at(point).inDoubt().contains(command.value());
+        outputs.change(point, output -> output.doubting(command.value()));
+        long untilUs = Math.min(askedUs + WRITE_WAITS_US, command.endsHold() ? Long.MAX_VALUE : attention.nextLapseUs);
+        port.write(point, command.value(), urgency(), untilUs, reply -> {
+            survey.requestEnded(loop.nowUs() - askedUs, false);
+            if (!wasInDoubt && (reply instanceof Port.Refused || reply instanceof Port.NotSent)) {
+                outputs.change(point, output -> output.cleared(command.value()));
+            }
+            outputs.change(point, output -> output.answered(equipment.point(point), command, reply, loop.nowUs()));
+            if (!(reply instanceof Port.Accepted)) {
+                lookAgain();
+            }
+            end(reply, false);
+        });
+    }
+
+    private long begin() {
+        askedUs = loop.nowUs();
+        return ++requestsBegun;
+    }
+
+    private void end(Port.Reply reply, boolean endsBlindTime) {
+        requestsEnded++;
+        String name = equipment.provisioning().name();
+        if (reply instanceof Port.Unanswered lost) {
+            lookAgain();
+            if (++failures >= FAILURES_FOR_SILENCE) {
+                if (reach != Reach.SILENT) {
+                    LOG.warn("{} does not answer: {}", name, lost.why());
+                }
+                reach = Reach.SILENT;
+                silentUpTo = requestsEnded;
+                outputs.silenced();
+            }
+        } else if (!(reply instanceof Port.NotSent)) {
+            failures = 0;
+            if (reach != Reach.ANSWERING
+                    && survey.first(batch -> batch.answeredIn <= silentUpTo).isEmpty()) {
+                reach = Reach.ANSWERING;
+            }
+        }
+        if (answers() && loggedFitness != fitness()) {
+            loggedFitness = fitness();
+            LOG.warn(
+                    "{} is {}: {}",
+                    name,
+                    loggedFitness,
+                    fault().or(outputs::override).orElse("it holds what it was commanded"));
+        }
+        Map<Integer, Value> news = answers() ? new TreeMap<>(untold) : Map.of();
+        untold.keySet().removeAll(news.keySet());
+        onRound.accept(new Round(news, endsBlindTime));
+    }
+}

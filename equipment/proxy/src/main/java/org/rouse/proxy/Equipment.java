@@ -1,0 +1,116 @@
+package org.rouse.proxy;
+
+import com.google.protobuf.Message;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.rouse.device.DevicePoint;
+import org.rouse.device.Provisioning;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.ValueData;
+import org.rouse.tuples.Value;
+import org.rouse.wire.CellSecret;
+import org.rouse.wire.DeviceKeys;
+
+/**
+ * What an installer would burn into a device. For wired equipment it comes from the site, so the two never differ.
+ *
+ * @param settings the protocol's own, so that an edit of them makes this unequal
+ * @param mapping a digest of where all the points are and how they are read
+ */
+public record Equipment(Provisioning provisioning, List<Point> points, Message settings, int mapping) {
+    /** The reading of a point whose bits are no number. */
+    public static final Value NOT_A_NUMBER = Value.of("NaN");
+
+    /** Nothing of this device travels by radio. */
+    private static final DeviceKeys UNUSED_KEYS = new CellSecret(new byte[16]).keysOf(0);
+
+    /** One point. Its {@code place} changes when what is known of it would be about another, and is never zero. */
+    public record Point(DevicePoint rating, long place, Reading reading, Signal signal, Gauge gauge) {
+        boolean isActuator() {
+            return rating.role() == DevicePoint.Role.ACTUATOR;
+        }
+
+        boolean isReadable() {
+            return reading != Reading.NONE;
+        }
+    }
+
+    /** What a reading of a point shows. */
+    public enum Reading {
+        /** The sensor, or the very value that the actuator was written. */
+        DIRECT,
+        /** What the equipment has made of the command, which may follow slowly. */
+        FEEDBACK,
+        /** The actuator is write-only. */
+        NONE
+    }
+
+    /** What a sensor tells of the equipment itself. */
+    public enum Signal {
+        NONE,
+        /** True under local control. */
+        LOCAL,
+        /** False under local control. */
+        REMOTE,
+        /** Falls at a restart. */
+        UPTIME,
+        /** Changes at a restart. */
+        RESTARTS
+    }
+
+    public static Equipment of(DeviceSpec spec, List<Point> points, Message settings, int mapping) {
+        return new Equipment(
+                new Provisioning(
+                        spec.getName(),
+                        spec.getAddress(),
+                        points.stream().map(Point::rating).toList(),
+                        spec.getWakePeriodMs() * 1_000L,
+                        spec.getOnDemand(),
+                        spec.getAllowanceUa(),
+                        UNUSED_KEYS),
+                points,
+                settings,
+                mapping);
+    }
+
+    public static DevicePoint rating(PointSpec point, @Nullable ValueData deadband) {
+        return new DevicePoint(
+                point.getName(),
+                DevicePoint.Role.valueOf(point.getRole().name()),
+                DevicePoint.Type.valueOf(point.getType().name()),
+                number(point.hasMin() ? point.getMin() : null),
+                number(point.hasMax() ? point.getMax() : null),
+                point.hasInitial() ? Protos.value(point.getInitial()) : null,
+                0,
+                number(deadband));
+    }
+
+    /** Changes when the stored state would mean something else, or belong to other equipment. */
+    public long layout() {
+        return (long) mapping << Integer.SIZE | Integer.toUnsignedLong(provisioning.flashDigest());
+    }
+
+    Point point(int index) {
+        return points.get(index);
+    }
+
+    String nameOf(int index) {
+        return point(index).rating().name();
+    }
+
+    List<Integer> where(Predicate<Point> test) {
+        return IntStream.range(0, points.size())
+                .filter(index -> test.test(point(index)))
+                .boxed()
+                .toList();
+    }
+
+    private static @Nullable BigDecimal number(@Nullable ValueData data) {
+        return data == null ? null : ((Value.Decimal) Protos.value(data)).number();
+    }
+}

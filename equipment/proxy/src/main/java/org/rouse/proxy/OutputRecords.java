@@ -1,0 +1,138 @@
+package org.rouse.proxy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.KnownOutput;
+import org.rouse.messages.proto.WrittenOutputs;
+import org.rouse.proxy.Equipment.Point;
+import org.rouse.proxy.Output.Changed;
+import org.rouse.proxy.Output.Command;
+import org.rouse.proxy.Output.Stood;
+import org.rouse.tuples.Value;
+
+/** An {@link Output} as the gateway's disk and the shard's log have it, in this release and the earlier ones. */
+public final class OutputRecords {
+    /** The newest format of {@link WrittenOutputs}. */
+    public static final int FORMAT = 3;
+    /** It serves while all is at rest, so that an earlier release can still take the equipment over. */
+    private static final int FIRST_FORMAT = 1;
+
+    private OutputRecords() {}
+
+    /** Empty if nothing is known. */
+    static Optional<WrittenOutputs.Output> stored(Point point, Output output, boolean isOverridden) {
+        Command wanted = output.wanted();
+        Stream<Value> mayShow = wanted == null
+                ? output.inDoubt().stream()
+                : output.state() instanceof Output.Standing
+                        ? Stream.of()
+                        : Stream.concat(
+                                output.inDoubt().stream(),
+                                Stream.of(wanted.value()).filter(value -> output.state() instanceof Output.Owed));
+        WrittenOutputs.Output.Builder record = WrittenOutputs.Output.newBuilder()
+                .setPlace(point.place())
+                .setOverridden(isOverridden)
+                .addAllMayShow(mayShow.distinct().map(Protos::data).toList());
+        Stood stood = output.stood();
+        if (stood != null) {
+            record.setValue(Protos.data(stood.command().value()))
+                    .setTuple(stood.command().tuple())
+                    .setConfirmed(true);
+            if (!point.gauge().shows(stood.shown(), stood.command().value())) {
+                record.setShown(Protos.data(stood.shown()));
+            }
+        }
+        return stood == null && record.getMayShowCount() == 0 ? Optional.empty() : Optional.of(record.build());
+    }
+
+    static WrittenOutputs file(
+            Equipment equipment,
+            Map<String, WrittenOutputs.Output> outputs,
+            Map<Integer, Value> signals,
+            boolean adopting) {
+        boolean isAtRest = outputs.values().stream().allMatch(each -> each.getMayShowCount() == 0 && !each.hasShown());
+        WrittenOutputs.Builder file = WrittenOutputs.newBuilder()
+                .setFormat(isAtRest ? FIRST_FORMAT : FORMAT)
+                .putAllByPoint(outputs)
+                .setAdopting(adopting);
+        equipment.where(point -> point.signal() != Equipment.Signal.NONE).forEach(point -> Optional.ofNullable(
+                        signals.get(point))
+                .ifPresent(value -> file.putSignals(
+                        equipment.nameOf(point),
+                        WrittenOutputs.Signal.newBuilder()
+                                .setPlace(equipment.point(point).place())
+                                .setValue(Protos.data(value))
+                                .build())));
+        return file.build();
+    }
+
+    /** The file's outputs, with the writes that format 2 listed as owed among the values that they may show. */
+    static Map<String, WrittenOutputs.Output> migrated(WrittenOutputs file) {
+        WrittenOutputs.Builder migrated = file.toBuilder();
+        for (WrittenOutputs.Owed owed : file.getOwedList()) {
+            WrittenOutputs.Output output = migrated.getByPointMap().get(owed.getPoint());
+            if (output != null && owed.getBegun()) {
+                migrated.putByPoint(
+                        owed.getPoint(),
+                        output.toBuilder()
+                                .addAllMayShow(owed.getEarlierList())
+                                .addMayShow(owed.getValue())
+                                .build());
+            }
+        }
+        return migrated.getByPointMap();
+    }
+
+    static Output restored(WrittenOutputs.Output record) {
+        List<Value> inDoubt =
+                record.getMayShowList().stream().map(Protos::value).distinct().toList();
+        if (!record.hasValue()) {
+            return Output.UNKNOWN.withDoubts(inDoubt);
+        }
+        Command command = new Command(record.getTuple(), Protos.value(record.getValue()), false);
+        Stood stood = new Stood(command, record.hasShown() ? Protos.value(record.getShown()) : command.value());
+        if (record.getOverridden()) {
+            return overridden(stood).withDoubts(inDoubt);
+        }
+        // Before format 3, what stood in place of a value was kept in words. The next reading tells it again.
+        return record.getInsteadCount() > 0
+                ? new Output(command, stood, inDoubt, new Output.Taken(Long.MIN_VALUE))
+                : new Output(null, stood, inDoubt, new Output.Standing());
+    }
+
+    /** An override that a record tells of, until a reading says what the register shows. */
+    static Output overridden(Stood stood) {
+        return new Output(null, stood, List.of(), new Changed(Output.Cause.OTHER_WRITER, Equipment.NOT_A_NUMBER, 0));
+    }
+
+    static WrittenOutputs.Output recalled(KnownOutput logged) {
+        WrittenOutputs.Output.Builder record = WrittenOutputs.Output.newBuilder()
+                .setPlace(logged.getPlace())
+                .setValue(logged.getValue())
+                .setOverridden(logged.getOverridden())
+                .addAllInstead(logged.getInsteadList())
+                .setConfirmed(true);
+        return (logged.hasSeen() && !logged.getOverridden() ? record.setShown(logged.getSeen()) : record).build();
+    }
+
+    /** {@code reading} is the last one, which is told unless a write accounts for what the register shows. */
+    static Optional<KnownOutput> logged(Point point, Output output, boolean isOverridden, @Nullable Value reading) {
+        Stood stood = output.stood();
+        KnownOutput.Builder known = KnownOutput.newBuilder()
+                .setPoint(point.rating().name())
+                .setPlace(point.place())
+                .setOverridden(isOverridden);
+        if (stood != null) {
+            known.setValue(Protos.data(stood.command().value()));
+        }
+        Value seen = stood == null || isOverridden ? reading : stood.shown();
+        if (point.isReadable() && seen != null && !seen.equals(Equipment.NOT_A_NUMBER)) {
+            known.setSeen(Protos.data(seen));
+        }
+        return known.hasValue() || known.hasSeen() ? Optional.of(known.build()) : Optional.empty();
+    }
+}

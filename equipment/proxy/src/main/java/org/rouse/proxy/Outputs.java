@@ -1,0 +1,372 @@
+package org.rouse.proxy;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.KnownOutput;
+import org.rouse.messages.proto.WrittenOutputs;
+import org.rouse.proxy.Output.Cause;
+import org.rouse.proxy.Output.Changed;
+import org.rouse.proxy.Output.Command;
+import org.rouse.proxy.Output.Owed;
+import org.rouse.tuples.Value;
+
+/**
+ * All the {@link Output}s of one piece of equipment, and the order in which they are owed. What each may show is on disk before a line
+ * is written, because after a restart nothing else tells a write that is in doubt from an override. It outlasts a new join.
+ */
+final class Outputs {
+    private final Equipment equipment;
+    private final Signals signals;
+    private final OutputFile file;
+    private final Map<Integer, Output> all = new TreeMap<>();
+    /** Those of them that do not stand as wanted. */
+    private final Map<Integer, Output> unsettled = new TreeMap<>();
+
+    private final Map<Integer, Value> lastReadings = new HashMap<>();
+
+    /** The points to be written in this order, and then seen together. */
+    private final List<Integer> lines = new ArrayList<>();
+    /** Those of them that a commit has just commanded, each with its later lines in that part. */
+    private final Map<Integer, Queue<Command>> commanded = new HashMap<>();
+
+    /** An override is known of at some point that has no record, so the snapshot is taken note of there, and not written. */
+    private boolean adopting;
+
+    private @Nullable List<KnownOutput> known;
+
+    /** One line of a part. */
+    record Line(int point, @Nullable Command command) {}
+
+    /** What the shard has logged stands in for whatever the disk lacks. */
+    Outputs(Equipment equipment, EquipmentStore store, List<KnownOutput> logged, Runnable onSaved) {
+        this.equipment = equipment;
+        WrittenOutputs stored = store.readOutputs();
+        signals = new Signals(equipment, stored);
+        file = new OutputFile(store, this::contents, onSaved);
+        adopting = stored.getAdopting();
+        Map<String, WrittenOutputs.Output> records = new HashMap<>();
+        logged.stream()
+                .filter(KnownOutput::hasValue)
+                .forEach(output -> records.put(output.getPoint(), OutputRecords.recalled(output)));
+        records.putAll(OutputRecords.migrated(stored));
+        for (int point : equipment.where(Equipment.Point::isActuator)) {
+            WrittenOutputs.Output record = records.get(equipment.nameOf(point));
+            boolean applies = record != null
+                    && (record.getPlace() == 0
+                            || record.getPlace() == equipment.point(point).place());
+            Output output = record != null && applies ? OutputRecords.restored(record) : Output.UNKNOWN;
+            adopting |= record != null && !applies && record.getOverridden();
+            put(
+                    point,
+                    equipment.point(point).isReadable() || output.state() instanceof Output.Standing
+                            ? output
+                            : Output.UNKNOWN);
+        }
+    }
+
+    Set<Integer> points() {
+        return Collections.unmodifiableSet(all.keySet());
+    }
+
+    Output at(int point) {
+        return all.getOrDefault(point, Output.UNKNOWN);
+    }
+
+    Map<Integer, Output> unsettled() {
+        return Collections.unmodifiableMap(unsettled);
+    }
+
+    List<Integer> lines() {
+        return Collections.unmodifiableList(lines);
+    }
+
+    Signals signals() {
+        return signals;
+    }
+
+    OutputFile file() {
+        return file;
+    }
+
+    /** After a start or a join. A tuple's id grows with its part and its line, which gives the order. */
+    void resume(Map<Integer, Command> wanted, Predicate<Command> isUnacknowledged) {
+        List<Integer> open = new ArrayList<>();
+        wanted.forEach((point, command) -> {
+            Output before = at(point);
+            Output.Stood stood = before.stood();
+            boolean isReadable = equipment.point(point).isReadable();
+            if (adopting && stood == null && isReadable) {
+                put(
+                        point,
+                        OutputRecords.overridden(new Output.Stood(command, command.value()))
+                                .resume(command));
+            } else if (!isReadable && isUnacknowledged.test(command)) {
+                put(point, before.want(command));
+            } else {
+                put(point, before.resume(command));
+            }
+            boolean differs = at(point).state() instanceof Owed
+                    || (stood != null && !stood.command().value().equals(command.value()));
+            if (differs || isUnacknowledged.test(command)) {
+                open.add(point);
+            }
+        });
+        adopting = false;
+        file.touch();
+        putInLine(open);
+    }
+
+    /** A part has been committed. A point with several lines is written each of them. */
+    void command(List<Line> part) {
+        Set<Integer> begun = new HashSet<>();
+        for (Line line : part) {
+            Queue<Command> later = commanded.computeIfAbsent(line.point, first -> new ArrayDeque<>());
+            if (begun.add(line.point)) {
+                later.clear();
+                lines.removeIf(point -> point == line.point);
+                change(line.point, output -> output.want(line.command));
+            } else if (line.command != null) {
+                later.add(line.command);
+            }
+            lines.add(line.point);
+        }
+        takeBackWhatAPartLostInSilence();
+    }
+
+    /** A timed hold has run out. */
+    void uncover(int point, @Nullable Command command) {
+        change(point, output -> output.want(command));
+        if (command != null && !command.endsHold() && !lines.contains(point)) {
+            lines.add(point);
+        }
+    }
+
+    void confirm() {
+        lines.clear();
+        commanded.clear();
+    }
+
+    void change(int point, UnaryOperator<Output> transition) {
+        put(point, transition.apply(at(point)));
+        Queue<Command> later = commanded.get(point);
+        if (later != null && !later.isEmpty() && !unsettled.containsKey(point)) {
+            lines.remove((Integer) point);
+            change(point, output -> output.want(later.remove()));
+        }
+    }
+
+    /**
+     * Takes in the readings of one request, and says whether they show no other writer.
+     *
+     * @param afterSilence whether the equipment has been silent since these points were last read
+     */
+    boolean saw(Map<Integer, Value> readings, long nowUs, long request, boolean afterSilence) {
+        for (int point : signals.points()) {
+            Optional.ofNullable(readings.get(point)).ifPresent(value -> sawSignal(point, value, request));
+        }
+        Cause cause = afterSilence && !signals.showsRestarts() && !isStuck() ? Cause.IN_SILENCE : Cause.OTHER_WRITER;
+        boolean isExplained = true;
+        for (Map.Entry<Integer, Value> reading : new TreeMap<>(readings).entrySet()) {
+            Equipment.Point point = equipment.point(reading.getKey());
+            if (point.isActuator()) {
+                Output.Seen seen = new Output.Seen(reading.getValue(), nowUs, request, cause);
+                if (!seen.value().equals(lastReadings.put(reading.getKey(), seen.value()))) {
+                    known = null;
+                }
+                isExplained &= at(reading.getKey()).explains(point, seen);
+                change(reading.getKey(), output -> output.saw(point, seen));
+            }
+        }
+        takeBackWhatAPartLostInSilence();
+        return isExplained && !signals.isLocal() && overrides().allMatch(each -> at(each).isNotKept());
+    }
+
+    void silenced() {
+        List.copyOf(unsettled.keySet()).forEach(point -> change(point, Output::silenced));
+    }
+
+    /** An operator's word that whatever the equipment shows may be written over. */
+    void handBack() {
+        takeBack(output -> true);
+    }
+
+    /** For a new join, whose snapshot says what is wanted. What is known of the registers stays true. */
+    void forgetWhatIsWanted() {
+        confirm();
+        List.copyOf(all.keySet()).forEach(point -> change(point, output -> output.want(null)));
+    }
+
+    /** Before a new join: the log knows better than this record, which another gateway may have outdated. */
+    void prefer(List<KnownOutput> logged) {
+        Map<String, KnownOutput> byName = new HashMap<>();
+        logged.stream().filter(KnownOutput::hasValue).forEach(output -> byName.put(output.getPoint(), output));
+        for (int point : List.copyOf(all.keySet())) {
+            KnownOutput output = byName.get(equipment.nameOf(point));
+            Output.Stood stood = at(point).stood();
+            if (output != null
+                    && output.getPlace() == equipment.point(point).place()
+                    && (output.getOverridden()
+                            || stood == null
+                            || !stood.command().value().equals(Protos.value(output.getValue())))) {
+                put(point, OutputRecords.restored(OutputRecords.recalled(output)));
+            }
+        }
+        signals.forget();
+    }
+
+    /** The shard knows of an override. If nothing here does, it is at a point that a lost file or an edit has left unknown. */
+    void adoptIfUnknown() {
+        adopting |= overrides().findAny().isEmpty();
+        file.touch();
+    }
+
+    /** Whether a vote would be about equipment that is not yet as its bag says. */
+    boolean isBusy() {
+        return !unsettled.isEmpty() || !lines.isEmpty();
+    }
+
+    /** Every line so far has been seen to stand, and the disk knows it. */
+    boolean isSettled() {
+        return lines.isEmpty() && file.isSaved();
+    }
+
+    /** Why nothing may be written, if somebody else has the equipment. */
+    Optional<String> override() {
+        if (signals.isLocal()) {
+            return Optional.of("it is under local control");
+        }
+        return overrides().findFirst().map(point -> {
+            Output.Stood stood = at(point).stood();
+            return equipment.nameOf(point) + " is " + ((Changed) at(point).state()).reading()
+                    + (stood == null
+                            ? ""
+                            : ", and was last commanded to " + stood.command().value());
+        });
+    }
+
+    Optional<String> refusal() {
+        for (Map.Entry<Integer, Output> each : unsettled.entrySet()) {
+            Command wanted = each.getValue().wanted();
+            if (wanted != null && each.getValue().state() instanceof Owed owed && owed.refusal() != null) {
+                return Optional.of("it refuses " + wanted.value() + " for " + equipment.nameOf(each.getKey()) + ": "
+                        + owed.refusal());
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** For the shard's log. */
+    List<KnownOutput> known() {
+        if (known == null) {
+            known = all.keySet().stream()
+                    .flatMap(
+                            point -> OutputRecords.logged(
+                                    equipment.point(point), at(point), hasOtherWriter(point), lastReadings.get(point))
+                                    .stream())
+                    .toList();
+        }
+        return known;
+    }
+
+    private void sawSignal(int point, Value value, long request) {
+        Map<Integer, Value> stored = signals.stored();
+        long overridden = overrides().count();
+        Signals.News news = signals.saw(point, value, request);
+        if (news instanceof Signals.Restarted restarted) {
+            // An override from before the restart stays: a fan that was stopped for its belt does not start with the
+            // power.
+            takeBack(output -> !(output.state() instanceof Changed changed)
+                    || changed.cause() == Cause.NOT_KEPT
+                    || changed.request() > restarted.sinceRequest());
+        } else if (news != null) {
+            handBack();
+        }
+        if (!signals.stored().equals(stored) || overrides().count() != overridden) {
+            touch();
+        }
+    }
+
+    /** Where nothing shows a restart, a part that the equipment voted for is worth one more write, since the rest of its transaction has acted. */
+    private void takeBackWhatAPartLostInSilence() {
+        for (int point : commanded.keySet()) {
+            if (at(point).state() instanceof Changed changed && changed.cause() == Cause.IN_SILENCE) {
+                put(point, at(point).takeBack(equipment.point(point)));
+            }
+        }
+    }
+
+    private void takeBack(Predicate<Output> which) {
+        List<Integer> points =
+                all.keySet().stream().filter(point -> which.test(at(point))).toList();
+        points.forEach(point -> put(point, at(point).takeBack(equipment.point(point))));
+        putInLine(points);
+    }
+
+    /** In the order of their commits, and so ahead of an open part's lines. */
+    private void putInLine(List<Integer> points) {
+        List<Integer> earlier = Stream.concat(lines.stream(), points.stream())
+                .filter(point -> !commanded.containsKey(point) && at(point).wanted() != null)
+                .distinct()
+                .sorted(Comparator.comparingLong(
+                        point -> requireNonNull(at(point).wanted()).tuple()))
+                .toList();
+        lines.removeIf(point -> !commanded.containsKey(point));
+        lines.addAll(0, earlier);
+    }
+
+    /** Tries that fail again and again leave the equipment unwatched for long, which must not excuse every change at its panel. */
+    private boolean isStuck() {
+        return unsettled.values().stream()
+                .anyMatch(output -> output.state() instanceof Owed owed && owed.failures() > 1);
+    }
+
+    private Stream<Integer> overrides() {
+        return unsettled.keySet().stream().filter(this::isOverridden);
+    }
+
+    /** A change counts once the signals have been read after it, and show no restart. */
+    private boolean isOverridden(int point) {
+        return at(point).state() instanceof Changed changed && changed.request() <= signals.readIn();
+    }
+
+    private boolean hasOtherWriter(int point) {
+        return isOverridden(point) && !at(point).isNotKept();
+    }
+
+    private void put(int point, Output output) {
+        if (!output.equals(all.put(point, output))) {
+            unsettled.compute(point, (same, before) -> output.state() instanceof Output.Standing ? null : output);
+            touch();
+        }
+    }
+
+    private void touch() {
+        known = null;
+        file.touch();
+    }
+
+    private WrittenOutputs contents() {
+        Map<String, WrittenOutputs.Output> records = new LinkedHashMap<>();
+        all.forEach((point, output) -> OutputRecords.stored(equipment.point(point), output, hasOtherWriter(point))
+                .ifPresent(record -> records.put(equipment.nameOf(point), record)));
+        return OutputRecords.file(equipment, records, signals.stored(), adopting);
+    }
+}

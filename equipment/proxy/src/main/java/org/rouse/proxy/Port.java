@@ -1,0 +1,54 @@
+package org.rouse.proxy;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.rouse.tuples.Value;
+
+/**
+ * The way to one piece of equipment, in points and values. It is given one request at a time. Each gets exactly one reply, later, on the
+ * gateway's loop, unless the port is closed first.
+ */
+public interface Port {
+    /** Divides points that can be read into groups that take one request each. */
+    List<List<Integer>> batches(Collection<Integer> points);
+
+    /** Reads one batch. An empty one only asks whether the equipment is there. */
+    void read(List<Integer> batch, Urgency urgency, Consumer<Reply> then);
+
+    /** A write that cannot leave the gateway before {@code untilUs} is not sent. */
+    void write(int point, Value value, Urgency urgency, long untilUs, Consumer<Reply> then);
+
+    /** Raises the urgency of a request that still waits for its turn. */
+    void hurry(Urgency urgency);
+
+    /** The longest that the equipment may take to answer. */
+    long timeoutUs();
+
+    void close();
+
+    /** Who goes first where equipment shares a line, from the first to the last. */
+    enum Urgency {
+        SAFETY,
+        TRANSACTION,
+        POLL
+    }
+
+    /** How a request ended. */
+    sealed interface Reply {}
+
+    record Readings(Map<Integer, Value> byPoint) implements Reply {}
+
+    /** The equipment has taken a write. If it is {@code stillWorking}, it has said that the value may be slow to show. */
+    record Accepted(boolean stillWorking) implements Reply {}
+
+    /** The equipment answered, and did nothing. */
+    record Refused(String why) implements Reply {}
+
+    /** A write may have happened or not. */
+    record Unanswered(String why) implements Reply {}
+
+    /** The write's time ran out before its turn came. */
+    record NotSent() implements Reply {}
+}

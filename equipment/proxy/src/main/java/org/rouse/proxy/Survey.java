@@ -1,0 +1,153 @@
+package org.rouse.proxy;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rouse.proxy.Equipment.Point;
+
+/** The batches in which a piece of equipment is read, and when each last was. Requests are numbered from 1, which orders them exactly. */
+final class Survey {
+    /** Idle equipment is read once a second, and one request may time out. */
+    static final long LONGEST_UNREAD_US = 3_000_000;
+
+    private static final long LONG_AGO = Long.MIN_VALUE / 2;
+    /** If its actuators take more requests than this, a part waits only for readings of its own. */
+    private static final int MOST_GUARD_BATCHES = 4;
+    /** How long the gateway may sit between a reading and the write that rests on it. */
+    private static final long FRESH_US = 100_000;
+
+    private final Equipment equipment;
+    private final Port port;
+    private final List<Batch> batches = new ArrayList<>();
+    private final Map<Integer, Batch> byPoint = new HashMap<>();
+    private final List<Integer> guards;
+
+    /** The time that requests have taken. */
+    private long askingUs;
+    /** The time that answers to readings have taken, up to the time-out for each. A slow bus is watched all the same. */
+    private long readingUs;
+
+    /** The points that one request reads. */
+    static final class Batch {
+        final List<Integer> points;
+        long askedUs = LONG_AGO;
+        /** It is to be read by a later request than this. */
+        long wantedAfter;
+
+        long answeredIn;
+        long readIn;
+
+        @Nullable
+        String refusal;
+
+        private long readAtIdleUs = LONG_AGO;
+        private long readAtUnwatchedUs = LONG_AGO;
+
+        private Batch(List<Integer> points) {
+            this.points = points;
+        }
+    }
+
+    Survey(Equipment equipment, Port port, List<Integer> signals) {
+        this.equipment = equipment;
+        this.port = port;
+        List<Integer> readable = equipment.where(Point::isReadable);
+        (readable.isEmpty() ? List.of(readable) : port.batches(readable)).forEach(this::add);
+        List<Integer> actuators = equipment.where(point -> point.isActuator() && point.isReadable());
+        boolean areFew = actuators.stream().map(this::of).distinct().count() <= MOST_GUARD_BATCHES;
+        guards = Stream.concat(signals.stream(), areFew ? actuators.stream() : Stream.of())
+                .toList();
+    }
+
+    List<Batch> batches() {
+        return batches;
+    }
+
+    /** The points that are read before any vote or write, since they show whether somebody else has the equipment. */
+    List<Integer> guards() {
+        return guards;
+    }
+
+    Batch of(int point) {
+        return requireNonNull(byPoint.get(point), "a write-only point is in no batch");
+    }
+
+    /** What is read to vouch for these points. It is never nothing, since the equipment has to answer. */
+    List<Batch> vouchingFor(Collection<Integer> points) {
+        List<Batch> needed = Stream.concat(guards.stream(), points.stream())
+                .filter(byPoint::containsKey)
+                .map(this::of)
+                .distinct()
+                .toList();
+        return needed.isEmpty() ? List.of(batches.get(0)) : needed;
+    }
+
+    Optional<Batch> first(Predicate<Batch> test) {
+        return batches.stream().filter(test).findFirst();
+    }
+
+    boolean isFresh(int point, long afterRequest, long nowUs) {
+        return of(point).readIn > afterRequest && nowUs - askingUs - of(point).readAtIdleUs <= FRESH_US;
+    }
+
+    /** A clock that stands while readings are answered. */
+    long unwatchedUs(long nowUs) {
+        return nowUs - readingUs;
+    }
+
+    void requestEnded(long tookUs, boolean isAnsweredReading) {
+        askingUs += tookUs;
+        readingUs += isAnsweredReading ? Math.min(tookUs, port.timeoutUs()) : 0;
+    }
+
+    /** Notes a reading, and gives when the one before it was taken, on the clock of {@link #unwatchedUs}. */
+    long read(Batch batch, long request, long nowUs) {
+        long beforeUs = batch.readIn == 0 ? unwatchedUs(nowUs) : batch.readAtUnwatchedUs;
+        batch.answeredIn = request;
+        batch.readIn = request;
+        batch.refusal = null;
+        batch.readAtIdleUs = nowUs - askingUs;
+        batch.readAtUnwatchedUs = unwatchedUs(nowUs);
+        return beforeUs;
+    }
+
+    /** A sensor that cannot be read must not keep a hold from ending, so it is parted from the actuators that it shares a batch with. */
+    void refused(Batch batch, long request, String why) {
+        Map<Boolean, List<Integer>> byNeed =
+                batch.points.stream().collect(Collectors.partitioningBy(this::isNeededToWrite));
+        if (byNeed.values().stream().anyMatch(List::isEmpty)) {
+            batch.answeredIn = request;
+            batch.refusal = why;
+            return;
+        }
+        batches.remove(batch);
+        for (boolean isNeeded : List.of(true, false)) {
+            for (List<Integer> points : port.batches(byNeed.getOrDefault(isNeeded, List.of()))) {
+                Batch part = add(points);
+                part.wantedAfter = request;
+                part.readIn = batch.readIn;
+                part.readAtUnwatchedUs = batch.readAtUnwatchedUs;
+            }
+        }
+    }
+
+    boolean isNeededToWrite(int point) {
+        return equipment.point(point).isActuator() || equipment.point(point).signal() != Equipment.Signal.NONE;
+    }
+
+    private Batch add(List<Integer> points) {
+        Batch batch = new Batch(points);
+        batches.add(batch);
+        points.forEach(point -> byPoint.put(point, batch));
+        return batch;
+    }
+}

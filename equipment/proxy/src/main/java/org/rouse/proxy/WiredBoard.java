@@ -1,0 +1,88 @@
+package org.rouse.proxy;
+
+import java.util.Optional;
+import org.rouse.device.BoardCondition;
+import org.rouse.device.Chassis;
+import org.rouse.device.DeviceLog;
+import org.rouse.device.Provisioning;
+import org.rouse.device.Reading;
+import org.rouse.platform.Loop;
+import org.rouse.tuples.Value;
+
+/** What the commit logic takes for its hardware: a file for flash, and registers for sensors and outputs. */
+final class WiredBoard implements Chassis {
+    private final Equipment equipment;
+    private final Loop loop;
+    private final Driver driver;
+    private final EquipmentStore store;
+    private final Runnable onWritten;
+    private final long bootUs;
+
+    WiredBoard(Equipment equipment, Loop loop, Driver driver, EquipmentStore store, Runnable onWritten) {
+        this.equipment = equipment;
+        this.loop = loop;
+        this.driver = driver;
+        this.store = store;
+        this.onWritten = onWritten;
+        this.bootUs = loop.nowUs();
+    }
+
+    @Override
+    public Provisioning provisioning() {
+        return equipment.provisioning();
+    }
+
+    @Override
+    public long uptimeUs() {
+        return loop.nowUs() - bootUs;
+    }
+
+    @Override
+    public int payloadLimitBytes() {
+        return Short.MAX_VALUE;
+    }
+
+    @Override
+    public long nextWindowUs() {
+        return 0;
+    }
+
+    @Override
+    public byte[] readFlash(int offset, int length) {
+        return store.readFlash(offset, length);
+    }
+
+    @Override
+    public void writeFlash(int offset, byte[] bytes) {
+        store.writeFlash(offset, bytes, onWritten);
+    }
+
+    @Override
+    public Optional<Reading> sense(int point) {
+        return driver.reading(point).map(value -> new Reading(point, value, 0));
+    }
+
+    /** The outputs follow the priority array itself, by way of {@link Commits}. */
+    @Override
+    public void drive(int point, Value value) {}
+
+    @Override
+    public Optional<Value> position(int point) {
+        return Optional.empty();
+    }
+
+    @Override
+    public BoardCondition fitness() {
+        return driver.fitness();
+    }
+
+    @Override
+    public boolean isFit() {
+        return driver.answers() && fitness().takesPart();
+    }
+
+    @Override
+    public DeviceLog log() {
+        return DeviceLog.NONE;
+    }
+}

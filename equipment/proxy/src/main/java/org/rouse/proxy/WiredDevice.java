@@ -1,0 +1,363 @@
+package org.rouse.proxy;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.rouse.device.Reading;
+import org.rouse.device.Uptime;
+import org.rouse.device.commit.Notice;
+import org.rouse.device.commit.Verdict;
+import org.rouse.device.commit.Voter;
+import org.rouse.device.firmware.HoldTimers;
+import org.rouse.device.flash.FlashImage;
+import org.rouse.device.flash.Journal;
+import org.rouse.device.memory.Change;
+import org.rouse.device.memory.Memory;
+import org.rouse.device.sensing.OwedReadings;
+import org.rouse.device.sensing.Sampler;
+import org.rouse.gateway.cell.Translation;
+import org.rouse.messages.proto.DeviceOp;
+import org.rouse.messages.proto.Effort;
+import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.KnownOutput;
+import org.rouse.messages.proto.Member;
+import org.rouse.messages.proto.Prepare;
+import org.rouse.messages.proto.ShardItem;
+import org.rouse.messages.proto.Welcome;
+import org.rouse.platform.Loop;
+import org.rouse.tuples.Value;
+import org.rouse.wire.Op;
+import org.rouse.wire.Uplink.Answer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One piece of equipment as a participant: a radio device's {@link Voter} and journal, between a shard and a {@link Driver}.
+ *
+ * <pre>
+ * a prepare --readings that began after it--> judged, locked on disk, "ok"
+ * a commit --on disk--> written --read back--> acknowledged
+ * joined --a roster shows that the log is ahead of this state, or a commit finds no lock--> blank --a welcome--> joined
+ * </pre>
+ */
+final class WiredDevice {
+    private static final Logger LOG = LoggerFactory.getLogger(WiredDevice.class);
+    private static final long COMPLAIN_EVERY_US = 60_000_000;
+    /** Far more than a device can lock. */
+    private static final int MOST_ASKED = 1_024;
+
+    private final Equipment equipment;
+    private final Loop loop;
+    private final RandomGenerator random;
+    private final WatchedStore store;
+    private final Outputs outputs;
+    private final WriteLease lease;
+    private final Driver driver;
+    private final WiredBoard board;
+    private final Memory memory;
+    private final Journal journal;
+    private final Voter voter;
+    private final Sampler sampler;
+    private final HoldTimers holdTimers;
+    private final Commits commits;
+    private final ShardTalk talk;
+    private final TreeMap<Long, Asked> asked = new TreeMap<>();
+    private final Map<Integer, Value> sensed = new HashMap<>();
+    private long nonce;
+    private long complainUs = Long.MIN_VALUE;
+    private Loop.@Nullable Timer holdTimer;
+
+    private record Asked(Prepare prepare, long afterRequest) {
+        List<Integer> points() {
+            return prepare.getOpsList().stream().map(DeviceOp::getPoint).toList();
+        }
+    }
+
+    WiredDevice(
+            Equipment equipment,
+            Loop loop,
+            RandomGenerator random,
+            Port port,
+            EquipmentStore files,
+            List<KnownOutput> logged,
+            SamplePacer.Share share,
+            Consumer<GatewayItem.Builder> shard) {
+        this.loop = loop;
+        this.random = random;
+        store = new WatchedStore(files, loop, this::diskHangs);
+        this.equipment = equipment;
+        outputs = new Outputs(equipment, store, logged, () -> turn(() -> {}));
+        lease = new WriteLease(loop, shard);
+        driver = new Driver(equipment, loop, port, outputs, lease, round -> turn(() -> surveyed(round)));
+        board = new WiredBoard(equipment, loop, driver, store, this::flashWritten);
+        FlashImage image = new FlashImage(equipment.provisioning(), board::readFlash);
+        memory = image.memory();
+        journal = new Journal(board, image);
+        OwedReadings owed = new OwedReadings();
+        voter = new Voter(memory, journal, board::isFit, owed::has);
+        sampler = new Sampler(board, memory, journal, voter, owed);
+        holdTimers = new HoldTimers(board, memory, journal, sampler);
+        holdTimers.reportEveryEnd();
+        talk = new ShardTalk(board, memory, journal, sampler, driver, share, shard);
+        commits = new Commits(equipment, loop, memory, journal, voter, holdTimers, outputs, driver, talk::acknowledge);
+        nonce = random.nextLong();
+    }
+
+    void boot(Member member) {
+        if (memory.installed() == null) {
+            journal.note(new Change.Installed(board.provisioning().flashDigest()));
+        }
+        if (memory.isBlank() || isBehind(member)) {
+            startOver(member);
+            if (member.getOverridden()) {
+                outputs.adoptIfUnknown();
+            }
+        } else {
+            holdTimers.goOn(member.getBriefHoldsLeftMsMap());
+            talk.holdsGoOn = member.getBriefHoldsLeftMsCount() > 0;
+            commits.resume(Math.max(memory.floor(), member.getFloor()));
+            sampler.start();
+        }
+        enrol(member);
+    }
+
+    /** A new session, in which the shard asks again for all that it still wants. */
+    void enrol(Member member) {
+        turn(() -> {
+            asked.clear();
+            lease.sessionOpened();
+            if (isBehind(member)) {
+                startOver(member);
+            } else if (!memory.isBlank() && memory.incarnation() == member.getIncarnation()) {
+                voter.raiseFloor(member.getFloor());
+                logged(member.getLoggedSample());
+            }
+            talk.startOver();
+        });
+    }
+
+    void take(ShardItem item) {
+        turn(() -> {
+            if (item.hasProbe() || item.hasPrepare()) {
+                talk.sought(item.hasProbe());
+            }
+            if (item.hasLease()) {
+                lease.granted(item.getLease());
+            } else if (!memory.isBlank()) {
+                obey(item);
+            } else if (item.hasWelcome() && item.getWelcome().getNonce() == nonce) {
+                join(item.getDevice(), item.getWelcome(), item.getFloor());
+            }
+        });
+    }
+
+    void stop() {
+        driver.stop();
+        store.close();
+        cancelHoldTimer();
+    }
+
+    private void obey(ShardItem item) {
+        voter.raiseFloor(item.getFloor());
+        switch (item.getKindCase()) {
+            case PREPARE -> {
+                Prepare prepare = item.getPrepare();
+                if (!prepare.getTentative() && asked.size() < MOST_ASKED) {
+                    Asked part = new Asked(prepare, driver.requestsBegun());
+                    asked.put(prepare.getNumber(), part);
+                    driver.lookAt(part.points(), part.afterRequest);
+                }
+            }
+            case COMMIT -> {
+                if (!commits.take(item.getCommit())) {
+                    forget();
+                }
+            }
+            case RELEASE -> {
+                asked.remove(item.getRelease());
+                voter.release(item.getRelease());
+            }
+            case LOGGED -> logged(item.getLogged());
+            case HAND_BACK -> handBack();
+            default -> {}
+        }
+    }
+
+    /** As after a wipe, a new epoch, or a disk that was put back. */
+    private boolean isBehind(Member member) {
+        return !memory.isBlank() && (member.getIncarnation() > memory.incarnation() || isAnOldCopy(member));
+    }
+
+    /** Whether the log has a sample or a part of this very incarnation that the files lack. */
+    private boolean isAnOldCopy(Member member) {
+        return (member.getIncarnation() == memory.incarnation()
+                        && member.getLoggedSample() > memory.backlog().newest())
+                || (member.getAppliedIn() == memory.incarnation() && !memory.isOver(member.getApplied()));
+    }
+
+    /** No later incarnation has told the log of a write, so where the two differ it is the log that has lost its end. */
+    private boolean knowsBetterThanTheLog(Member member) {
+        return !memory.isBlank()
+                && member.getOutputsIn() > 0
+                && member.getOutputsIn() <= memory.incarnation()
+                && !isAnOldCopy(member);
+    }
+
+    private void startOver(Member member) {
+        if (!knowsBetterThanTheLog(member)) {
+            outputs.prefer(member.getOutputsList());
+        }
+        keepUnseenReadings(member);
+        forget();
+    }
+
+    private void keepUnseenReadings(Member member) {
+        if (!memory.isBlank() && member.getFormerIncarnation() > 0) {
+            logged(member.getFormerIncarnation() == memory.incarnation() ? member.getFormerSample() : 0);
+            sampler.keepReadings();
+        }
+    }
+
+    private void logged(long sample) {
+        if (sample > memory.backlog().logged() && sample <= memory.backlog().newest()) {
+            journal.note(new Change.Logged(sample));
+        }
+    }
+
+    private void forget() {
+        journal.write(Change.Joined.BLANK);
+        commits.forget();
+        asked.clear();
+        nonce = random.nextLong();
+        talk.forget();
+    }
+
+    private void join(int address, Welcome welcome, long floor) {
+        journal.write(new Change.Joined(address, welcome.getIncarnation(), floor, Translation.tuples(welcome)));
+        commits.joined();
+        talk.startOver();
+        sampler.start();
+    }
+
+    private void surveyed(Driver.Round round) {
+        talk.surveyed(round.endsBlindTime());
+        round.readings().forEach((point, value) -> {
+            if (!equipment.point(point).isActuator() && !value.equals(sensed.put(point, value))) {
+                sampler.sampled(new Reading(point, value, 0));
+            }
+        });
+        sampler.fitnessChanged();
+        // While a write is owed the equipment is not yet as the bag says, so only a refusal can be given.
+        if (driver.answers() && (!(outputs.isBusy() || commits.isBusy()) || !board.isFit())) {
+            asked.values().removeIf(part -> driver.lookAt(part.points(), part.afterRequest) && judge(part.prepare));
+        }
+    }
+
+    private void handBack() {
+        String name = equipment.provisioning().name();
+        if (driver.isSilent() || outputs.signals().isLocal()) {
+            LOG.warn(
+                    "{} is not taken back, because it is {}",
+                    name,
+                    driver.isSilent() ? "silent" : "under local control");
+        } else if (outputs.override().isPresent()) {
+            LOG.info("{} is handed back", name);
+            outputs.handBack();
+            driver.lookAgain();
+        }
+    }
+
+    /** False if it is to be judged again. */
+    private boolean judge(Prepare prepare) {
+        List<Op> ops = Translation.ops(prepare.getOpsList());
+        Verdict verdict = readsWhatCannotStand(ops)
+                ? new Verdict.Declined(Answer.NOK)
+                : voter.prepare(prepare.getNumber(), prepare.getAsk(), ops, true);
+        if (verdict instanceof Verdict.Declined declined) {
+            if (declined.answer() == Answer.RETRY) {
+                return false;
+            }
+            talk.decline(prepare, declined.answer());
+        } else {
+            talk.vote(prepare.getNumber());
+        }
+        return true;
+    }
+
+    /** Whether the part reads an actuator's tuple from before its range was narrowed, which the register never held. */
+    private boolean readsWhatCannotStand(List<Op> ops) {
+        return ops.stream()
+                .filter(op -> !op.writes() && equipment.point(op.point()).isActuator())
+                .anyMatch(op -> memory.bag().of(op.point()).stream()
+                        .anyMatch(tuple -> !memory.points().get(op.point()).takes(tuple.value())));
+    }
+
+    private void diskHangs() {
+        if (loop.nowUs() >= complainUs) {
+            complainUs = loop.nowUs() + COMPLAIN_EVERY_US;
+            LOG.error(
+                    "{} is silent, because the disk that has its state does not answer",
+                    equipment.provisioning().name());
+        }
+        talk.sayDiskHangs();
+    }
+
+    private void flashWritten() {
+        turn(journal::written);
+    }
+
+    private void turn(Runnable work) {
+        work.run();
+        do {
+            for (Notice notice : voter.takeNotices()) {
+                if (notice instanceof Notice.Applied applied) {
+                    commits.applied(applied.number());
+                } else if (notice instanceof Notice.Withdrawn withdrawn) {
+                    talk.vote(withdrawn.number());
+                }
+            }
+            commits.timeHolds();
+            outputs.file().flush();
+        } while (commits.advance());
+        if (!memory.isBlank() && driver.answers()) {
+            sampler.tick();
+        }
+        asked.headMap(memory.floor()).clear();
+        Set<Integer> watched = new HashSet<>();
+        memory.locks().forEach(lock -> lock.ops().forEach(op -> watched.add(op.point())));
+        asked.values().forEach(part -> watched.addAll(part.points()));
+        // The log has what was written before it has that a part is applied.
+        if (driver.answers()) {
+            boolean mayWriteSoon = !watched.isEmpty()
+                    || (outputs.isBusy() && outputs.override().isEmpty());
+            lease.speak(memory.incarnation(), outputs.known(), mayWriteSoon);
+        }
+        if (!store.hangs()) {
+            talk.speak(nonce);
+        }
+        journal.flush();
+        cancelHoldTimer();
+        long lapseUs = Long.MAX_VALUE;
+        if (holdTimers.nextUs() != Uptime.NEVER) {
+            long delayUs = Math.max(0, holdTimers.nextUs() - board.uptimeUs());
+            holdTimer = loop.after(delayUs, () -> turn(() -> {}));
+            lapseUs = loop.nowUs() + delayUs;
+        }
+        boolean forSafety = commits.isForSafety()
+                || asked.values().stream()
+                        .anyMatch(part -> part.prepare.getEffort().getUrgency() == Effort.Lane.SAFETY);
+        driver.attend(new Driver.Attention(watched, forSafety, lapseUs));
+    }
+
+    private void cancelHoldTimer() {
+        if (holdTimer != null) {
+            holdTimer.cancel();
+        }
+    }
+}

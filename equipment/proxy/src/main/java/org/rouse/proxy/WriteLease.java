@@ -1,0 +1,100 @@
+package org.rouse.proxy;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.KnownOutput;
+import org.rouse.messages.proto.Lease;
+import org.rouse.messages.proto.LeaseRequest;
+import org.rouse.platform.Loop;
+
+/**
+ * Whether this gateway may still write to the equipment, which may have been given to another while it hung or was cut off.
+ *
+ * <p>A write needs a lease from the shard. The end of a hold must not wait for coordinators, so it is enough for that to have watched
+ * the registers ever since a lease: another gateway's write would have shown as an override.
+ */
+final class WriteLease {
+    private static final long ASK_AGAIN_US = 500_000;
+    /** The reading of a point that is overridden, or was never written, may be restless, and the shard logs each that it is told. */
+    private static final long READING_AGAIN_US = 2_000_000;
+    /** A shard logs nothing of a request until its cluster's version allows. */
+    private static final long IDLE_REQUEST_US = 60_000_000;
+
+    private static final long LONG_AGO = Long.MIN_VALUE / 2;
+
+    private final Loop loop;
+    private final Consumer<GatewayItem.Builder> shard;
+    private long untilUs = LONG_AGO;
+    private long renewUs = LONG_AGO;
+    private long askedUs = LONG_AGO;
+    private long surveyedUs = LONG_AGO;
+    /** Since when the registers have been seen to hold what this gateway wrote, and nothing else. */
+    private long watchedSinceUs = Long.MAX_VALUE;
+
+    private int toldIncarnation;
+    private List<KnownOutput> told = List.of();
+
+    WriteLease(Loop loop, Consumer<GatewayItem.Builder> shard) {
+        this.loop = loop;
+        this.shard = shard;
+    }
+
+    void sessionOpened() {
+        askedUs = LONG_AGO;
+    }
+
+    void granted(Lease lease) {
+        long lastsUs = lease.getLastsMs() * 1_000L;
+        untilUs = Math.max(untilUs, lease.getAskedUs() + lastsUs);
+        renewUs = untilUs - lastsUs / 2;
+    }
+
+    void surveyed(boolean asWritten, boolean afterBlindTime) {
+        long nowUs = loop.nowUs();
+        if (!asWritten) {
+            watchedSinceUs = Long.MAX_VALUE;
+        } else if (watchedSinceUs == Long.MAX_VALUE || afterBlindTime) {
+            watchedSinceUs = nowUs;
+        }
+        surveyedUs = nowUs;
+    }
+
+    boolean isHeld() {
+        return loop.nowUs() < untilUs;
+    }
+
+    boolean permitsEndOfHold() {
+        return isHeld() || (watchedSinceUs < untilUs && isWatching());
+    }
+
+    /** Asks for a lease if a write may be near or the watch has been broken, and whenever the shard lacks what has been written. */
+    void speak(int incarnation, List<KnownOutput> outputs, boolean mayWriteSoon) {
+        long nowUs = loop.nowUs();
+        boolean watchIsNew = watchedSinceUs >= untilUs && watchedSinceUs != Long.MAX_VALUE;
+        boolean wanted = watchIsNew || (mayWriteSoon && nowUs >= renewUs);
+        boolean differs = !outputs.equals(told);
+        boolean isNews =
+                incarnation != toldIncarnation || (differs && !steady(outputs).equals(steady(told)));
+        if (isNews || nowUs - askedUs >= (wanted ? ASK_AGAIN_US : differs ? READING_AGAIN_US : IDLE_REQUEST_US)) {
+            askedUs = nowUs;
+            toldIncarnation = incarnation;
+            told = outputs;
+            shard.accept(GatewayItem.newBuilder()
+                    .setIncarnation(incarnation)
+                    .setLeaseRequest(LeaseRequest.newBuilder().setAskedUs(nowUs).addAllOutputs(outputs)));
+        }
+    }
+
+    private static List<KnownOutput> steady(List<KnownOutput> outputs) {
+        return outputs.stream()
+                .map(output -> (output.getOverridden() || !output.hasValue())
+                        ? output.toBuilder().clearSeen().build()
+                        : output)
+                .toList();
+    }
+
+    private boolean isWatching() {
+        return loop.nowUs() - surveyedUs <= Survey.LONGEST_UNREAD_US;
+    }
+}

@@ -1,0 +1,341 @@
+package org.rouse.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.proxy.WiredRig.RUN;
+import static org.rouse.proxy.WiredRig.SPEED;
+import static org.rouse.proxy.WiredRig.hold;
+import static org.rouse.proxy.WiredRig.put;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.proto.KnownOutput;
+import org.rouse.messages.proto.WrittenOutputs;
+
+/** A fan that runs at 80 is stopped at its panel, and nothing starts it again. */
+class OverrideTest {
+    private final WiredRig rig = new WiredRig();
+
+    OverrideTest() {
+        rig.perform(put(SPEED, 80));
+        rig.snapshot[SPEED] = 80;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1_000, 18_950})
+    void theEndOfAHoldWaitsUntilTheOverrideIsOver(int stoppedAfterMs) {
+        rig.perform(hold(SPEED, 20, 20_000));
+        rig.pass(stoppedAfterMs);
+        stopAtThePanel();
+        rig.pass(30_000);
+        assertStopped();
+
+        rig.registers[SPEED] = 20;
+        rig.pass(2_000);
+        assertThat(rig.writes).containsExactly("speed 80");
+        assertThat(rig.member.getOverridden()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHoldThatARestartEndsIsNotWrittenOverWhatChangedMeanwhile(boolean locked) {
+        rig.perform(hold(SPEED, 20, 20_000));
+        if (locked) {
+            rig.prepare(put(RUN, 1));
+        }
+        stopAtThePanel();
+        rig.restart();
+        rig.pass(30_000);
+
+        assertStopped();
+    }
+
+    @Test
+    void nothingElseIsWrittenWhileTheDriveShowsAnotherValueThanItTook() {
+        rig.perform(put(RUN, 1));
+        rig.perform(hold(RUN, 0, 12_000));
+        rig.ceiling = 60;
+        rig.perform(put(SPEED, 90));
+        rig.pass(30_000);
+        assertThat(rig.member.getOverridden()).isTrue();
+        assertThat(rig.registers[RUN]).isZero();
+
+        rig.registers[SPEED] = 90;
+        rig.pass(3_000);
+        assertThat(rig.registers[RUN]).isOne();
+    }
+
+    @Test
+    void aLaterLineWaitsForAWriteThatTheDriveDidNotKeep() {
+        rig.ceiling = 60;
+        rig.perform(put(SPEED, 90), put(RUN, 1));
+        rig.pass(30_000);
+
+        assertThat(rig.registers[RUN]).isZero();
+    }
+
+    @Test
+    void aCommitThatComesLateStaysPendingUntilTheRegisterShowsItsValue() {
+        long part = rig.prepare(put(SPEED, 50));
+        stopAtThePanel();
+        rig.pass(1_000);
+        rig.commit(part);
+        rig.pass(1_000);
+        rig.restart();
+        rig.pass(5_000);
+        assertStopped();
+        assertThat(rig.isApplied(part)).isFalse();
+
+        rig.registers[SPEED] = 50;
+        rig.pass(2_000);
+        assertThat(rig.isApplied(part)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gateway restart", "silence", "drive restart"})
+    void aWriteThatHasLongBeenRefusedIsNotMadeOverALaterStop(String trouble) {
+        rig.refusesWrites = true;
+        long part = rig.perform(put(SPEED, 50));
+        if (trouble.equals("gateway restart")) {
+            rig.restart();
+        } else {
+            rig.answers = false;
+            rig.pass(5_000);
+            rig.registers[SPEED] = trouble.equals("silence") ? 80 : 10;
+            rig.answers = true;
+        }
+        rig.pass(5_000);
+        stopAtThePanel();
+        rig.pass(2_000);
+        rig.refusesWrites = false;
+        rig.pass(5_000);
+
+        assertStopped();
+        assertThat(rig.isApplied(part)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 80})
+    void aWriteThatLostItsAnswerAndWaitsForALeaseIsNotMadeOverALaterStop(int speedBefore) {
+        rig.perform(put(SPEED, speedBefore));
+        long part = rig.prepare(put(SPEED, 50));
+        rig.afterWrite = () -> rig.answers = false;
+        rig.grantsLeases = false;
+        rig.commit(part);
+        rig.pass(15_000);
+        rig.afterWrite = () -> {};
+        rig.answers = true;
+        rig.pass(5_000);
+        assertThat(rig.registers[SPEED]).isEqualTo(50);
+        assertThat(rig.member.getOverridden()).isFalse();
+
+        stopAtThePanel();
+        rig.pass(2_000);
+        rig.grantsLeases = true;
+        rig.pass(15_000);
+        assertStopped();
+    }
+
+    @Test
+    void theRefusedEndOfAHoldIsNotWrittenOverAStopThatCameWhileTheGatewayWasDown() {
+        rig.perform(hold(SPEED, 20, 5_000));
+        rig.refusesWrites = true;
+        rig.pass(8_000);
+        stopAtThePanel();
+        rig.refusesWrites = false;
+        rig.restart();
+        rig.pass(5_000);
+
+        assertStopped();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEarlierLineForThePointIsNoOverrideWhileTheLaterIsRefused(boolean restarts) {
+        rig.afterWrite = () -> rig.refusesWrites = true;
+        long part = rig.perform(put(SPEED, 30), put(SPEED, 50));
+        assertThat(rig.registers[SPEED]).isEqualTo(30);
+        if (restarts) {
+            rig.restart();
+        }
+        rig.pass(5_000);
+        rig.afterWrite = () -> {};
+        rig.refusesWrites = false;
+        rig.pass(5_000);
+
+        assertThat(rig.registers[SPEED]).isEqualTo(50);
+        assertThat(rig.isApplied(part)).isTrue();
+    }
+
+    @Test
+    void anEditOfARangeKeepsWhatIsKnownOfTheRegister() {
+        stopAtThePanel();
+        rig.max = 70;
+        rig.restartWithBlankFlash();
+        rig.pass(5_000);
+
+        assertStopped();
+    }
+
+    @Test
+    void anEditOfItsOwnMappingTakesTheShardsWordForIt() {
+        stopAtThePanel();
+        rig.pass(2_000);
+        rig.places[SPEED]++;
+        rig.restartWithBlankFlash();
+        rig.pass(5_000);
+
+        assertStopped();
+    }
+
+    @Test
+    void anEditedPointStaysOverriddenWhenAnotherIsGivenBack() {
+        rig.registers[RUN] = 1;
+        stopAtThePanel();
+        rig.pass(2_000);
+        rig.places[SPEED]++;
+        rig.restartWithBlankFlash();
+        rig.pass(5_000);
+        rig.registers[RUN] = 0;
+        rig.pass(5_000);
+
+        assertStopped();
+    }
+
+    @Test
+    void anEditedPointStaysOverriddenThoughOnlyItsGatewayKnewOfIt() {
+        stopAtThePanel();
+        rig.pass(2_000);
+        rig.member.setOverridden(false);
+        rig.places[SPEED]++;
+        rig.restartWithBlankFlash();
+        rig.pass(5_000);
+
+        assertStopped();
+    }
+
+    @Test
+    void aRestartedGatewayKnowsFromItsOwnFileWhatNoLogHas() {
+        stopAtThePanel();
+        rig.member.clearOutputs();
+        rig.restart();
+        rig.pass(5_000);
+
+        assertStopped();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGatewayThatWasDownAndHasLostItsFilesLeavesItToo(boolean keepsItsFlash) {
+        stopAtThePanel();
+        rig.outputs = WrittenOutputs.getDefaultInstance();
+        if (keepsItsFlash) {
+            rig.restart();
+        } else {
+            rig.restartWithBlankFlash();
+        }
+        rig.pass(5_000);
+
+        assertStopped();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGatewayWithoutItsFilesMakesACommitThatWasNeverWrittenUnlessTheFanWasStopped(boolean stopped) {
+        long part = rig.prepare(put(SPEED, 50));
+        rig.refusesWrites = true;
+        rig.commit(part);
+        rig.pass(1_000);
+        rig.snapshot[SPEED] = 50;
+        rig.registers[SPEED] = stopped ? 0 : 80;
+        rig.refusesWrites = false;
+        rig.outputs = WrittenOutputs.getDefaultInstance();
+        rig.restartWithBlankFlash();
+        rig.pass(5_000);
+
+        assertThat(rig.registers[SPEED]).isEqualTo(stopped ? 0 : 50);
+        assertThat(rig.member.getOverridden()).isEqualTo(stopped);
+    }
+
+    @Test
+    void aWriteThatTheShardNeverHeardOfIsNoOverride() {
+        rig.registers[SPEED] = 50;
+        rig.snapshot[SPEED] = 50;
+        rig.outputs = WrittenOutputs.getDefaultInstance();
+        rig.restartWithBlankFlash();
+        rig.pass(5_000);
+
+        assertThat(rig.member.getOverridden()).isFalse();
+        assertThat(rig.isApplied(rig.perform(put(SPEED, 60)))).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIsOneThatALogOnAnOldDiskHasLost(boolean stopped) {
+        List<KnownOutput> old = List.copyOf(rig.member.getOutputsList());
+        rig.perform(put(SPEED, 50));
+        rig.member.clearOutputs().addAllOutputs(old).setIncarnation(5);
+        rig.registers[SPEED] = stopped ? 0 : 50;
+        rig.restart();
+        rig.pass(5_000);
+
+        assertThat(rig.registers[SPEED]).isEqualTo(stopped ? 0 : 80);
+        assertThat(rig.member.getOverridden()).isEqualTo(stopped);
+    }
+
+    @Test
+    void aNewEpochDoesSoToo() {
+        stopAtThePanel();
+        rig.member.setIncarnation(5);
+        rig.restart();
+        rig.pass(5_000);
+
+        assertStopped();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {22, 27, 32, 37, 42, 5_000})
+    void aGatewayWithoutItsFilesTakesItsShardsWordForIt(int restartsAgainAfterMs) {
+        stopAtThePanel();
+        rig.pass(2_000);
+        rig.outputs = WrittenOutputs.getDefaultInstance();
+        rig.restartWithBlankFlash();
+        rig.pass(restartsAgainAfterMs);
+        rig.restart();
+        rig.pass(5_000);
+
+        assertStopped();
+    }
+
+    @Test
+    void soDoesOneWhoseShardKnowsOfTheOverrideButOfNoOutputs() {
+        stopAtThePanel();
+        rig.pass(2_000);
+        rig.outputs = WrittenOutputs.getDefaultInstance();
+        rig.member.clearOutputs();
+        rig.restartWithBlankFlash();
+        rig.pass(5_000);
+
+        assertStopped();
+    }
+
+    @Test
+    void aValueThatTheDriveCapsIsNoOtherWritersSoItsHoldStillEnds() {
+        rig.ceiling = 90;
+        rig.perform(hold(SPEED, 100, 20_000));
+        rig.pass(30_000);
+
+        assertThat(rig.registers[SPEED]).isEqualTo(80);
+    }
+
+    private void stopAtThePanel() {
+        rig.registers[SPEED] = 0;
+        rig.writes.clear();
+    }
+
+    private void assertStopped() {
+        assertThat(rig.writes).as("the writes to a stopped fan").isEmpty();
+        assertThat(rig.member.getOverridden()).isTrue();
+    }
+}

@@ -1,0 +1,178 @@
+package org.rouse.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.proxy.WiredRig.RUN;
+import static org.rouse.proxy.WiredRig.SPEED;
+import static org.rouse.proxy.WiredRig.hold;
+import static org.rouse.proxy.WiredRig.put;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Sample;
+import org.rouse.messages.proto.Vote;
+import org.rouse.proxy.Equipment.Signal;
+import org.rouse.tuples.Value;
+
+/** A fan is written again after a restart that it shows, after local control, and at an operator's word. */
+class TakingBackTest {
+    private final WiredRig rig = new WiredRig();
+
+    @ParameterizedTest
+    @CsvSource({"UPTIME, false, false", "UPTIME, true, true", "RESTARTS, true, false", "RESTARTS, false, true"})
+    void aDriveThatShowsItsRestartIsWrittenAgainInOrderWithNoOverride(
+            Signal signal, boolean isScattered, boolean gatewayRestartsToo) {
+        rig.isScattered = isScattered;
+        runWith(signal, Value.of(500));
+        rig.answers = false;
+        restartTheDrive();
+        rig.pass(10_000);
+        rig.answers = true;
+        if (gatewayRestartsToo) {
+            rig.restart();
+        }
+        rig.pass(3_000);
+
+        assertThat(rig.writes).containsExactly("speed 80", "run 1");
+        assertThat(rig.said).noneMatch(item -> item.getSample().getKind() == Sample.Kind.OVERRIDDEN);
+    }
+
+    @Test
+    void anUptimeThatBeganLowIsStillSeenToFallByARestartedGateway() {
+        runWith(Signal.UPTIME, Value.of(1));
+        rig.probe = Value.of(500);
+        rig.pass(2_000);
+        restartTheDrive();
+        rig.restart();
+        rig.pass(3_000);
+
+        assertThat(rig.registers).containsExactly(1, 80);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDriveThatRestartsAtASecondWriteAndIsBackAtOnceGetsBoth(boolean isScattered) {
+        rig.isScattered = isScattered;
+        rig.fit(Signal.RESTARTS, Value.of(500));
+        rig.deafAt = SPEED;
+        long part = rig.prepare(put(RUN, 1), put(SPEED, 50));
+        rig.commit(part);
+        rig.pass(500);
+        restartTheDrive();
+        rig.deafAt = -1;
+        rig.pass(3_000);
+
+        assertThat(rig.registers).containsExactly(1, 50);
+        assertThat(rig.isApplied(part)).isTrue();
+    }
+
+    @Test
+    void aStopAtThePanelIsNotUndoneByALaterRestart() {
+        runWith(Signal.UPTIME, Value.of(500));
+        rig.registers[RUN] = 0;
+        rig.pass(2_000);
+        restartTheDrive();
+        rig.pass(10_000);
+
+        assertThat(rig.writes).isEmpty();
+        assertThat(rig.member.getOverridden()).isTrue();
+    }
+
+    @Test
+    void aStopDuringSilenceIsNotWrittenOverByAnOpenPartIfTheDriveShowsNoRestart() {
+        runWith(Signal.UPTIME, Value.of(500));
+        long part = rig.prepare(put(SPEED, 50));
+        rig.answers = false;
+        rig.commit(part);
+        rig.pass(4_000);
+        rig.registers[SPEED] = 0;
+        rig.answers = true;
+        rig.pass(5_000);
+
+        assertThat(rig.writes).isEmpty();
+        assertThat(rig.isApplied(part)).isFalse();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LOCAL", "REMOTE"})
+    void underLocalControlNothingIsVotedForOrWrittenAndAfterItAllIs(Signal signal) {
+        runWith(signal, Value.of(signal == Signal.REMOTE));
+        rig.perform(hold(SPEED, 20, 5_000));
+        rig.writes.clear();
+        rig.probe = Value.of(signal == Signal.LOCAL);
+
+        assertThat(rig.vote(rig.prepare(put(SPEED, 10)))).isEqualTo(Vote.Answer.REFUSED);
+        rig.pass(10_000);
+        rig.registers[RUN] = 0;
+        rig.pass(2_000);
+        rig.handBack();
+        rig.pass(2_000);
+        assertThat(rig.writes).isEmpty();
+
+        rig.probe = Value.of(signal == Signal.REMOTE);
+        rig.restart();
+        rig.pass(3_000);
+        assertThat(rig.writes).containsExactly("speed 80", "run 1");
+        assertThat(rig.member.getOverridden()).isFalse();
+    }
+
+    @Test
+    void anOverriddenDriveTellsWhatItShowsAndIsWrittenOnceItIsHandedBack() {
+        runWith(Signal.NONE, Value.of(0));
+        rig.registers[SPEED] = 33;
+        rig.pass(2_000);
+        assertThat(rig.member.getOutputs(SPEED).getSeen()).isEqualTo(Protos.data(Value.of(33)));
+
+        rig.handBack();
+        rig.pass(1_000);
+
+        assertThat(rig.writes).containsExactly("speed 80");
+        assertThat(rig.member.getOverridden()).isFalse();
+        assertThat(rig.member.getOutputs(SPEED).getSeen()).isEqualTo(Protos.data(Value.of(80)));
+    }
+
+    @Test
+    void aHandBackIsSpentOnceAndLetsAPendingPartThrough() {
+        runWith(Signal.NONE, Value.of(0));
+        long part = rig.prepare(put(SPEED, 50));
+        rig.registers[RUN] = 0;
+        rig.commit(part);
+        rig.pass(2_000);
+        rig.handBack();
+        rig.pass(1_000);
+        rig.registers[RUN] = 0;
+        rig.pass(5_000);
+
+        assertThat(rig.writes).containsExactly("run 1", "speed 50");
+        assertThat(rig.isApplied(part)).isTrue();
+    }
+
+    @Test
+    void aHandBackOfASilentDriveIsNotKeptForItsReturn() {
+        runWith(Signal.NONE, Value.of(0));
+        rig.registers[RUN] = 0;
+        rig.pass(2_000);
+        rig.answers = false;
+        rig.pass(5_000);
+        rig.handBack();
+        rig.answers = true;
+        rig.pass(5_000);
+
+        assertThat(rig.writes).isEmpty();
+    }
+
+    private void runWith(Signal signal, Value reading) {
+        rig.fit(signal, reading);
+        rig.perform(put(SPEED, 80), put(RUN, 1));
+        rig.writes.clear();
+    }
+
+    private void restartTheDrive() {
+        rig.registers[RUN] = 0;
+        rig.registers[SPEED] = 0;
+        rig.probe = Value.of(rig.signal == Signal.UPTIME ? 2 : 501);
+    }
+}

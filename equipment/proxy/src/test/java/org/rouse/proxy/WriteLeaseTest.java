@@ -1,0 +1,120 @@
+package org.rouse.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.proxy.WiredRig.RUN;
+import static org.rouse.proxy.WiredRig.SPEED;
+import static org.rouse.proxy.WiredRig.hold;
+import static org.rouse.proxy.WiredRig.put;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A gateway that cannot reach its shard does not know whether its equipment is still its own. */
+class WriteLeaseTest {
+    private final WiredRig rig = new WiredRig();
+
+    @Test
+    void aCommitIsWrittenThoughTheShardIsLostJustAfterIt() {
+        rig.pass(30_000);
+        long part = rig.prepare(put(SPEED, 80));
+        rig.grantsLeases = false;
+        rig.commit(part);
+        rig.pass(200);
+
+        assertThat(rig.writes).containsExactly("speed 80");
+    }
+
+    @Test
+    void aCommitThatOutlivesItsLeaseWaitsForAnother() {
+        long part = rig.prepare(put(SPEED, 80));
+        rig.grantsLeases = false;
+        rig.pass(15_000);
+        rig.commit(part);
+
+        assertWaitsForALease("speed 80");
+    }
+
+    @Test
+    void aHoldEndsWithoutALeaseIfItsRegisterHasBeenWatched() {
+        holdAndLoseTheShard();
+        rig.pass(62_000);
+
+        assertThat(rig.writes).containsExactly("speed 0");
+    }
+
+    @Test
+    void theEndOfAHoldThatWasRefusedIsTriedAgainWithoutALease() {
+        holdAndLoseTheShard();
+        rig.refusesWrites = true;
+        rig.pass(70_000);
+        rig.refusesWrites = false;
+        rig.pass(2_000);
+
+        assertThat(rig.writes).containsExactly("speed 0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHoldEndsWithoutALeaseBehindAStuckWriteWhichWaitsForOne(boolean isRefused) {
+        rig.perform(hold(RUN, 1, 30_000));
+        rig.fixedWhileRunning = isRefused;
+        rig.deafAt = isRefused ? -1 : SPEED;
+        rig.perform(put(SPEED, 30));
+        rig.grantsLeases = false;
+        rig.pass(30_000);
+        assertThat(rig.writes).containsExactly("run 1", "run 0");
+
+        rig.writes.clear();
+        rig.deafAt = -1;
+        assertWaitsForALease("speed 30");
+    }
+
+    @Test
+    void itDoesNotIfSomebodyElseHasMadeThatWrite() {
+        rig.perform(hold(RUN, 1, 30_000));
+        rig.fixedWhileRunning = true;
+        rig.perform(put(SPEED, 30));
+        rig.grantsLeases = false;
+        rig.pass(15_000);
+        rig.registers[SPEED] = 30;
+        rig.pass(30_000);
+
+        assertThat(rig.writes).containsExactly("run 1");
+    }
+
+    @Test
+    void theEndOfAHoldWaitsIfItsRegisterWentUnwatched() {
+        holdAndLoseTheShard();
+        rig.answers = false;
+        rig.pass(30_000);
+        rig.answers = true;
+
+        assertWaitsForALease("speed 0");
+    }
+
+    @Test
+    void theEndOfAHoldWaitsIfSomebodyElseHasWrittenMeanwhile() {
+        holdAndLoseTheShard();
+        rig.registers[SPEED] = 50;
+        rig.pass(30_000);
+        rig.registers[SPEED] = 20;
+
+        assertWaitsForALease("speed 0");
+    }
+
+    private void holdAndLoseTheShard() {
+        rig.perform(hold(SPEED, 20, 60_000));
+        rig.grantsLeases = false;
+        rig.writes.clear();
+    }
+
+    private void assertWaitsForALease(String write) {
+        rig.pass(60_000);
+        assertThat(rig.writes).isEmpty();
+
+        rig.grantsLeases = true;
+        rig.pass(2_000);
+        assertThat(rig.writes).containsExactly(write);
+    }
+}
