@@ -44,4 +44,4 @@ That was [another bug](bug-late-vote-puts-off-a-poll.md), and they are judged no
 A sweep then failed seeds 9201264, 9202172, 9204003 and 9205895 in a like way. There a device had acted on a brief hold, and was wiped before its acknowledgement got through. Such a part rightly shows `dropped` from the device's next join,
 and the check waited for `applied`. It now holds that join to the same 5 s. `MomentaryWipeTest` has a history on each side of that.
 
-Seed 9512267 has a part that showed `pending` for 6.5 s on a shallow cell without collisions. Its device had been jammed for 22 s. It was not traced, and is an expected failure in `FailingSeedsTest`.
+Seed 9512267 has a part that showed `pending` for 6.5 s on a shallow cell without collisions. Its device had been jammed for 22 s. It was not traced. That was at `057b81c8`; `AcknowledgementTest` is the bug's expected failure.

@@ -6,4 +6,6 @@
 
 **Cause.** Not traced, and no fix was tried, for lack of time.
 
-**Test.** `FailingSeedsTest.aDeviceIsReachedAfterItsGatewaysJam` is the expected failure.
+**Shrunk.** It is not rare. With six devices two hops out at 20% loss, each asked for five times during the jam, one is missed in 10 of 12 streams of losses.
+
+**Test.** `LongJamTest` has the expected failure.

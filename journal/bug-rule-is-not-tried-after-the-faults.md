@@ -7,4 +7,7 @@ At the peak, three rules that copy a restless reading to three buildings never f
 
 **Cause.** Not traced, and no fix was tried, for lack of time. Pacing is the likely cause, as in [starved-gateway-locks-a-rule-out](bug-starved-gateway-locks-a-rule-out.md), and the peak's case may have another.
 
-**Test.** `FailingSeedsTest.aRuleIsTriedAfterTheFaults` is the expected failure.
+**Shrunk.** Seed 9605893 fails with all of its faults taken out, in 9 of 16 streams of losses. So the cause is the restless reading and the rivals for the frugal device.
+A restless reading and a failover, with no rival, failed in none of 12.
+
+**Test.** `ShrunkSeedsTest` has the expected failure.

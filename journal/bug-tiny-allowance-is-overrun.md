@@ -6,4 +6,7 @@
 
 **Cause.** Not traced, and no fix was tried, for lack of time.
 
+**No scenario yet.** The seed's written scenario, which lacks its other faults, holds in all of 48 streams of losses. So do a gateway that dies under the sensor's lock, with or without the
+coordinators, and one that dies while it seeks devices that have no receiver. The sensor spent 2.7 days on transactions, so it listened until its own meter stopped it.
+
 **Test.** `FailingSeedsTest.aDeviceWithATinyAllowanceKeepsToIt` is the expected failure.

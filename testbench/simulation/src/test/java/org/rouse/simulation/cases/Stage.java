@@ -47,6 +47,7 @@ final class Stage {
     private double allowanceUa = 6;
     private String periodS = String.valueOf(WAKE_PERIOD_MS / 1000);
     private int wireDelayMs;
+    private String radio = "seed: 1\n";
     private String start = "";
     private String backup = "";
 
@@ -160,6 +161,12 @@ final class Stage {
         return this;
     }
 
+    /** The seed of the radio's losses, and further lines of scenario.yaml. */
+    Stage radio(long newSeed, String settings) {
+        radio = "seed: " + newSeed + "\n" + settings;
+        return this;
+    }
+
     Stage wireDelayMs(int ms) {
         wireDelayMs = ms;
         return this;
@@ -258,7 +265,7 @@ final class Stage {
                 stimuli.stream().map(Row::text).collect(joining("", "at_ms,device,point,value,expects\n", "")));
         write(
                 "scenario.yaml",
-                start + "seed: 1\nwarmup: 0s\nduration: " + durationS + "s\nwire_delay: " + wireDelayMs + "ms\nfaults: "
+                start + radio + "warmup: 0s\nduration: " + durationS + "s\nwire_delay: " + wireDelayMs + "ms\nfaults: "
                         + faults + "\n");
         Scenario loaded = ScenarioFolder.load(folder);
         return new Scenario(

@@ -66,30 +66,6 @@ class FailingSeedsTest {
         assertHolds(9_504_444);
     }
 
-    @Test
-    @KnownBug(name = "budget-refuses-after-the-faults", failsWith = "no-progress")
-    void aDeviceServesAgainAfterTheFaults() {
-        assertHolds(9_524_297);
-    }
-
-    @Test
-    @KnownBug(name = "applied-shown-late", failsWith = "shown-in-time")
-    void aPartShowsAsAppliedInTime() {
-        assertHolds(9_512_267);
-    }
-
-    @Test
-    @KnownBug(name = "rule-is-not-tried-after-the-faults", failsWith = "no-match-forgotten")
-    void aRuleIsTriedAfterTheFaults() {
-        assertHolds(9_605_893);
-    }
-
-    @Test
-    @KnownBug(name = "device-is-not-reached-after-a-jam", failsWith = "no-progress")
-    void aDeviceIsReachedAfterItsGatewaysJam() {
-        assertHolds(9_604_515);
-    }
-
     private static void assertHolds(long seed) {
         List<String> failures = new ArrayList<>();
         Sweep.Totals totals = Sweep.run(seed, 1, 1, verdict -> verdict.failures()

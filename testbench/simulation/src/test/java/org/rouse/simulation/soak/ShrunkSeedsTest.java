@@ -1,0 +1,54 @@
+package org.rouse.simulation.soak;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.rouse.gateway.Protocol;
+import org.rouse.knownbugs.KnownBug;
+import org.rouse.record.RunRecord;
+import org.rouse.scenario.Scenario;
+import org.rouse.scenario.ScenarioFolder;
+import org.rouse.simulation.Simulation;
+import org.rouse.verification.Verifier;
+
+/**
+ * Failing seeds, cut down to the scenario folders in {@code src/test/scenarios}. Each is played with many streams of losses, so
+ * a change in the random streams only moves the failure.
+ */
+class ShrunkSeedsTest {
+    private static final int STREAMS = 80;
+
+    @Test
+    @KnownBug(name = "budget-refuses-after-the-faults", failsWith = "REFUSED budget")
+    void aSensorOfTwoFightingRulesServesClientsUntilItsAccountIsEmpty() {
+        for (long seed = 1; seed <= STREAMS; seed++) {
+            Scenario scenario = load("budget-refuses-after-the-faults", seed);
+
+            assertThat(Recovery.doubts(scenario.site(), Simulation.run(scenario, Protocol.TEXTBOOK)))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    @KnownBug(name = "rule-is-not-tried-after-the-faults", failsWith = "no-match-forgotten")
+    void aRuleWithAFrugalDeviceIsTriedOnceItsReadingIsSteady() {
+        for (long seed = 1; seed <= STREAMS; seed++) {
+            Scenario scenario = load("rule-is-not-tried-after-the-faults", seed);
+            RunRecord record = Simulation.run(scenario, Protocol.WAKE_AWARE);
+
+            assertThat(Verifier.verify(scenario, record).violations()).isEmpty();
+        }
+    }
+
+    private static Scenario load(String name, long seed) {
+        Scenario kept = ScenarioFolder.load(Path.of("src/test/scenarios", name));
+        return new Scenario(
+                kept.siteFiles(),
+                kept.site(),
+                kept.settings().withSeed(seed),
+                kept.links(),
+                kept.stimuli(),
+                kept.requests());
+    }
+}

@@ -1,0 +1,12 @@
+seed: 1
+warmup: 1293ms
+duration: 125800ms
+coordinators: 3
+replicas: 3
+start: 2026-01-05T09:00:00Z
+burst: 150ms
+wake_call: 50ms
+duplicate: 0.0
+reorder: 0.2
+radio: csma
+hidden: 0.0

@@ -1,0 +1,10 @@
+seed: 1
+warmup: 742ms
+duration: 125892ms
+coordinators: 4
+replicas: 3
+start: 2026-01-05T09:00:00Z
+burst: 0s
+wake_call: 12ms
+duplicate: 0.02
+reorder: 0.0
