@@ -15,8 +15,8 @@ class Client:
         self._node = random.randrange(api.size)
         self._finished, self._first_sent = [], {}
 
-    def work(self, campus, knows_owners, think_s, stop):
-        workload = Workload(campus, self._random, knows_owners)
+    def work(self, campus, cluster, think_s, stop):
+        workload = Workload(campus, self._random, cluster)
         while not stop.wait(self._random.uniform(0, 2 * think_s)):
             draw = self._random.random()
             kept = self._with_living_keys()

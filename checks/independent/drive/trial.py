@@ -142,8 +142,8 @@ class Trial:
 
     def _start_load(self, clients):
         campus = self._campus
-        think_s, knows_owners = self._options.think_ms / 1000, lambda: not self._cluster.is_on_first_release()
-        load = [self._spawn(client.work, campus, knows_owners, think_s, self._stop_load) for client in clients]
+        think_s = self._options.think_ms / 1000
+        load = [self._spawn(client.work, campus, self._cluster, think_s, self._stop_load) for client in clients]
         for zones, sensors, rate in (
             (campus.rooms, ROOM_SENSORS, self._options.firings),
             (campus.plants, PLANT_SENSORS, PLANT_FIRINGS_A_SECOND * len(campus.plants)),

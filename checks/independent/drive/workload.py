@@ -18,16 +18,16 @@ CROWD_EVERY_S = 6  # For each stile. Its 64 places must outlast an outage.
 
 
 class Workload:
-    def __init__(self, campus, random, knows_owners):
-        self._campus, self._random, self._knows_owners = campus, random, knows_owners
+    def __init__(self, campus, random, cluster):
+        self._campus, self._random, self._cluster = campus, random, cluster
 
     def next(self, stamp):
         """Returns the kind of a transaction, its lines, its deadline and its priority."""
         make, _, deadline_ms = self._random.choices(self._KINDS, [weight for _, weight, _ in self._KINDS])[0]
         lines = make(self, stamp)
         priority = self._random.choice(["normal", "normal", "comfort"])
-        if make in (Workload.hold, Workload.override):  # In one building, as `safety` across two spoils a backup.
-            priority = self._random.choice(PRIORITIES) if make is Workload.hold else "safety"
+        if make in (Workload.hold, Workload.tied_hold, Workload.override):  # In one building, as `safety` across two spoils a backup.
+            priority = self._random.choice(PRIORITIES) if make is not Workload.override else "safety"
         elif self._random.random() < 0.5 and make is not Workload.audit:
             lines.append(f'put {self._rooms(1)[0]}/receipts ("receipt", {stamp})')
         if self._random.random() < 0.05:
@@ -89,12 +89,17 @@ class Workload:
         return self.command(stamp)[:1]
 
     def hold(self, stamp):
+        """No hold stops it."""
+        mark, line = self.tied_hold(stamp)
+        return [mark, line + " under holds" * (self._cluster.has_interlocks and not line.startswith("release"))]
+
+    def tied_hold(self, stamp):
         """A release has no value of its own, so the mark tells in which order the pump took these."""
         pump = f"{self._random.choice(self._campus.plants).name}/pump-{self._random.randint(1, 2)}"
         speed, release = f'{pump} ("speed", {stamp})', f'release {pump} ("speed")'
         timed = f"hold {speed} for {self._random.choice([200, 600, 2000])}ms"
         line = self._random.choice([f"hold {speed}", timed, f"put {speed}", release, release, release])
-        if self._knows_owners() and not line.startswith("put"):
+        if not self._cluster.is_on_first_release() and not line.startswith("put"):
             line += self._random.choice(OWNERS)
         return [f'put {pump} ("mark", {stamp})', line]
 
@@ -136,7 +141,8 @@ class Workload:
         (transfer, 20, 1000), (device_transfer, 6, 1000), (count, 16, 5000), (device_count, 8, 5000),
         (command, 8, 5000), (guarded_command, 4, 1000), (audit, 12, 5000), (compare, 4, 300),
         (raise_flag, 8, 300), (lower_flag, 10, 300), (doomed, 4, 500),
-        (staged, 5, 5000), (override, 3, 5000), (hold, 10, 5000), (sound_alarm, 2, 1000), (consult, 10, 5000),
+        (staged, 5, 5000), (override, 3, 5000), (hold, 10, 5000), (tied_hold, 4, 1000),
+        (sound_alarm, 2, 1000), (consult, 10, 5000),
     )
 
 

@@ -41,6 +41,7 @@ class Commit:
     follows: str = None
     priority: str = "normal"
     later: list = field(default_factory=list)  # (stage, op, item) for the lines after `then`.
+    preempted: list = field(default_factory=list)  # (priority, owner) for each hold that it says its `safety` put has ended.
 
     def items(self, *verbs):
         return [item for op, item in self.ops if op in verbs]
@@ -59,6 +60,7 @@ class History:
         (self.site,) = self.all("site")
         self.end = max(entry["t"] for entry in entries)
         self.upgraded = min((entry["t"] for entry in self.all("upgrade")), default=-math.inf)  # Until then 0.1.0 ran.
+        self.interlocked = min((entry["t"] for entry in self.all("interlocks")), default=math.inf)  # Cluster version 4.
         self.initial = {tuple(item) for item in self.site["initial"]}
         self.requests = {entry["key"]: entry for entry in self.all("request")}
         self.stimuli = {(entry["device"], *entry["tuple"]): entry for entry in self.all("stimulus")}
@@ -96,6 +98,7 @@ class History:
         staged = [
             (op.get("stage", 0), "alarm" if op["bag"] == "alarms" else op["op"], (op["bag"], *op.get("tuple", ())))
             for op in body["ops"]
+            if not op.get("preempts")
         ]
         ops = [(op, item) for stage, op, item in staged if not stage]
         decided = moment(body["decided"])
@@ -109,7 +112,8 @@ class History:
             lines, start = self.site["rules"].get(rule, []), cause["sent"] if cause else -math.inf
         priority = self.requests.get(key, {}).get("priority", "normal")
         later = [op for op in staged if op[0]]
-        return Commit(body["txn"], lines, ops, start, decided, known, key, rule, body.get("follows"), priority, later)
+        ended = [(op["priority"], op["owner"]) for op in body["ops"] if op.get("preempts")]
+        return Commit(body["txn"], lines, ops, start, decided, known, key, rule, body.get("follows"), priority, later, ended)
 
     def all(self, kind):
         return self._kinds[kind]

@@ -5,12 +5,16 @@ from .lines import LINE
 
 PRIORITIES = ("base", "comfort", "normal", "manual", "safety")
 BASE = ("base", None)
+VERSION_SPREADS_S = 5  # From the catalog to every shard's leader.
 ENDED_WITHIN_S = 12  # The shard's own transaction, and the bound on its part.
 WRITTEN_DOWN_EVERY = 1 / 20  # Of a hold's time. A power cut takes what the device has counted since.
 
 
 def highest_hold_wins(history):
-    """An output stands at the newest of its highest holds, or else at its base. A hold ends by its owner or on time."""
+    """An output stands at the newest of its highest holds, or else at its base. A hold ends by its owner, on time or by a `safety` put.
+
+    No commit has a masked command beside its mark, unless that line says `under holds`.
+    """
     for device, about in history.site["devices"].items():
         for point, role in about["roles"].items():
             if role == "held":
@@ -66,6 +70,7 @@ class _Replay:
             if id(line) in marks:
                 for commit in self._history.writers.get(marks[id(line)], ()):
                     self._apply(commit, line["t"])
+                    yield from self._half_applied(commit)
             elif line["event"] == "lapse":
                 yield from self._lapse(line)
             elif line["event"] == "boot":
@@ -111,6 +116,20 @@ class _Replay:
                 if ms:
                     lasts_s = int(ms) / 1000
                     self._timers[place] = commit.decided + lasts_s, self._history.timer_ends(self._device, applied + lasts_s)
+
+    def _half_applied(self, commit):
+        """Also ends the holds that the commit says it has."""
+        is_interlocked = commit.start > self._history.interlocked + VERSION_SPREADS_S
+        commands = [(op, item) for op, item in commit.ops if item[:2] == (self._device, self._point) and op in ("put", "hold")]
+        may_preempt = commit.priority == "safety" and any(op == "put" for op, _ in commands)
+        for place in commit.preempted:
+            if not may_preempt or place[0] == "safety":
+                yield f"{commit} ended the hold {place}, which was below no `safety` put"
+            self._empty(place)
+        if is_interlocked and may_preempt and any(place[0] not in ("base", "safety") for place in self._array):
+            yield f"{commit} left lesser holds on {self._device}: {self._array}"
+        if is_interlocked and not any(line.endswith(" under holds") for line in commit.lines):
+            yield from (f"{commit} was masked by {self._array}" for _, item in commands if item[2] != self._top())
 
     def _lapse(self, line):
         for place, value in list(self._array.items()):

@@ -7,7 +7,7 @@ import operator
 import re
 from fractions import Fraction
 
-LINE = re.compile(r'(rd|get|put|none|hold|release) (\S+) \("(\w+)"(?:, (.*))?\)(?: for (\d+)ms)?(?: as (\S+))?')
+LINE = re.compile(r'(rd|get|put|none|hold|release) (\S+) \("(\w+)"(?:, (.*))?\)(?: for (\d+)ms)?(?: as (\S+))?( under holds)?')
 ALARM = re.compile(r'alarm "(\w+)", (.*)')
 VARIABLE = re.compile(r"\?(\w+)(.*)")
 OPERATORS = {

@@ -129,6 +129,30 @@ class Holds(Case):
         self.story.final[PUMP] = [["speed", 30]]
         self.breaks()
 
+    def test_a_masked_command_beside_another_change_fails_unless_it_may_go_under(self):
+        self.story.note("interlocks", 1)
+        self.order(20, "normal", "hold", 30, lasts=" under holds")
+        self.breaks()
+        self.order(21, "normal", "hold", 40)
+        self.breaks("highest-hold-wins")
+
+    def test_a_safety_put_that_leaves_a_lesser_hold_fails(self):
+        self.story.note("interlocks", 1)
+        self.order(20, "safety", "put", 30, lasts=" under holds")
+        self.story.final[PUMP] = [["speed", 30]]
+        self.breaks("highest-hold-wins")
+
+    def test_only_a_safety_put_may_end_anothers_hold(self):
+        self.story.note("interlocks", 1)
+        self.order(20, "safety", "put", 30, moves_to=30)
+        self.story.body_of("k20")["ops"].append(
+            {"op": "release", "bag": PUMP, "tuple": ["speed"], "priority": "manual", "owner": "client", "preempts": True}
+        )
+        self.story.final[PUMP] = [["speed", 30]]
+        self.breaks()
+        next(entry for entry in self.story.entries if entry.get("key") == "k20" and "lines" in entry)["priority"] = "manual"
+        self.breaks("highest-hold-wins")
+
     def test_a_lower_hold_that_moves_the_output_fails(self):
         self.order(20, "comfort", "hold", 30, moves_to=30)
         self.breaks("highest-hold-wins")

@@ -46,6 +46,7 @@ final class Explanations {
                     JsonWriter.textOrNull(json, "changed_by", item.getChangedBy());
                     json.writeNumberField("age_ms", item.getAgeMs());
                     JsonWriter.strings(json, "held_by", item.getHeldByList());
+                    JsonWriter.strings(json, "holds", item.getHoldsList());
                 });
             });
         });

@@ -12,11 +12,13 @@ import org.rouse.messages.proto.Answer;
 import org.rouse.messages.proto.BagContents;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.EntryData;
+import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.ShardStatus;
 import org.rouse.messages.proto.TupleData;
 import org.rouse.messages.proto.ValueData;
+import org.rouse.messages.proto.Verb;
 
 /** What the cluster says, in the shapes of openapi.yaml. */
 final class Views {
@@ -69,7 +71,32 @@ final class Views {
             if (op.hasEntry()) {
                 entry(json, op.getEntry());
             }
+            holdTerms(json, op);
         });
+    }
+
+    private static void holdTerms(JsonGenerator json, Op op) throws IOException {
+        if (op.getVerb() == Verb.HOLD || op.getVerb() == Verb.RELEASE) {
+            json.writeStringField("priority", Protos.word(op.getPriority()));
+            JsonWriter.textOrNull(json, "owner", op.getOwner());
+        }
+        if (op.getLastsMs() > 0) {
+            json.writeNumberField("for_ms", op.getLastsMs());
+        }
+        if (op.getPreempts()) {
+            json.writeBooleanField("preempts", true);
+        }
+        if (op.getEndsNothing()) {
+            json.writeBooleanField("ends_nothing", true);
+        }
+        if (op.hasHeldBy()) {
+            json.writeObjectFieldStart("held_by");
+            JsonWriter.textOrNull(json, "owner", op.getHeldBy().getOwner());
+            json.writeStringField("priority", Protos.word(op.getHeldBy().getPriority()));
+            json.writeFieldName("value");
+            value(json, op.getHeldBy().getValue());
+            json.writeEndObject();
+        }
     }
 
     static void bag(JsonGenerator json, BagContents.Bag bag) throws IOException {

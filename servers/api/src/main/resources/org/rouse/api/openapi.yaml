@@ -786,6 +786,18 @@ components:
         bag: {type: string}
         tuple: {$ref: "#/components/schemas/Tuple"}
         id: {type: string}
+        priority: {type: string, description: Of a hold or release.}
+        owner: {type: string, nullable: true, description: Of a hold or release.}
+        for_ms: {type: integer, format: int64, description: Of a timed hold.}
+        preempts: {type: boolean, description: Of a release that has no line. A safety put has ended this lower hold.}
+        ends_nothing: {type: boolean, description: Of a release whose owner had no hold at its priority.}
+        held_by:
+          type: object
+          description: The hold that kept the output at another value than the op's, or that keeps it after a release.
+          properties:
+            owner: {type: string, nullable: true}
+            priority: {type: string}
+            value: {}
     Part:
       type: object
       required: [device, state]
@@ -894,7 +906,8 @@ components:
               more_tuples: {type: integer, description: How many of the bag's tuples are left out.}
               changed_by: {type: string, nullable: true}
               age_ms: {type: integer, format: int64}
-              held_by: {type: array, items: {type: string}}
+              held_by: {type: array, items: {type: string}, description: The undecided transactions that have locked tuples in the bag.}
+              holds: {type: array, items: {type: string}, description: A sentence for each hold that keeps an output which the line names.}
     Site:
       type: object
       properties:

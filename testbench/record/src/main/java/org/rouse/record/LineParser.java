@@ -106,7 +106,10 @@ final class LineParser {
             long number = op.path("number").asLong();
             RecordedOp.Claim claim = verb == RecordedOp.Verb.HOLD || verb == RecordedOp.Verb.RELEASE
                     ? new RecordedOp.Claim(
-                            name(op, "priority"), op.path("owner").asText(), time(op, "lasts"))
+                            name(op, "priority"),
+                            op.path("owner").asText(),
+                            time(op, "lasts"),
+                            op.path("preempts").asBoolean())
                     : null;
             ops.add(new RecordedOp(
                     verb,

@@ -135,6 +135,9 @@ public final class LineWriter implements Closeable {
                 json.writeStringField("owner", op.claim().owner());
                 time("lasts", op.claim().lastsUs());
             }
+            if (op.preempts()) {
+                json.writeBooleanField("preempts", true);
+            }
             if (op.number() != 0) {
                 json.writeNumberField("number", op.number());
             }

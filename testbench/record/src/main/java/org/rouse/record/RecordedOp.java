@@ -31,8 +31,13 @@ public record RecordedOp(
      * @param priority in lower case
      * @param owner empty in a record from before holds had owners
      * @param lastsUs the time of a timed hold, or zero
+     * @param preempts of a release that has no line, by which a {@code safety} put ends a lower hold
      */
-    public record Claim(String priority, String owner, long lastsUs) {}
+    public record Claim(String priority, String owner, long lastsUs, boolean preempts) {
+        public Claim(String priority, String owner, long lastsUs) {
+            this(priority, owner, lastsUs, false);
+        }
+    }
 
     /** What the line does. */
     public enum Verb {
@@ -42,6 +47,11 @@ public record RecordedOp(
         NONE,
         HOLD,
         RELEASE
+    }
+
+    /** Whether it is a release that no line asks for. */
+    public boolean preempts() {
+        return claim != null && claim.preempts();
     }
 
     public boolean writes() {

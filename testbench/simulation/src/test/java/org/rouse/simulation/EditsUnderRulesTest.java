@@ -42,7 +42,7 @@ class EditsUnderRulesTest {
             bag b2/turn holds ("free")
             rule follow for device fan in */f*
             when; rd b1/demand (?n)
-            do; get b2/turn ("free"); put {fan} ("speed", ?n); then; put b2/turn ("free"); end
+            do; get b2/turn ("free"); put {fan} ("speed", ?n) under holds; then; put b2/turn ("free"); end
             rule stop for device fan in */f*; priority safety
             when; rd b2/smoke (true); do; hold {fan} ("speed", 1) as smoke; end
             rule clear for device fan in */f*; priority safety
@@ -209,7 +209,7 @@ class EditsUnderRulesTest {
                         case 0 -> "get b1/demand (?n); put b1/demand (" + value + ")";
                         case 1 -> "get b2/smoke (?on); put b2/smoke (" + random.nextBoolean() + ")";
                         case 2, 3 ->
-                            "hold %s (\"speed\", 2) for 20s; then; hold %s (\"speed\", 3) for 70s"
+                            "hold %s (\"speed\", 2) for 20s under holds; then; hold %s (\"speed\", 3) for 70s under holds"
                                     .formatted(first, second);
                         default -> {
                             staged.add(new Staged(key, first, second, value, plant.clock.wallUs()));

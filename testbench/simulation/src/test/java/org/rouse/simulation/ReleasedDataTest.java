@@ -199,7 +199,12 @@ class ReleasedDataTest {
     void theRecordOfARunIsStillJudged() {
         var report = Verifier.verifyFolder(stored.folder.resolve("record"));
 
-        assertThat(report.violations()).isEmpty();
+        assertThat(report.violations())
+                .as("those releases committed a rule's two commands under holds, and did nothing else wrong")
+                .map(Object::toString)
+                .hasSize(2)
+                .allMatch(text ->
+                        text.startsWith("whole-in-the-plant: h/lab-1/damper-") && text.contains("cool:h/lab-1"));
         assertThat(report.json().path("served").asInt())
                 .isPositive()
                 .isEqualTo(report.json().path("expected").asInt());

@@ -44,7 +44,14 @@ public record Answer(
         return committed() && parts.stream().allMatch(part -> part.state().equals("applied"));
     }
 
-    /** A tuple that was read, taken or put. That of a {@code none} is empty. One after {@code then} has a stage. */
+    /**
+     * A tuple that was read, taken or put. That of a {@code none} is empty. One after {@code then} has a stage, and a {@code hold} or
+     * {@code release} has a priority and an owner.
+     *
+     * @param preempts of a release that has no line: a {@code safety} put has ended this lower hold
+     * @param endsNothing of a release whose owner had no hold at its priority
+     * @param heldBy the hold that kept the output at another value, or that keeps it after a release
+     */
     public record Op(
             String op,
             String bag,
@@ -52,9 +59,31 @@ public record Answer(
             @Nullable String id,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Integer stage) {
+            Integer stage,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String priority,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String owner,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long forMs,
+
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean preempts,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean endsNothing,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Holder heldBy) {
         public Op {
             tuple = Bag.decimals(tuple);
+        }
+    }
+
+    /** A hold on an output. Its value is a String, Boolean or BigDecimal. */
+    public record Holder(@Nullable String owner, String priority, Object value) {
+        public Holder {
+            value = Bag.decimals(List.of(value)).get(0);
         }
     }
 

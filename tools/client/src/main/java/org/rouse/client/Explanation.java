@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Why a rule, device, bag or transaction is as it is. {@code facts} are sentences for a person. */
 public record Explanation(String name, String kind, List<String> facts, List<Item> items) {
-    /** One line or bag: the first tuples of the bag, what last changed it, and which undecided transactions hold it. */
+    /** One line or bag: the first tuples of the bag, what last changed it, which undecided transactions have locked it, and the holds on its outputs. */
     public record Item(
             String line,
             @Nullable String verdict,
@@ -13,5 +13,6 @@ public record Explanation(String name, String kind, List<String> facts, List<Ite
             long moreTuples,
             @Nullable String changedBy,
             long ageMs,
-            List<String> heldBy) {}
+            List<String> heldBy,
+            List<String> holds) {}
 }

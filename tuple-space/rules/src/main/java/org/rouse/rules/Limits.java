@@ -38,6 +38,9 @@ public final class Limits {
     /** Lines of one transaction that name the same device. */
     public static final int DEVICE_LINES = 16;
 
+    /** The holds below {@code safety} on one device. Its pool then still has room for a {@code safety} part that ends them all. */
+    public static final int LESSER_HOLDS = 100;
+
     public static final Duration DEFAULT_DEADLINE = Duration.ofSeconds(5);
     public static final Duration DEADLINE = Duration.ofSeconds(25);
     /** The longest {@code when for} or {@code at most every}. */

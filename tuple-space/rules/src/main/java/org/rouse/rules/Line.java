@@ -65,8 +65,16 @@ public sealed interface Line {
      * @param lasts the time of a timed {@code hold}, or zero
      * @param stage how often {@code then} stands above it
      * @param owner whose hold it makes or ends; empty for a {@code put}, and where no {@code as} has been written or implied
+     * @param underHolds whether its transaction may commit while a hold keeps its output at another value
      */
-    record Put(Write write, String bag, List<Expression> fields, Duration lasts, int stage, String owner)
+    record Put(
+            Write write,
+            String bag,
+            List<Expression> fields,
+            Duration lasts,
+            int stage,
+            String owner,
+            boolean underHolds)
             implements Line {
         public Put {
             fields = List.copyOf(fields);
@@ -76,16 +84,24 @@ public sealed interface Line {
             this(Write.PUT, bag, fields, Duration.ZERO, 0, "");
         }
 
+        public Put(Write write, String bag, List<Expression> fields, Duration lasts, int stage, String owner) {
+            this(write, bag, fields, lasts, stage, owner, false);
+        }
+
+        public Put underHolds(boolean may) {
+            return new Put(write, bag, fields, lasts, stage, owner, may);
+        }
+
         public Put inStage(int otherStage) {
-            return new Put(write, bag, fields, lasts, otherStage, owner);
+            return new Put(write, bag, fields, lasts, otherStage, owner, underHolds);
         }
 
         public Put withFields(List<Expression> otherFields) {
-            return new Put(write, bag, otherFields, lasts, stage, owner);
+            return new Put(write, bag, otherFields, lasts, stage, owner, underHolds);
         }
 
         public Put as(String otherOwner) {
-            return new Put(write, bag, fields, lasts, stage, otherOwner);
+            return new Put(write, bag, fields, lasts, stage, otherOwner, underHolds);
         }
 
         /** Whether it is a {@code hold} or a {@code release}. */
@@ -100,7 +116,7 @@ public sealed interface Line {
 
         @Override
         public Put on(String otherBag) {
-            return new Put(write, otherBag, fields, lasts, stage, owner);
+            return new Put(write, otherBag, fields, lasts, stage, owner, underHolds);
         }
     }
 

@@ -52,7 +52,8 @@ final class LineReader {
             return seek(seek);
         }
         if (line instanceof RuleParser.PutLineContext put) {
-            return new Line.Put(put.NAME().getText().intern(), sums(fewEnough(put.sum())));
+            return new Line.Put(put.NAME().getText().intern(), sums(fewEnough(put.sum())))
+                    .underHolds(put.under() != null);
         }
         if (line instanceof RuleParser.HoldLineContext hold) {
             return new Line.Put(
@@ -61,7 +62,8 @@ final class LineReader {
                     sums(hold.sum()),
                     lasts(hold.duration()),
                     0,
-                    owner(hold.owner()));
+                    owner(hold.owner()),
+                    hold.under() != null);
         }
         if (line instanceof RuleParser.ReleaseLineContext release) {
             return new Line.Put(

@@ -56,7 +56,8 @@ final class Printer {
                     ? "alarm " + fields.substring(1, fields.length() - 1)
                     : put.write().word() + " " + put.bag() + " " + fields
                             + (put.lasts().isZero() ? "" : " for " + Durations.print(put.lasts()))
-                            + (put.owner().isEmpty() ? "" : " as " + put.owner());
+                            + (put.owner().isEmpty() ? "" : " as " + put.owner())
+                            + (put.underHolds() ? " under holds" : "");
         }
         Line.If test = (Line.If) line;
         return "if " + expression(test.left(), SUM) + " " + test.relation() + " " + expression(test.right(), SUM);

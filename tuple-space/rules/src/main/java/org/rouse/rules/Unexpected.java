@@ -36,6 +36,7 @@ final class Unexpected {
             "for",
             "in",
             "holds",
+            "under",
             "true",
             "false",
             "min",

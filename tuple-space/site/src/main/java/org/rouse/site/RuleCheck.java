@@ -42,6 +42,10 @@ final class RuleCheck {
         if (objection != null) {
             mistakes.add(file, number, objection, () -> bag + ": " + objection);
         }
+        if (line instanceof Line.Put put && put.underHolds() && !mayBeAnActuator(put)) {
+            mistakes.add(
+                    file, number, "under holds", () -> bag + ": under holds is for a line that commands an actuator");
+        }
         if (line instanceof Line.Put put && when.stream().anyMatch(trigger -> canFeed(put, trigger))) {
             warnings.add(
                     file,
@@ -49,6 +53,13 @@ final class RuleCheck {
                     "loop",
                     () -> "this put on " + bag + " can match the rule's own when, so the rule may set itself off");
         }
+    }
+
+    private boolean mayBeAnActuator(Line.Put put) {
+        SiteDevice device = inventory.device(put.bag());
+        String name = pointNamedBy(put);
+        Point point = device == null || name == null ? null : device.point(name);
+        return point == null ? inventory.deviceNames().has(put.bag()) : point.role() == Point.Role.ACTUATOR;
     }
 
     private @Nullable String objectionToBagLine(Line line, String bag) {

@@ -30,6 +30,22 @@ class PlantWordsTest {
     }
 
     @Test
+    void underHoldsIsKeptOnEachLineOfAGlobAndReadsBackTheSame() {
+        Rule rule = load(WHEN
+                        + "do;put b1/fan-* (\"speed\", 1) under holds;then;hold b1/fan-1 (\"speed\", 2) for 5s under holds;end")
+                .rules()
+                .get(0);
+
+        assertThat(RuleText.print(rule.actions())).isEqualTo("""
+                put b1/fan-1 ("speed", 1) under holds
+                put b1/fan-2 ("speed", 1) under holds
+                then
+                hold b1/fan-1 ("speed", 2) for 5s as r under holds
+                """);
+        assertThat(RuleText.parseRule(RuleText.print(rule))).isEqualTo(rule);
+    }
+
+    @Test
     void aPointThatTwoPrioritiesPutIsListedAndOneThatIsHeldIsNot() {
         String rules = WHEN + "do;put b1/fan-1 (\"speed\", 1);hold b1/fan-2 (\"speed\", 1);end\n"
                 + "rule s;when;rd b1/fan-2 (\"speed\", 1);do;put b1/fan-* (\"speed\", 2);end";
@@ -45,6 +61,8 @@ class PlantWordsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             hold b1/fan-1 ("speed", 1);do;end              | hold cannot stand in when
+            do;put b1/log (1) under holds;end              | is for a line that commands an actuator
+            do;put b1/fan-1 ("speed", 1) under hold;end    | expected 'holds'
             do;hold b1/log ("speed", 1);end                | this is not a device
             do;hold b1/door ("badge", 1);end               | are for actuators
             do;hold b1/door ("latch", 1);end               | give latch an initial value

@@ -15,9 +15,10 @@ export const why = {
         table([
           [answer.kind === 'device' || answer.kind === 'bag' ? 'Bag' : 'Line', item => item.line, 'code'],
           ['', item => badge(item.verdict)],
-          ['The bag holds', item => [item.tuples.join(' '), item.more_tuples > 0 && ` and ${count(item.more_tuples)} more`], 'code'],
+          ['The bag holds', item => [item.tuples.join(' '), item.more_tuples > 0 && ` and ${count(item.more_tuples)} more`,
+            (item.holds ?? []).map(hold => tag('div', {}, `but ${hold}`))], 'code'],
           ['Last changed', item => item.changed_by && `${ago(0, item.age_ms * 1000)} by ${item.changed_by}`],
-          ['Held by', item => item.held_by.map(txn => [link('why', txn), ' '])],
+          ['Locked by', item => item.held_by.map(txn => [link('why', txn), ' '])],
         ], answer.items, 'Only the lines of a commit are kept.')),
     ];
   },

@@ -150,7 +150,8 @@ final class HistoryWalk {
                 || (decision.hasFollows()
                         && name.equals(Protos.text(decision.getFollows().getTxn())))
                 || isIn(decision.getBag(), name)
-                || decision.getOpsList().stream().anyMatch(op -> isIn(op.getBag(), name))
+                || decision.getOpsList().stream()
+                        .anyMatch(op -> isIn(op.getBag(), name) || Notes.names(name, op.getOwner()))
                 || name.equals(Protos.text(decision.getTxn()));
     }
 

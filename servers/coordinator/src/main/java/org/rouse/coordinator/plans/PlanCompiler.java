@@ -22,6 +22,7 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.GatewayDirectory;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Unit;
+import org.rouse.rules.Interlock;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Priority;
@@ -228,6 +229,9 @@ public final class PlanCompiler {
         for (Rule rule : site.rules()) {
             String home = RuleHomes.of(rule, site);
             plan(home).addRules(RuleText.print(rule));
+            if (Interlock.isWaivedIn(rule.lines())) {
+                plan(home).setHasUnderHolds(true);
+            }
             if (rule.priority() == Priority.SAFETY) {
                 addSafetyRule(rule);
             }

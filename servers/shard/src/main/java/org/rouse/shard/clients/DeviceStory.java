@@ -31,7 +31,8 @@ final class DeviceStory {
             facts.add("Its health is " + fitness + ".");
         }
         HoldRows.of(tenure, device.getName())
-                .forEach(hold -> facts.add(held(hold, tenure.loop().wallUs())));
+                .forEach(hold -> facts.add(held(hold, tenure.loop().wallUs())
+                        + (hold.getInForce() ? ", whatever its bag shows." : ", below another hold.")));
         state.pending()
                 .values()
                 .forEach(part -> facts.add("Its part of " + Protos.text(part.getTxn()) + " has been pending for "
@@ -39,7 +40,7 @@ final class DeviceStory {
         return facts;
     }
 
-    private static String held(HoldRow hold, long nowUs) {
+    static String held(HoldRow hold, long nowUs) {
         return Tuple.point(hold.getPoint(), Protos.value(hold.getValue())) + " is held"
                 + (hold.getOwner().isEmpty() ? "" : " by " + hold.getOwner())
                 + " at the priority " + hold.getPriority()
@@ -47,7 +48,6 @@ final class DeviceStory {
                         ? " until a release"
                         : hold.getUntilUs() > nowUs
                                 ? " for another " + seconds(hold.getUntilUs() - nowUs)
-                                : " past its time, until the device can be told")
-                + (hold.getInForce() ? ", whatever its bag shows." : ", below another hold.");
+                                : " past its time, until the device can be told");
     }
 }

@@ -23,6 +23,7 @@ import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.home.Home;
+import org.rouse.shard.inspect.HoldRows;
 import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Participant;
@@ -33,6 +34,7 @@ import org.rouse.shard.state.Notes;
 import org.rouse.shard.state.Unjudged;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.IndexedBag;
+import org.rouse.tuples.Value;
 
 /** Says why a rule, a bag or a recent transaction is as it is, from what the leader knows. It wakes no device. */
 public final class Explainer {
@@ -214,6 +216,11 @@ public final class Explainer {
             item.addTuples(entries.next().tuple().toString());
         }
         item.setMoreTuples(bag.size() - item.getTuplesCount());
+        HoldRows.of(tenure, name).stream()
+                .filter(hold -> hold.getInForce()
+                        && line.contains(Value.of(hold.getPoint()).toString()))
+                .forEach(hold ->
+                        item.addHolds(DeviceStory.held(hold, tenure.loop().wallUs())));
         Notes.Change change = tenure.state().notes().lastChange(name);
         if (change != null) {
             TxnId txn = change.txn();

@@ -23,6 +23,7 @@ import org.rouse.messages.proto.Submit;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Warrant;
+import org.rouse.rules.Interlock;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
@@ -181,6 +182,11 @@ public final class Submissions {
                     cause,
                     Reason.INVALID,
                     "a transaction needs a deadline of at most " + Limits.DEADLINE.toSeconds() + " s");
+        } else if (tenure.clusterVersion() < Interlock.CLUSTER_VERSION && Interlock.isWaivedIn(lines)) {
+            refuse(
+                    cause,
+                    Reason.INVALID,
+                    "not every coordinator knows under holds yet; leave it out, or finish the upgrade first");
         } else if (home.undecided() >= mostUndecided(submit.getUrgency())) {
             refuse(cause, Reason.OVERLOAD, "too many transactions are waiting in " + tenure.building());
         } else {

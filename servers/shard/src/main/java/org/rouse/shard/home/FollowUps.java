@@ -29,7 +29,8 @@ import org.rouse.shard.state.Ops;
  *
  * <p>A follow-up is an ordinary transaction of this shard alone, so it takes fresh numbers and outlives nothing. The log
  * has what is owed, and a follow-up's commit strikes that off in the same fact, so each op is carried out once. A stage's
- * devices are first tried together. After a failure each is tried alone, so that a dead one holds up no other.
+ * devices are first tried together. After a failure each is tried alone, so that a dead one holds up no other. They stay
+ * together while a hold keeps one of them from moving.
  */
 public final class FollowUps {
     private static final Duration TOGETHER_FOR = Duration.ofSeconds(2);
@@ -62,6 +63,7 @@ public final class FollowUps {
 
     private static final class Tries {
         boolean goesAlone;
+        boolean wasHeld;
         int failures;
         long notBeforeUs = Long.MIN_VALUE;
     }
@@ -155,7 +157,10 @@ public final class FollowUps {
             }
         }
         begin(course, stores, TOGETHER_FOR);
-        begin(course, devices, TOGETHER_FOR);
+        begin(
+                course,
+                devices,
+                devices.stream().anyMatch(part -> course.of(part).wasHeld) ? Limits.DEADLINE : TOGETHER_FOR);
     }
 
     private void begin(Course course, List<StagedPart> parts, Duration deadline) {
@@ -185,7 +190,8 @@ public final class FollowUps {
                 for (StagedPart part : parts) {
                     Tries tries = course.of(part);
                     int doublings = transaction.onlyWaited() ? 0 : Math.min(tries.failures++, MOST_DOUBLINGS);
-                    tries.goesAlone = true;
+                    tries.wasHeld = transaction.obstacle().getHeld();
+                    tries.goesAlone |= !tries.wasHeld;
                     tries.notBeforeUs = tenure.steadyUs() + (FIRST_PAUSE_US << doublings);
                 }
             }

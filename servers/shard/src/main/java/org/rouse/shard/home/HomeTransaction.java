@@ -182,6 +182,10 @@ public final class HomeTransaction {
         return round != null ? round.waitingFor(obstacle) : obstacle;
     }
 
+    int clusterVersion() {
+        return tenure.clusterVersion();
+    }
+
     long leftUs() {
         return Math.max(0, deadlineUs - tenure.steadyUs());
     }

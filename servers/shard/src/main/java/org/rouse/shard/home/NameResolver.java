@@ -23,6 +23,7 @@ import org.rouse.shard.proto.Described;
 import org.rouse.shard.proto.Meaning;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.state.Plan;
+import org.rouse.tuples.Value;
 
 /** Finds out what the names in a program stand for, asking other shards about theirs. */
 public final class NameResolver {
@@ -139,7 +140,11 @@ public final class NameResolver {
                 bag -> deviceLines.containsKey(bag)
                         || !requireNonNull(meanings.get(bag)).getStore(),
                 bag -> requireNonNull(meanings.get(bag)).getSensorsList(),
-                bag -> queues.getOrDefault(bag, List.of()));
+                bag -> queues.getOrDefault(bag, List.of()),
+                take -> take.fields().get(0).condition().only() instanceof Value.Text point
+                        && requireNonNull(meanings.get(take.bag()))
+                                .getEventsList()
+                                .contains(point.text()));
         program.script = script;
         program.siteVersion = version;
         return new Known(script);
@@ -183,9 +188,13 @@ public final class NameResolver {
                 Meaning.newBuilder().setName(name).setStore(plan.stores().contains(name));
         if (plan.devices().containsKey(name)) {
             meaning.addDevices(name);
-            requireNonNull(plan.devices().get(name)).getPointsList().stream()
-                    .filter(point -> point.getRole() == PointSpec.Role.SENSOR)
-                    .forEach(point -> meaning.addSensors(point.getName()));
+            for (PointSpec point : requireNonNull(plan.devices().get(name)).getPointsList()) {
+                if (point.getRole() == PointSpec.Role.SENSOR) {
+                    meaning.addSensors(point.getName());
+                } else if (point.getRole() == PointSpec.Role.EVENT) {
+                    meaning.addEvents(point.getName());
+                }
+            }
         } else if (Glob.isGlob(name)) {
             meaning.addAllDevices(plan.devices().keySet().stream()
                     .filter(new Glob(name)::matches)

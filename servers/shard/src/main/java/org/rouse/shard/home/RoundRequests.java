@@ -85,6 +85,12 @@ final class RoundRequests {
         }
     }
 
+    /** A follow-up is one stage of several, however few its lines. */
+    private boolean isInterlocked(int step, Advance.Goal goal) {
+        return (script.interlocked() || transaction.work.cause().getDecision().hasFollows())
+                && (step < 0 || script.showsAllClaims(step, goal == Advance.Goal.REHEARSE));
+    }
+
     private List<Line> lines(int step) {
         return step < 0 ? List.of() : script.steps().get(step).lines();
     }
@@ -100,6 +106,8 @@ final class RoundRequests {
                 .setWidth(script.width())
                 .setStaged(script.staged())
                 .setFollowUp(transaction.work.cause().getDecision().hasFollows())
+                .setClusterVersion(transaction.clusterVersion())
+                .setInterlocked(isInterlocked(step, goal))
                 .setToken(share.token())
                 .setCause(transaction.work.causeOn(script.lines()))
                 .setOnReadings(transaction.work.owner().isOnReadings())

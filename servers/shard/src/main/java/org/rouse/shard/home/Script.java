@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.rouse.messages.proto.Op;
+import org.rouse.rules.Interlock;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 
@@ -32,6 +33,7 @@ import org.rouse.rules.Names;
  * @param sent those of them that only go from sensors in {@code when} to devices
  * @param width how many devices take part
  * @param staged whether it has {@code then}
+ * @param interlocked whether it has to wait for a hold that would mask one of its commands
  */
 record Script(
         List<Line> lines,
@@ -42,6 +44,7 @@ record Script(
         List<String> sent,
         int width,
         boolean staged,
+        boolean interlocked,
         List<String> homeBags,
         List<String> otherBuildings) {
 
@@ -72,7 +75,8 @@ record Script(
             List<Line> actions,
             Predicate<String> isDevice,
             Function<String, List<String>> sensorsOf,
-            Function<String, List<String>> queuesOf) {
+            Function<String, List<String>> queuesOf,
+            Predicate<Line.Seek> takesAnEvent) {
         List<Line> lines = new ArrayList<>(when);
         lines.addAll(actions);
         Set<String> bags = new HashSet<>();
@@ -123,6 +127,7 @@ record Script(
                 SentValues.of(when, actions, devices::contains, sensorsOf),
                 devices.size(),
                 staged,
+                Interlock.ties(when, actions, takesAnEvent),
                 homeBags,
                 otherBuildings);
     }
@@ -147,7 +152,8 @@ record Script(
     }
 
     Script allEarly() {
-        return new Script(lines, steps, steps.size(), false, exact, sent, width, staged, homeBags, otherBuildings);
+        return new Script(
+                lines, steps, steps.size(), false, exact, sent, width, staged, interlocked, homeBags, otherBuildings);
     }
 
     /**
@@ -218,6 +224,22 @@ record Script(
         return left.isEmpty();
     }
 
+    /**
+     * Whether the shard of this step knows of all the transaction's holds and releases in its building, which decide if a command there is
+     * masked. A rehearsal sees its own lines alone.
+     */
+    boolean showsAllClaims(int step, boolean rehearsal) {
+        for (int index = rehearsal ? 0 : step + 1; index < steps.size(); index++) {
+            Step other = steps.get(index);
+            if (index != step
+                    && other.building.equals(steps.get(step).building)
+                    && other.lines.stream().anyMatch(line -> line instanceof Line.Put put && put.claims())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Whether a step from this index on lies in the building. */
     boolean visits(String building, int from) {
         for (int index = from; index < steps.size(); index++) {
@@ -273,7 +295,8 @@ record Script(
     Script inOrderOfNames() {
         List<Step> ordered = new ArrayList<>(steps);
         ordered.add(placeByName(), ordered.remove(steps.size() - 1));
-        return new Script(lines, ordered, early, false, exact, sent, width, staged, homeBags, otherBuildings);
+        return new Script(
+                lines, ordered, early, false, exact, sent, width, staged, interlocked, homeBags, otherBuildings);
     }
 
     private int placeByName() {
@@ -286,7 +309,7 @@ record Script(
         return last;
     }
 
-    /** Puts ops, which come grouped by bag, into the order of the lines. */
+    /** Puts ops, which come grouped by bag, into the order of the lines. A release that has no line follows the op before it. */
     List<Op> inLineOrder(List<Op> ops) {
         Map<String, ArrayDeque<Op>> byBag = new HashMap<>();
         ops.forEach(op ->
@@ -295,7 +318,9 @@ record Script(
         for (Line line : lines) {
             ArrayDeque<Op> left = byBag.get(line.bag());
             if (left != null && !left.isEmpty()) {
-                ordered.add(left.remove());
+                do {
+                    ordered.add(left.remove());
+                } while (!left.isEmpty() && left.element().getPreempts());
             }
         }
         return ordered;

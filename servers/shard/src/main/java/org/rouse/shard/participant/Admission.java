@@ -247,7 +247,8 @@ final class Admission {
                         boolean follows =
                                 !full && mayFollow(branch, claim.branch, commands) && !convoys.waitsFor(branch, claim);
                         (follows ? predecessors : obstacles).add(claim.branch);
-                        if (!commands && !(effect instanceof Effect.Put && claim.device == null)) {
+                        if ((!commands || claim.movesHolds)
+                                && !(effect instanceof Effect.Put && claim.device == null)) {
                             restsOn.add(claim.branch);
                         }
                     }

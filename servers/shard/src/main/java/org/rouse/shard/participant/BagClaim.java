@@ -37,6 +37,9 @@ final class BagClaim {
 
     boolean writes;
 
+    /** Whether it makes or ends a hold. Later commands to its device are judged by the holds that it leaves. */
+    boolean movesHolds;
+
     /** Whether it promises its device something after {@code then}. Nobody chains on that. */
     boolean defers;
 
@@ -72,6 +75,7 @@ final class BagClaim {
         reader = atSensor && (reader || effects.isEmpty());
         effects.add(effect);
         writes |= effect.writes();
+        movesHolds |= effect.eventual() instanceof Effect.Claim;
         defers |= device != null && effect instanceof Effect.Later;
         senses |= atSensor
                 || (device != null && effect instanceof Effect.Absent && role(device, effect) == PointSpec.Role.EVENT);

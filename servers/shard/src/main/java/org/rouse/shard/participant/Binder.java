@@ -45,6 +45,7 @@ final class Binder {
     private final PassedTuples passedTuples;
     private final Rechecks rechecks;
     private final Troubles troubles;
+    private final Interlocks interlocks;
 
     /** What came of trying to bind. */
     sealed interface Result {}
@@ -75,6 +76,7 @@ final class Binder {
         this.backlogs = backlogs;
         this.promises = promises;
         owedRoom = new OwedRoom(tenure, claims);
+        interlocks = new Interlocks(tenure, claims);
         rechecks = new Rechecks(tenure, claims);
         passedTuples = new PassedTuples(tenure, claims);
     }
@@ -118,7 +120,8 @@ final class Binder {
         }
         DeadEnds met = ((Searches.Searched) finding).deadEnds();
         List<DeadEnd> own = inStores(met);
-        Progress stop = objection(branch, needed(solution.effects()));
+        List<Effect> effects = interlocks.completed(branch, needed(narrowed(branch, solution.effects())));
+        Progress stop = objection(branch, effects);
         stop = stop != null ? stop : rechecks.objection(branch, met);
         if (stop != null) {
             return new Stopped(stop);
@@ -128,7 +131,7 @@ final class Binder {
         // Unlike the rechecks, its own search has seen what those that are chained after it do. They have to give way.
         passed.addAll(claims.closing(own, Set.of(branch)));
         passed.addAll(claims.closing(deadEnds, deadEnds.isEmpty() ? Set.of() : branch.withAllAfterIt()));
-        return new Bound(needed(narrowed(branch, solution.effects())), solution.bindings(), deadEnds, passed);
+        return new Bound(effects, solution.bindings(), deadEnds, passed);
     }
 
     /** On a device every write is ordered after every claim already. */
@@ -215,6 +218,10 @@ final class Binder {
                 }
                 devices.put(effect.bag(), device);
             }
+        }
+        Progress held = interlocks.objection(branch, effects);
+        if (held != null) {
+            return held;
         }
         String overfilled = overfilled(branch, effects);
         if (overfilled != null) {

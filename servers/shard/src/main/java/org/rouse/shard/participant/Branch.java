@@ -73,6 +73,9 @@ final class Branch {
 
     final SentCommands commands = new SentCommands();
 
+    /** It may commit only because no hold masks its commands. */
+    boolean interlocked;
+
     boolean reachedGoal;
 
     /** Neither it nor any of its predecessors will bind anything more, so waiting for it can close no cycle. */

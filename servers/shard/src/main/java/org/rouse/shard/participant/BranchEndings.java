@@ -14,6 +14,7 @@ final class BranchEndings {
     private final Admission admission;
     private final ChainLimits chains;
     private final Promises promises;
+    private final Interlocks interlocks;
     private final Searches searches;
     private final WideRounds wideRounds;
     private final PartEndings parts;
@@ -35,6 +36,7 @@ final class BranchEndings {
             Admission admission,
             ChainLimits chains,
             Promises promises,
+            Interlocks interlocks,
             Searches searches,
             WideRounds wideRounds,
             PartEndings parts,
@@ -44,6 +46,7 @@ final class BranchEndings {
         this.admission = admission;
         this.chains = chains;
         this.promises = promises;
+        this.interlocks = interlocks;
         this.searches = searches;
         this.wideRounds = wideRounds;
         this.parts = parts;
@@ -58,6 +61,7 @@ final class BranchEndings {
         chains.committed(branch);
         resolve(branch, true);
         promises.committed(branch);
+        interlocks.committed(branch);
         for (Branch successor : List.copyOf(branch.successors)) {
             successor.predecessors.remove(branch);
             successor.restsOn.remove(branch);

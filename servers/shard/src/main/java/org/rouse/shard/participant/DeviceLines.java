@@ -12,6 +12,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Spelling;
 import org.rouse.rules.matching.Effect;
+import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.Ranges;
 import org.rouse.tuples.Condition;
@@ -110,7 +111,7 @@ final class DeviceLines {
         }
         Entry entry = entry(effect);
         if (effect instanceof Effect.Claim claim) {
-            op.setLevel(level(urgency))
+            op.setLevel(level(Ops.priorityOf(claim, urgency)))
                     .setOwner(HoldTerms.digest(claim.owner()))
                     .setLastsMs(claim.lasts().toMillis());
             return (claim.releases()

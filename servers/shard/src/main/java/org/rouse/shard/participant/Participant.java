@@ -52,6 +52,7 @@ public final class Participant {
     private final BagClaims claims;
     private final Reach reach;
     private final Promises promises;
+    private final Interlocks interlocks;
     private final Searches searches;
     private final AwaitedTuples awaited;
     private final StilledBags stilled;
@@ -70,6 +71,7 @@ public final class Participant {
         this.peers = peers;
         claims = new BagClaims(tenure);
         promises = new Promises(tenure);
+        interlocks = new Interlocks(tenure, claims);
         DeviceOrders orders = new DeviceOrders(tenure, cells, claims);
         reach = new Reach(tenure, cells, orders);
         Backlogs backlogs = new Backlogs(tenure);
@@ -103,7 +105,8 @@ public final class Participant {
                 this::reportSettled);
         sweeps = new Sweeps(tenure, peers, cells, claims, sharing, branches.values(), this::stop);
         PartEndings parts = new PartEndings(tenure, claims, orders, reach, sharing, troubles);
-        endings = new BranchEndings(tenure, claims, admission, chains, promises, searches, wideRounds, parts, news);
+        endings = new BranchEndings(
+                tenure, claims, admission, chains, promises, interlocks, searches, wideRounds, parts, news);
     }
 
     public WideRounds wideRounds() {
@@ -209,7 +212,9 @@ public final class Participant {
     /** The ops of this shard's own branch if nothing stands between it and a commit, or else null. */
     public @Nullable List<Op> readyOps(TxnId txn) {
         Branch branch = branches.get(txn);
-        return branch != null && branch.reachedGoal && !branch.request.getGoesOn() ? branch.ops() : null;
+        return branch != null && branch.reachedGoal && !branch.request.getGoesOn()
+                ? interlocks.noted(branch, branch.ops())
+                : null;
     }
 
     /** What this shard's own branch is waiting for, or null. */
@@ -342,6 +347,11 @@ public final class Participant {
                 || (branch.wantsVotes() && !canvasser.review(branch))) {
             return;
         }
+        Progress held = branch.wantsVotes() ? interlocks.objection(branch, List.of()) : null;
+        if (held != null) {
+            stop(branch, held);
+            return;
+        }
         if (branch.following != null) {
             branch.request = Advances.second(branch.following, branch);
             branch.following = null;
@@ -366,7 +376,7 @@ public final class Participant {
         Progress.Builder done = branch.done(tenure)
                 .setFeedCursor(tenure.state().shelves().feed().cursor());
         if (branch.prepared) {
-            done.addAllOps(branch.ops())
+            done.addAllOps(interlocks.noted(branch, branch.ops()))
                     .addAllWatchedWrites(SpreadCommits.watchedWrites(tenure.plan(), done.getOpsList()));
         }
         if (branch.prepared && branch.unloggedFacts == 0) {

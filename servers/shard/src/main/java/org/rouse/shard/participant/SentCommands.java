@@ -91,17 +91,20 @@ final class SentCommands {
         }
         Entry entry = new Entry(DeviceLines.entry(command).id(), tuple);
         if (command instanceof Effect.Claim hold) {
-            return new Effect.Claim(hold.bag(), entry, hold.lasts(), hold.owner());
+            return new Effect.Claim(hold.bag(), entry, hold.lasts(), hold.owner(), hold.underHolds(), null);
         }
-        return command instanceof Effect.Put put && put.replaces() ? new Effect.Put(put.bag(), entry, true) : null;
+        return command instanceof Effect.Put put && put.replaces()
+                ? new Effect.Put(put.bag(), entry, true, put.underHolds())
+                : null;
     }
 
-    /** A later part on the device may have been bound to the old value. */
+    /** A later part on the device may have read the old value, or have found that a hold of that value does not mask it. */
     private static boolean isSeenByOthers(BagClaim claim, BagClaims claims) {
         return claims.on(claim.bag).stream()
                 .dropWhile(other -> other != claim)
-                .flatMap(later -> later.effects.stream())
-                .anyMatch(effect -> !effect.eventual().writes());
+                .anyMatch(later -> (claim.movesHolds && later != claim && later.branch.interlocked)
+                        || later.effects.stream()
+                                .anyMatch(effect -> !effect.eventual().writes()));
     }
 
     /** Null if it cannot be worked out. */

@@ -23,6 +23,9 @@ import org.rouse.tuples.Value;
  * <p>No hold may end early. So a long one's time starts only once its device is known to have it, and runs on the steady clock alone.
  */
 public record ActuatorHolds(List<Holding> all) {
+    /** A device reports the beginning of a brief hold only if that is half a second late, so it may end the hold later than is known here. */
+    public static final long BRIEF_MAY_LAG_US = 1_000_000;
+
     static final ActuatorHolds NONE = new ActuatorHolds(List.of());
 
     public ActuatorHolds {
@@ -74,11 +77,11 @@ public record ActuatorHolds(List<Holding> all) {
     }
 
     /** After a committed hold or release. A gateway that restarts asks the shard what is left of wired equipment's brief holds. */
-    ActuatorHolds after(Op claim, long steadyUs, boolean wired, Predicate<Long> isPending) {
+    ActuatorHolds after(Op claim, long steadyUs, long lagUs, boolean wired, Predicate<Long> isPending) {
         List<Holding> next = new ArrayList<>(all);
         next.removeIf(hold -> Ops.replaces(claim, hold.getOp())
                 || (isBrief(hold)
-                        && endsUs(hold, steadyUs) <= steadyUs
+                        && endsUs(hold, steadyUs) <= steadyUs - lagUs
                         && !isPending.test(hold.getOp().getNumber())));
         if (claim.getVerb() == Verb.HOLD) {
             Holding made =

@@ -231,6 +231,7 @@ final class DeviceFacts {
             device.holds = device.holds.after(
                     op,
                     steadyUs,
+                    state.factVersion >= 4 ? ActuatorHolds.BRIEF_MAY_LAG_US : 0,
                     requireNonNull(state.plan.devices().get(op.getBag())).hasModbus(),
                     number -> state.factVersion >= 3 && device.pending.containsKey(number));
             if (state.factVersion < 3) {

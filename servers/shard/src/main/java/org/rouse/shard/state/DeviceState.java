@@ -137,7 +137,7 @@ public final class DeviceState {
         nextNumber = image.getNextNumber();
         holds = new ActuatorHolds(image.getHoldingsList());
         for (Op hold : image.getHoldsList()) {
-            holds = holds.after(hold, 0, false, number -> false)
+            holds = holds.after(hold, 0, 0, false, number -> false)
                     .dated(hold.getEntry().getId(), 0);
         }
         fitting = image.getFitting();

@@ -9,6 +9,7 @@ import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
+import org.rouse.rules.Priority;
 import org.rouse.rules.matching.Effect;
 import org.rouse.tuples.Entry;
 
@@ -28,17 +29,26 @@ public final class Ops {
         } else if (effect instanceof Effect.Take take) {
             op.setVerb(Verb.GET).setEntry(Protos.data(take.entry()));
         } else if (effect instanceof Effect.Put put) {
-            op.setVerb(Verb.PUT).setEntry(Protos.data(put.entry()));
+            op.setVerb(Verb.PUT).setEntry(Protos.data(put.entry())).setUnderHolds(put.underHolds());
         } else if (effect instanceof Effect.Claim claim) {
             op.setVerb(claim.releases() ? Verb.RELEASE : Verb.HOLD)
                     .setEntry(Protos.data(claim.entry()))
-                    .setPriority(urgency)
+                    .setPriority(priorityOf(claim, urgency))
+                    .setPreempts(claim.preempts() != null)
+                    .setUnderHolds(claim.underHolds())
                     .setOwner(claim.owner())
                     .setLastsMs(claim.lasts().toMillis());
         } else {
             op.setVerb(Verb.NONE).addAllPattern(Protos.data(((Effect.Absent) effect).pattern()));
         }
         return op.build();
+    }
+
+    /** The priority whose hold it makes or ends, in a transaction of this urgency. */
+    public static Urgency priorityOf(Effect.Claim claim, Urgency urgency) {
+        return claim.preempts() == null
+                ? urgency
+                : Urgency.valueOf(claim.preempts().name());
     }
 
     /** Whether two writes to one actuator's bag are to the same place: a point's base value, or its hold of one priority and owner. A hold without an owner is everybody's to release. */
@@ -68,7 +78,8 @@ public final class Ops {
                 fields,
                 Duration.ofMillis(op.getLastsMs()),
                 0,
-                op.getOwner());
+                op.getOwner(),
+                op.getUnderHolds());
     }
 
     public static Effect effect(Op op, Plan plan) {
@@ -83,10 +94,20 @@ public final class Ops {
         return switch (op.getVerb()) {
             case RD -> new Effect.Read(op.getBag(), entry, Protos.pattern(op.getPatternList()));
             case HOLD, RELEASE ->
-                new Effect.Claim(op.getBag(), entry, Duration.ofMillis(op.getLastsMs()), op.getOwner());
+                new Effect.Claim(
+                        op.getBag(),
+                        entry,
+                        Duration.ofMillis(op.getLastsMs()),
+                        op.getOwner(),
+                        op.getUnderHolds(),
+                        op.getPreempts() ? Priority.valueOf(op.getPriority().name()) : null);
             case GET -> new Effect.Take(op.getBag(), entry);
             default ->
-                new Effect.Put(op.getBag(), entry, plan.role(op.getBag(), entry.tuple()) == PointSpec.Role.ACTUATOR);
+                new Effect.Put(
+                        op.getBag(),
+                        entry,
+                        plan.role(op.getBag(), entry.tuple()) == PointSpec.Role.ACTUATOR,
+                        op.getUnderHolds());
         };
     }
 }

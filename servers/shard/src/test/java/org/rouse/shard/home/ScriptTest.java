@@ -34,6 +34,6 @@ class ScriptTest {
                         "rd " + (link % 2 == 0 ? "b" : "a") + "/s" + link + " (?v" + link + ", ?v" + (link + 1) + ")")
                 .flatMap(text -> RuleText.parseLines(text).stream())
                 .toList();
-        return Script.of("a", List.of(), lines, device::equals, bag -> List.of(), bag -> List.of());
+        return Script.of("a", List.of(), lines, device::equals, bag -> List.of(), bag -> List.of(), take -> false);
     }
 }

@@ -140,7 +140,10 @@ public final class RecordingListener implements NodeListener {
                 op.getNumber(),
                 verb == RecordedOp.Verb.HOLD || verb == RecordedOp.Verb.RELEASE
                         ? new RecordedOp.Claim(
-                                op.getPriority().name().toLowerCase(Locale.ROOT), op.getOwner(), op.getLastsMs() * 1000)
+                                op.getPriority().name().toLowerCase(Locale.ROOT),
+                                op.getOwner(),
+                                op.getLastsMs() * 1000,
+                                op.getPreempts())
                         : null,
                 op.getStage());
     }

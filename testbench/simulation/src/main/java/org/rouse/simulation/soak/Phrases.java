@@ -72,7 +72,11 @@ final class Phrases {
     private Phrases() {}
 
     static void command(Draft draft) {
-        draft.add(draft.spot(ACTUATOR).line("put", draft.value()));
+        draft.add(draft.spot(ACTUATOR).line("put", draft.value()) + perhapsUnderHolds(draft));
+    }
+
+    private static String perhapsUnderHolds(Draft draft) {
+        return draft.dice.chance(0.15) ? " under holds" : "";
     }
 
     /** Now and then, ends a transaction with some stages. */
@@ -94,7 +98,8 @@ final class Phrases {
                 draft.dice.chance(0.35)
                         ? "release " + output.device() + " (\"" + output.point() + "\") as client"
                         : output.line("hold", draft.value())
-                                + draft.dice.pick(List.of("", "", " for 50ms", " for 2s", " for 20s", " for 61s")));
+                                + draft.dice.pick(List.of("", "", " for 50ms", " for 2s", " for 20s", " for 61s"))
+                                + perhapsUnderHolds(draft));
     }
 
     static void countInStore(Draft draft) {

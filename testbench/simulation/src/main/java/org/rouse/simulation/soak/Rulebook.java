@@ -23,6 +23,7 @@ final class Rulebook {
             Rulebook::tokenPair,
             Rulebook::opposedOrders,
             Rulebook::sharedHolds,
+            Rulebook::overriddenPair,
             Rulebook::crowd,
             Rulebook::fight);
 
@@ -124,6 +125,40 @@ final class Rulebook {
                     "when",
                     "  " + sensor.line("rd", "<= 4"),
                     "  release %s (\"%s\") as %s".formatted(output.device(), output.point(), owner));
+        }
+    }
+
+    /** Rules that command the same two outputs together, and others that hold one of those, often at the very value. */
+    private void overriddenPair() {
+        Draft draft = new Draft(dice, premises);
+        List<Spot> outputs = List.of(draft.spot(ACTUATOR), draft.spot(ACTUATOR));
+        for (int holders = dice.between(1, 3); holders > 0; holders--) {
+            Spot sensor = draft.spot(SENSOR);
+            Spot output = dice.pick(outputs);
+            String priority = dice.pick(PRIORITIES);
+            String owner = prefix + rules.size();
+            String time = dice.pick(List.of("", "", " for 300ms", " for 3s", " for 61s"));
+            add(
+                    priority,
+                    "when",
+                    "  " + sensor.line("rd", "> 4"),
+                    "  " + output.line("hold", dice.between(1, 2)) + time);
+            add(
+                    priority,
+                    "when",
+                    "  " + sensor.line("rd", "<= 4"),
+                    "  release %s (\"%s\") as %s".formatted(output.device(), output.point(), owner));
+        }
+        for (int users = dice.between(1, 3); users > 0; users--) {
+            String value = dice.pick(List.of("1", "2", "min(abs(?x), 2)"));
+            add(
+                    "when",
+                    "  "
+                            + (dice.chance(0.3)
+                                    ? draft.spot(EVENT).line("get", "?x")
+                                    : draft.spot(SENSOR).line("rd", "?x > 2")),
+                    "  " + outputs.get(0).line("put", value) + (dice.chance(0.3) ? "\n  then" : "") + "\n  "
+                            + outputs.get(1).line(dice.chance(0.2) ? "hold" : "put", value));
         }
     }
 

@@ -15,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.rouse.gateway.Protocol;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Explanation;
 import org.rouse.messages.proto.ReadBag;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
@@ -214,6 +216,16 @@ final class Stage {
                 .thenApply(reply -> reply.getAnswer().getPartsList().stream()
                         .map(part -> part.getDevice() + " " + part.getState())
                         .toList());
+    }
+
+    /** The decision that a client of the building a who asks by key is shown. */
+    CompletableFuture<Decision> decisionAt(long atMs, String key) {
+        return ask(atMs, "a", ShardRequest.newBuilder().setLookUp(key))
+                .thenApply(reply -> reply.getAnswer().getDecision());
+    }
+
+    CompletableFuture<Explanation> whyAt(long atMs, String name) {
+        return ask(atMs, "a", ShardRequest.newBuilder().setExplain(name)).thenApply(ShardReply::getExplanation);
     }
 
     CompletableFuture<List<Long>> valuesAt(long atMs, String bag) {

@@ -37,7 +37,8 @@ record Binding(
 
     static Binding of(List<Line> lines, Commit commit) {
         Map<String, Deque<RecordedOp>> unused = new LinkedHashMap<>();
-        commit.attempt().ops().forEach(op -> unused.computeIfAbsent(op.bag(), bag -> new ArrayDeque<>(2))
+        commit.attempt().ops().stream().filter(op -> !op.preempts()).forEach(op -> unused.computeIfAbsent(
+                        op.bag(), bag -> new ArrayDeque<>(2))
                 .add(op));
         Map<Integer, RecordedOp> ops = new HashMap<>();
         Map<String, Value> values = new HashMap<>();

@@ -34,6 +34,7 @@ public enum Check {
     BATTERY_BOUND(BatteryBound::check),
     THEN_ORDER(ThenOrder::check),
     PRIORITY_ARRAY(PriorityArray::check),
+    WHOLE_IN_THE_PLANT(WholeInThePlant::check),
     DEADBAND(Deadbands::check),
     TRUE_HEALTH(TrueHealth::check),
     ALARMS_KEPT(AlarmsKept::check);

@@ -95,6 +95,7 @@ final class PriorityArray {
         Rule rule = history.rule(commit.attempt().rule());
         for (RecordedOp op : commit.attempt().ops()) {
             if (op.claim() != null
+                    && !op.preempts()
                     && (rule != null
                             ? rule.priority() != HoldStack.priority(op)
                             : commit.attempt().key() != null

@@ -85,7 +85,9 @@ final class ThenOrder {
 
     private void follow(Commit commit) {
         List<Write> unclaimed = new ArrayList<>();
-        commit.followUps().forEach(followUp -> followUp.ops().forEach(op -> unclaimed.add(write(followUp, op))));
+        commit.followUps().forEach(followUp -> followUp.ops().stream()
+                .filter(op -> !op.preempts())
+                .forEach(op -> unclaimed.add(write(followUp, op))));
         long overUs = commit.parts().stream().mapToLong(this::appliedUs).reduce(commit.decidedUs(), Math::max);
         for (int stage = 1; stage <= Limits.STAGES; stage++) {
             long openUs = overUs;
@@ -186,7 +188,16 @@ final class ThenOrder {
                 && history.outages().preventing(devices).longestGapUs(openUs, untilUs) > patienceUs
                 && !spent.contains(op.bag())
                 && failuresOf(commit, op)
-                        .noneMatch(failure -> op.bag().equals(failure.bag()) && "nok".equals(failure.reason()));
+                        .noneMatch(failure -> "nok".equals(failure.reason())
+                                && (op.bag().equals(failure.bag()) || mayBeHeld(commit, failure)));
+    }
+
+    /** A hold on one of a stage's outputs keeps the rest of that stage waiting too. */
+    private boolean mayBeHeld(Commit commit, Attempt failure) {
+        DeviceHistory device = history.device(failure.bag());
+        return device != null
+                && commit.attempt().ops().stream()
+                        .anyMatch(op -> op.bag().equals(device.name()) && device.wasClaimed(op.tuple()));
     }
 
     private Stream<Attempt> failuresOf(Commit commit, RecordedOp op) {

@@ -69,7 +69,11 @@ public final class Commit {
 
     /** Whether all that it decided was applied, none of it being superseded. */
     public boolean isFullyApplied() {
-        return followUps.stream().mapToInt(followUp -> followUp.ops.size()).sum() == promisedOps()
+        return followUps.stream()
+                                .flatMap(followUp -> followUp.ops.stream())
+                                .filter(op -> !op.preempts())
+                                .count()
+                        == promisedOps()
                 && partsOfAllStages().stream().allMatch(CommittedPart::applied);
     }
 

@@ -47,7 +47,8 @@ public final class PlanCommand implements Callable<Integer> {
             Commissioning needSecrets,
             Forecast forecast,
             RadioOutlook radio,
-            HeartbeatCost heartbeats) {}
+            HeartbeatCost heartbeats,
+            HoldOutlook holds) {}
 
     @Override
     public Integer call() throws IOException {
@@ -74,7 +75,8 @@ public final class PlanCommand implements Callable<Integer> {
                 Commissioning.of(inForce, site, client),
                 Forecast.of(site, difference, before, Instant.now(), bag -> Forecast.read(client, bag)),
                 RadioOutlook.of(site, status, client),
-                HeartbeatCost.of(inForce, site));
+                HeartbeatCost.of(inForce, site),
+                HoldOutlook.of(site));
         plan.radio.warnings().forEach(warning -> output.progress("warning: " + warning));
         output.result(plan, () -> text(plan));
         return Exit.FINE;
@@ -91,7 +93,9 @@ public final class PlanCommand implements Callable<Integer> {
         }
         list(lines, "Has no effect now", "edit", plan.difference.withoutEffect());
         if (lines.isEmpty()) {
-            return "Nothing differs from version " + plan.base + ".";
+            lines.add("Nothing differs from version " + plan.base + ".");
+            describe(lines, plan.holds);
+            return String.join("\n", lines);
         }
         if (!plan.difference.bags().removed().isEmpty()) {
             lines.add("The tuples of a removed bag are lost.");
@@ -125,6 +129,7 @@ public final class PlanCommand implements Callable<Integer> {
                 .ifPresent(rule -> lines.add("The tightest battery allowance pays for about " + rule.affordableADay()
                         + " firings a day, of " + rule.rule() + "."));
         lines.addAll(plan.heartbeats.lines());
+        describe(lines, plan.holds);
         lines.add("To apply just this: rouse apply " + folder + (plan.base == 0 ? "" : " --base " + plan.base));
         return String.join("\n", lines);
     }
@@ -133,6 +138,15 @@ public final class PlanCommand implements Callable<Integer> {
         list(lines, "Adds", noun, changes.added());
         list(lines, "Changes", noun, changes.changed());
         list(lines, "Removes", noun, changes.removed());
+    }
+
+    private static void describe(List<String> lines, HoldOutlook holds) {
+        list(
+                lines,
+                "Waits while an output is held at another value, unless its line says 'under holds'",
+                "rule",
+                holds.waiting());
+        list(lines, "Ends the lower holds on what it puts", "rule", holds.ending());
     }
 
     private static void list(List<String> lines, String verb, String noun, List<String> names) {

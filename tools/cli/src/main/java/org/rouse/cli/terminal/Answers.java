@@ -1,8 +1,10 @@
 package org.rouse.cli.terminal;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.rouse.client.Answer;
+import org.rouse.rules.Durations;
 import org.rouse.tuples.Tuple;
 
 /** Answers and tuples as people read them. */
@@ -40,13 +42,31 @@ public final class Answers {
 
     public static String op(Answer.Op op) {
         return (op.stage() == null ? "" : "then ") + op.op() + " " + op.bag()
-                + (op.tuple().isEmpty() ? "" : " " + tuple(op.tuple()));
+                + (op.tuple().isEmpty() ? "" : " " + tuple(op.tuple()))
+                + (op.forMs() == null ? "" : " for " + Durations.print(Duration.ofMillis(op.forMs())))
+                + (op.owner() == null ? "" : " as " + op.owner())
+                + (op.priority() == null ? "" : " at the priority " + op.priority())
+                + (op.preempts() ? ", for the safety put" : "")
+                + (op.endsNothing() ? ", which found no such hold and released nothing" : "")
+                + (op.heldBy() == null ? "" : held(op.heldBy()));
+    }
+
+    private static String held(Answer.Holder holder) {
+        return ", but the output stays held at "
+                + Tuple.ofPlain(List.of(holder.value())).get(0)
+                + (holder.owner() == null ? "" : " by " + holder.owner()) + " at the priority " + holder.priority();
     }
 
     public static String inFull(Answer answer) {
         StringBuilder text = new StringBuilder(verdict(answer));
         answer.ops().forEach(op -> text.append("\n  ").append(op(op)));
-        answer.parts().forEach(part -> text.append("\n  " + part.device() + " is " + part.state()));
+        answer.parts()
+                .forEach(part -> text.append("\n  " + part.device() + " is " + part.state()
+                        + (answer.ops().stream()
+                                        .anyMatch(op ->
+                                                op.heldBy() != null && op.bag().equals(part.device()))
+                                ? ", under a hold"
+                                : "")));
         return text.toString();
     }
 }

@@ -35,7 +35,8 @@ public final class HistoryCommand implements Callable<Integer> {
             arity = "0..1",
             defaultValue = "",
             paramLabel = "NAME",
-            description = "Only this rule, template, key, transaction, bag, zone, token or kind of action.")
+            description =
+                    "Only this rule, template, key, transaction, bag, zone, token, owner of a hold or kind of action.")
     private String name;
 
     @Option(

@@ -3,6 +3,7 @@ package org.rouse.cli.watching;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
@@ -29,13 +30,14 @@ public final class WhyCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Explanation why = cluster.client().why(name);
-        Columns rows = new Columns("line", "", "the bag holds", "last changed", "held by");
+        Columns rows = new Columns("line", "", "the bag holds", "last changed", "locked by");
         for (Explanation.Item item : why.items()) {
             rows.add(
                     item.line(),
                     Objects.requireNonNullElse(item.verdict(), ""),
                     String.join(" ", item.tuples())
-                            + (item.moreTuples() == 0 ? "" : " and " + item.moreTuples() + " more"),
+                            + (item.moreTuples() == 0 ? "" : " and " + item.moreTuples() + " more")
+                            + item.holds().stream().map(hold -> ", but " + hold).collect(Collectors.joining()),
                     item.changedBy() == null ? "" : item.ageMs() / 1000 + " s ago by " + item.changedBy(),
                     String.join(" ", item.heldBy()));
         }

@@ -28,6 +28,7 @@ END      : 'end';
 FOR      : 'for';
 IN       : 'in';
 HOLDS    : 'holds';
+UNDER    : 'under';
 TRUTH    : 'true' | 'false';
 FUNCTION : 'min' | 'max' | 'abs' | 'round';
 ANY      : '_';

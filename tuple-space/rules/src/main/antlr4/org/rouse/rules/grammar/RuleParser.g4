@@ -23,13 +23,14 @@ where    : WHERE labelled (AND labelled)*;
 labelled : heading=(LABEL | STRING) RELATION text=(LABEL | STRING);
 duration : DURATION;
 owner    : AS NAME;
+under    : UNDER HOLDS;
 tuple    : OPEN literal (COMMA literal)* CLOSE;
 
 line
     : verb=(RD | GET | NONE | OR | DROP) bag=(NAME | ANY_OF | ALL_OF) pattern  # seekLine
-    | PUT NAME OPEN sum (COMMA sum)* CLOSE           # putLine
+    | PUT NAME OPEN sum (COMMA sum)* CLOSE under?    # putLine
     | SET NAME OPEN sum (COMMA sum)* CLOSE           # setLine
-    | HOLD NAME OPEN sum COMMA sum CLOSE (FOR duration owner? | owner (FOR duration)?)?  # holdLine
+    | HOLD NAME OPEN sum COMMA sum CLOSE (FOR duration owner? | owner (FOR duration)?)? under?  # holdLine
     | RELEASE NAME OPEN sum CLOSE owner?             # releaseLine
     | ALARM sum (COMMA sum)*                         # alarmLine
     | THEN                                           # thenLine

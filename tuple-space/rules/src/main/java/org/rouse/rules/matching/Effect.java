@@ -1,6 +1,8 @@
 package org.rouse.rules.matching;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.rouse.rules.Priority;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
 
@@ -24,10 +26,28 @@ public sealed interface Effect {
     record Take(String bag, Entry entry) implements Effect {}
 
     /** A {@code put}. One that {@code replaces} removes the other tuples with its first field. */
-    record Put(String bag, Entry entry, boolean replaces) implements Effect {}
+    record Put(String bag, Entry entry, boolean replaces, boolean underHolds) implements Effect {
+        public Put(String bag, Entry entry, boolean replaces) {
+            this(bag, entry, replaces, false);
+        }
 
-    /** A {@code hold} or a {@code release}. It changes what drives an actuator's output, and no tuple that a line can see. */
-    record Claim(String bag, Entry entry, Duration lasts, String owner) implements Effect {
+        public Put underHolds(boolean may) {
+            return may == underHolds ? this : new Put(bag, entry, replaces, may);
+        }
+    }
+
+    /**
+     * A {@code hold} or a {@code release}. It changes what drives an actuator's output, and no tuple that a line can see.
+     *
+     * @param preempts of a release that a {@code safety} put brings with it, and that has no line: the priority of the hold that it ends
+     */
+    record Claim(
+            String bag,
+            Entry entry,
+            Duration lasts,
+            String owner,
+            boolean underHolds,
+            @Nullable Priority preempts) implements Effect {
         public boolean releases() {
             return entry.tuple().size() == 1;
         }

@@ -156,8 +156,8 @@ public final class Matcher {
     private Effect effect(Line.Put line, Tuple tuple) {
         Effect.Put put = bags.put(line.bag(), tuple, effects);
         Effect write = line.write() == Line.Write.PUT
-                ? put
-                : new Effect.Claim(line.bag(), put.entry(), line.lasts(), line.owner());
+                ? put.underHolds(line.underHolds())
+                : new Effect.Claim(line.bag(), put.entry(), line.lasts(), line.owner(), line.underHolds(), null);
         return line.stage() == 0 ? write : new Effect.Later(line.stage(), write);
     }
 

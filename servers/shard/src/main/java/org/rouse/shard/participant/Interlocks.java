@@ -1,0 +1,326 @@
+package org.rouse.shard.participant;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.Holder;
+import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.Urgency;
+import org.rouse.messages.proto.Verb;
+import org.rouse.rules.Interlock;
+import org.rouse.rules.Limits;
+import org.rouse.rules.Priority;
+import org.rouse.rules.matching.Effect;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.participant.OutputHolds.Source;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Holding;
+import org.rouse.shard.proto.Progress;
+import org.rouse.shard.proto.StagedPart;
+import org.rouse.shard.state.ActuatorHolds;
+import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.Ops;
+import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.Entry;
+import org.rouse.tuples.Tuple;
+
+/**
+ * Keeps holds from leaving a commit half applied in the plant. A branch of an interlocked transaction stops while a hold would mask one
+ * of its commands, and a {@code safety} put brings a release for each lower hold on its output.
+ *
+ * <p>All writes to a device are decided and applied in the order of their claims, so the holds under
+ * a part are those of the log and of the claims before it. A branch falls with any claim that {@link BagClaim#movesHolds}. All else that
+ * can happen to a hold meanwhile is its end, and no verdict rests on a hold that can end by itself. A brief hold may turn
+ * out to have begun late. The log has that report before the device's vote counts, so the branch is judged again once it has its votes.
+ */
+final class Interlocks {
+    private static final String ALARM_KIND = "hold-ended";
+
+    private final Tenure tenure;
+    private final BagClaims claims;
+
+    Interlocks(Tenure tenure, BagClaims claims) {
+        this.tenure = tenure;
+        this.claims = claims;
+    }
+
+    /** The effects of a step, with the releases that its {@code safety} puts bring, and with the puts marked that go under its own holds. */
+    List<Effect> completed(Branch branch, List<Effect> step) {
+        Map<String, List<Effect>> devices = heldDevices(branch, step);
+        if (devices.isEmpty()) {
+            return step;
+        }
+        List<Effect> releases = new ArrayList<>();
+        IdentityHashMap<Effect, Effect> marked = new IdentityHashMap<>();
+        devices.forEach((device, effects) -> {
+            OutputHolds holds = holdsBefore(branch, device);
+            ops(branch, device, List.of()).forEach(op -> holds.play(op, Source.OWN));
+            for (Effect effect : effects) {
+                Op op = Ops.op(effect, 0, branch.urgency);
+                holds.play(op, Source.OWN);
+                // Its follow-up will not know that the hold is its own.
+                if (effect instanceof Effect.Later later
+                        && later.write() instanceof Effect.Put put
+                        && holds.isUnderOwnHold(op)) {
+                    marked.put(effect, new Effect.Later(later.stage(), put.underHolds(true)));
+                }
+            }
+            if (branch.urgency == Urgency.SAFETY) {
+                releases.addAll(releases(branch, device, holds, ops(branch, device, effects)));
+            }
+        });
+        List<Effect> effects = new ArrayList<>(step);
+        effects.replaceAll(effect -> marked.getOrDefault(effect, effect));
+        effects.addAll(
+                (int) step.stream()
+                        .takeWhile(effect -> !(effect instanceof Effect.Later))
+                        .count(),
+                releases);
+        return effects;
+    }
+
+    /** Why the branch cannot go on with these {@link #completed} effects beside those that it has, or null. */
+    @Nullable
+    Progress objection(Branch branch, List<Effect> step) {
+        branch.interlocked |= branch.request.getInterlocked();
+        if (tenure.clusterVersion() < Interlock.CLUSTER_VERSION && Interlock.isWaivedIn(branch.unbound)) {
+            return branch.stop(
+                    Progress.Status.UNREADY,
+                    Reason.DEADLINE,
+                    "",
+                    "the shard of " + tenure.building() + " has yet to hear that the upgrade is over");
+        }
+        for (Map.Entry<String, List<Effect>> held : heldDevices(branch, step).entrySet()) {
+            String device = held.getKey();
+            OutputHolds holds = holdsBefore(branch, device);
+            long lesserBefore = holds.lesser();
+            List<Op> ops = ops(branch, device, held.getValue());
+            int judged = 0;
+            for (int index = 0; index < ops.size(); index++) {
+                holds.play(ops.get(index), Source.OWN);
+                if (index + 1 == ops.size()
+                        || ops.get(index + 1).getStage() > ops.get(index).getStage()) {
+                    Progress masked = masked(branch, holds, ops.subList(judged, index + 1));
+                    if (masked != null) {
+                        return masked;
+                    }
+                    judged = index + 1;
+                }
+            }
+            if (branch.urgency == Urgency.SAFETY
+                    && ops.stream()
+                            .anyMatch(op -> op.getVerb() == Verb.PUT
+                                    && op.getStage() == 0
+                                    && !holds.belowSafety(op).isEmpty())) {
+                return branch.lost(device, "a hold that it has to end turned out to have begun late");
+            }
+            if (holds.lesser() > Math.max(lesserBefore, Limits.LESSER_HOLDS) && !branch.request.getFollowUp()) {
+                return branch.failed(
+                        Reason.NOK,
+                        device,
+                        "a device keeps at most " + Limits.LESSER_HOLDS
+                                + " holds below safety; release some, or let several holders share one name after as");
+            }
+        }
+        return null;
+    }
+
+    /** The branch's ops for its outcome: each command names the hold that masks it, and each release says if it ends nothing. */
+    List<Op> noted(Branch branch, List<Op> ops) {
+        Set<String> devices = heldDevices(branch, List.of()).keySet();
+        if (devices.isEmpty()) {
+            return ops;
+        }
+        Map<String, OutputHolds> holds = new HashMap<>();
+        devices.forEach(device -> holds.put(device, holdsBefore(branch, device)));
+        List<Op> noted = new ArrayList<>(ops);
+        noted.replaceAll(op -> {
+            OutputHolds found = op.getStage() == 0 ? holds.get(op.getBag()) : null;
+            return found != null && !found.play(op, Source.OWN) && op.getVerb() == Verb.RELEASE
+                    ? op.toBuilder().setEndsNothing(true).build()
+                    : op;
+        });
+        noted.replaceAll(op -> {
+            OutputHolds left =
+                    op.getStage() == 0 && Ops.writes(op) && !op.getPreempts() ? holds.get(op.getBag()) : null;
+            Op keeper = left == null ? null : left.keeperOf(op);
+            return keeper == null
+                    ? op
+                    : op.toBuilder()
+                            .setHeldBy(Holder.newBuilder()
+                                    .setOwner(keeper.getOwner())
+                                    .setPriority(keeper.getPriority())
+                                    .setValue(OutputHolds.value(keeper)))
+                            .build();
+        });
+        return noted;
+    }
+
+    /** Tells the owners of the holds that the branch has ended, in the entry of its commit. */
+    void committed(Branch branch) {
+        for (BagClaim claim : branch.claims.values()) {
+            for (Effect effect : claim.movesHolds ? claim.effects : List.<Effect>of()) {
+                if (effect instanceof Effect.Claim release && release.preempts() != null) {
+                    tenure.log()
+                            .record(Fact.newBuilder()
+                                    .setRaised(Alarm.newBuilder()
+                                            .setKind(ALARM_KIND)
+                                            .setSubject(claim.bag)
+                                            .setText("a safety put has ended "
+                                                    + named(Ops.op(release, 0, branch.urgency))
+                                                    + "; the device's history has the commit")
+                                            .setSinceUs(tenure.loop().wallUs())));
+                }
+            }
+        }
+    }
+
+    /** One for each lower hold that is left on an output which the ops put at once. */
+    private List<Effect> releases(Branch branch, String device, OutputHolds holds, List<Op> ops) {
+        List<Op> atOnce = ops.stream().filter(op -> op.getStage() == 0).toList();
+        BagClaim own = branch.claims.get(device);
+        long number = own == null || own.part == null ? claims.nextNumber(device) : own.number();
+        List<Effect> releases = new ArrayList<>();
+        for (Op put : atOnce) {
+            for (Op hold : put.getVerb() == Verb.PUT ? holds.belowSafety(put) : List.<Op>of()) {
+                // An op's id has its place in the device's part, where nothing that waits after "then" has any.
+                Entry point = new Entry(
+                        DeviceTupleIds.put(number, atOnce.size() + releases.size()),
+                        new Tuple(List.of(Protos.value(OutputHolds.point(hold)))));
+                Effect release = new Effect.Claim(
+                        device,
+                        point,
+                        Duration.ZERO,
+                        hold.getOwner(),
+                        false,
+                        Priority.valueOf(hold.getPriority().name()));
+                if (holds.play(Ops.op(release, 0, branch.urgency), Source.OWN)) {
+                    releases.add(release);
+                }
+            }
+        }
+        return releases;
+    }
+
+    /** {@code stage} has been played. A {@code safety} put of a later stage will end the lower holds when its turn comes. */
+    private static @Nullable Progress masked(Branch branch, OutputHolds holds, List<Op> stage) {
+        for (int index = 0; branch.request.getInterlocked() && index < stage.size(); index++) {
+            Op op = stage.get(index);
+            boolean mustMove = !op.getUnderHolds()
+                    && (op.getVerb() == Verb.HOLD || (op.getVerb() == Verb.PUT && !holds.isUnderOwnHold(op)))
+                    && stage.subList(index + 1, stage.size()).stream().noneMatch(later -> Ops.replaces(later, op));
+            Op mask = mustMove ? holds.maskOf(op) : null;
+            if (mask != null && (branch.urgency != Urgency.SAFETY || mask.getPriority() == Urgency.SAFETY)) {
+                return branch
+                        .stop(
+                                Progress.Status.UNREADY,
+                                Reason.NOK,
+                                op.getBag(),
+                                "the output is held at " + Protos.value(OutputHolds.value(mask)) + " by " + named(mask))
+                        .toBuilder()
+                        .setHeld(true)
+                        .build();
+            }
+        }
+        return null;
+    }
+
+    /** The devices that the branch writes to and that have a hold or may get one, each with the step's effects on it. */
+    private Map<String, List<Effect>> heldDevices(Branch branch, List<Effect> step) {
+        Map<String, List<Effect>> held = new LinkedHashMap<>();
+        if (Math.min(tenure.clusterVersion(), branch.request.getClusterVersion()) < Interlock.CLUSTER_VERSION) {
+            return held;
+        }
+        for (BagClaim claim : branch.claims.values()) {
+            if (claim.device != null && (claim.writes || claim.defers) && mayBeHeld(claim.bag)) {
+                held.put(claim.bag, new ArrayList<>());
+            }
+        }
+        for (Effect effect : step) {
+            Effect write = effect.eventual();
+            if (write instanceof Effect.Claim
+                    ? tenure.plan().devices().containsKey(write.bag())
+                    : write instanceof Effect.Put put && put.replaces() && mayBeHeld(put.bag())) {
+                held.putIfAbsent(write.bag(), new ArrayList<>());
+            }
+        }
+        for (Effect effect : held.isEmpty() ? List.<Effect>of() : step) {
+            List<Effect> onDevice = held.get(effect.bag());
+            if (onDevice != null) {
+                onDevice.add(effect);
+            }
+        }
+        return held;
+    }
+
+    private boolean mayBeHeld(String bag) {
+        for (BagClaim claim : claims.on(bag)) {
+            if (claim.movesHolds) {
+                return true;
+            }
+        }
+        return !tenure.state().device(bag).holds().isEmpty()
+                || !tenure.state().staged().on(bag).isEmpty();
+    }
+
+    /**
+     * A follow-up waits for no hold that is only owed, or the stages of two commits could wait for each other. A {@code safety} one sees
+     * those that lesser commits before its own owe, to end them.
+     */
+    private OutputHolds holdsBefore(Branch branch, String device) {
+        OutputHolds holds = new OutputHolds();
+        DeviceState state = tenure.state().device(device);
+        for (Holding hold : state.holds()) {
+            if (!ActuatorHolds.isBrief(hold) || state.keeps(hold, tenure.steadyUs() - ActuatorHolds.BRIEF_MAY_LAG_US)) {
+                holds.play(hold.getOp(), Source.EARLIER);
+            }
+        }
+        List<Op> owed = new ArrayList<>();
+        boolean follows = branch.request.getFollowUp();
+        for (StagedPart part : tenure.state().staged().on(device)) {
+            if (follows
+                    && (branch.urgency != Urgency.SAFETY
+                            || (part.getUrgency() == Urgency.SAFETY && part.getOpsCount() > 0))) {
+                break;
+            }
+            owed.addAll(part.getOpsList());
+        }
+        for (BagClaim claim : claims.on(device)) {
+            if (claim.branch == branch) {
+                break;
+            }
+            for (Op op : claim.movesHolds ? ops(claim.branch, device, List.of()) : List.<Op>of()) {
+                if (op.getStage() == 0) {
+                    holds.play(op, Source.EARLIER);
+                } else if (!follows) {
+                    owed.add(op);
+                }
+            }
+        }
+        owed.forEach(op -> holds.play(op, Source.OWED));
+        return holds;
+    }
+
+    /** What the branch has bound on the device, and then these effects on it. */
+    private static List<Op> ops(Branch branch, String device, List<Effect> step) {
+        BagClaim own = branch.claims.get(device);
+        List<Effect> effects = new ArrayList<>(own == null ? List.of() : own.effects);
+        effects.addAll(step);
+        return effects.stream().map(effect -> Ops.op(effect, 0, branch.urgency)).toList();
+    }
+
+    private static String named(Op hold) {
+        return "the " + Protos.word(hold.getPriority()) + " hold"
+                + (hold.getOwner().isEmpty() ? "" : " of " + hold.getOwner()) + " on "
+                + OutputHolds.point(hold).getText();
+    }
+}

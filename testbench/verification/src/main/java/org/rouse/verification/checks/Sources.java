@@ -1,0 +1,64 @@
+package org.rouse.verification.checks;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.rouse.rules.Glob;
+import org.rouse.rules.Line;
+import org.rouse.rules.Priority;
+import org.rouse.rules.Rule;
+import org.rouse.rules.RuleText;
+import org.rouse.rules.SyntaxException;
+import org.rouse.scenario.Request;
+import org.rouse.verification.history.Commit;
+import org.rouse.verification.history.History;
+
+/** Finds the lines that a commit came from. */
+final class Sources {
+    private final History history;
+    private final Map<String, List<Request>> requestsByKey = new HashMap<>();
+
+    /** A rule as one commit followed it, or a request. The first {@code whenLines} of the lines are those of {@code when}. */
+    record Source(List<Line> lines, int whenLines, Priority priority) {}
+
+    Sources(History history) {
+        this.history = history;
+        history.scenario().requests().forEach(request -> requestsByKey
+                .computeIfAbsent(request.key(), key -> new ArrayList<>(1))
+                .add(request));
+    }
+
+    /** A key that was sent with several texts has several. A follow-up has none. */
+    List<Source> of(Commit commit) {
+        Rule rule = history.rule(commit.attempt().rule());
+        if (rule != null) {
+            Rule followed = Followed.by(commit, rule);
+            return List.of(new Source(followed.lines(), followed.when().size(), rule.priority()));
+        }
+        return requestsByKey.getOrDefault(commit.attempt().key(), List.of()).stream()
+                .map(request -> new Source(lines(request.ops()), 0, request.priority()))
+                .distinct()
+                .toList();
+    }
+
+    /** A request's lines with its globs expanded. One that cannot be read has none, so any op is a flaw. */
+    private List<Line> lines(String text) {
+        List<Line> lines = new ArrayList<>();
+        try {
+            for (Line line : RuleText.parseLines(text)) {
+                String bag = line.bag();
+                if (bag != null && Glob.isGlob(bag)) {
+                    history.scenario().devices(bag).stream()
+                            .filter(device -> !device.outOfService())
+                            .forEach(device -> lines.add(line.on(device.name())));
+                } else {
+                    lines.add(line);
+                }
+            }
+        } catch (SyntaxException invalid) {
+            return List.of();
+        }
+        return lines;
+    }
+}
