@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.TokenGrant;
+import org.rouse.messages.AlarmIds;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.Explanation;
@@ -95,15 +96,19 @@ final class Explanations {
     void acknowledge(Call call, TokenGrant token) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
             RequestFields fields = RequestFields.ofBody(body, List.of("building", "id"));
-            long id = RequestFields.positive("id", fields.text("id"), Long.MAX_VALUE);
+            String id = fields.text("id");
+            boolean isCondition = id.startsWith(AlarmIds.OF_A_CONDITION);
+            long number = RequestFields.positive(
+                    "id", isCondition ? id.substring(AlarmIds.OF_A_CONDITION.length()) : id, Long.MAX_VALUE);
+            Acknowledge.Builder order = Acknowledge.newBuilder().setBy(token.name());
             ShardRequest request = ShardRequest.newBuilder()
-                    .setAcknowledge(Acknowledge.newBuilder().setAlarm(id).setBy(token.name()))
+                    .setAcknowledge(isCondition ? order.setCondition(number) : order.setAlarm(number))
                     .build();
             coordinator.request(fields.text("building"), request, call.resume(reply -> {
                 if (!reply.hasStatus()) {
                     throw Rejection.of(reply);
                 }
-                call.reply(200, json -> json.writeStringField("name", Long.toString(id)));
+                call.reply(200, json -> json.writeStringField("name", AlarmIds.text(request.getAcknowledge())));
             }));
         });
     }

@@ -7,7 +7,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import org.rouse.coordinator.ClusterStatus;
 import org.rouse.coordinator.TokenGrant;
+import org.rouse.messages.AlarmIds;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Answer;
 import org.rouse.messages.proto.BagContents;
 import org.rouse.messages.proto.Decision;
@@ -167,14 +169,24 @@ final class Views {
         map(json, "gateway_releases", shard.getGatewayReleasesMap());
         map(json, "radio_versions", shard.getRadioVersionsMap());
         map(json, "health", shard.getHealthMap());
-        JsonWriter.objects(json, "alarms", shard.getAlarmsList(), alarm -> {
-            json.writeStringField("kind", alarm.getKind());
-            json.writeStringField("subject", alarm.getSubject());
-            json.writeStringField("text", alarm.getText());
-            time(json, "since", alarm.getSinceUs());
-            json.writeStringField("id", alarm.getId() == 0 ? null : Long.toString(alarm.getId()));
-            json.writeNumberField("count", Math.max(1, alarm.getCount()));
-        });
+        JsonWriter.objects(json, "alarms", shard.getAlarmsList(), alarm -> alarm(json, alarm));
+    }
+
+    private static void alarm(JsonGenerator json, Alarm alarm) throws IOException {
+        json.writeStringField("kind", alarm.getKind());
+        json.writeStringField("subject", alarm.getSubject());
+        json.writeStringField("text", alarm.getText());
+        time(json, "since", alarm.getSinceUs());
+        json.writeStringField("id", AlarmIds.text(alarm));
+        json.writeNumberField("count", Math.max(1, alarm.getCount()));
+        json.writeBooleanField("clears_itself", alarm.getId() == 0);
+        json.writeBooleanField("active", !alarm.getCauseEnded());
+        json.writeBooleanField("unconfirmed", alarm.getUnconfirmed());
+        json.writeBooleanField("acknowledged", alarm.hasAcknowledged());
+        if (alarm.hasAcknowledged()) {
+            json.writeStringField("acknowledged_by", alarm.getAcknowledged().getBy());
+            time(json, "acknowledged_at", alarm.getAcknowledged().getAtUs());
+        }
     }
 
     /** An id is a string because it has more bits than many readers of JSON keep in a number. */

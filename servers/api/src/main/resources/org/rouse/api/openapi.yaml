@@ -267,7 +267,7 @@ paths:
   /v1/alarms/acknowledge:
     post:
       operationId: acknowledgeAlarm
-      summary: Clear an alarm that a rule or client raised. Needs the role operator.
+      summary: Acknowledge an alarm. It closes, or stays open and marked while its cause lasts. Needs the role operator.
       requestBody:
         required: true
         content:
@@ -887,8 +887,14 @@ components:
         subject: {type: string}
         text: {type: string}
         since: {type: string, format: date-time, nullable: true}
-        id: {type: string, nullable: true, description: Only of an alarm that can be acknowledged.}
+        id: {type: string, nullable: true, description: "Such as 3, or c3 for one that clears itself. That kind has none while the cluster is being upgraded."}
         count: {type: integer, format: int64, description: How often it has been raised since it opened.}
+        clears_itself: {type: boolean, description: "It closes when its cause ends, whether or not it was acknowledged."}
+        active: {type: boolean, description: "Its cause lasts, so an acknowledgement only marks it."}
+        unconfirmed: {type: boolean, description: "An earlier leader noticed it, and the present one cannot tell yet whether it lasts."}
+        acknowledged: {type: boolean}
+        acknowledged_by: {type: string, description: The name of the token. Only of an acknowledged alarm.}
+        acknowledged_at: {type: string, format: date-time, description: Only of an acknowledged alarm.}
     Explanation:
       type: object
       properties:

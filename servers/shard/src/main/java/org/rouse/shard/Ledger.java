@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.rouse.messages.Release;
-import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.KeyAnswer;
@@ -34,7 +33,6 @@ final class Ledger implements ShardState.Listener {
     private ShardState state = new ShardState();
     private volatile KeyBook keys = new KeyBook();
     private volatile int version = Release.FIRST_ROLLING_VERSION;
-    private volatile long lastAlarmId;
     private long steadyUs;
     private long wallUs;
     private final SteadyClock clock;
@@ -73,11 +71,6 @@ final class Ledger implements ShardState.Listener {
         return Math.max(version, host.clusterVersion());
     }
 
-    /** Any thread may ask. */
-    long lastAlarmId() {
-        return lastAlarmId;
-    }
-
     /** Makes sure that the entry holds nothing newer than the cluster version that it is marked with. */
     byte[] encode(LogEntry entry) {
         host.release().requireWritable(entry.getFormat(), entry);
@@ -90,9 +83,6 @@ final class Ledger implements ShardState.Listener {
         recent.trim(building, host.heap().outcomes());
         for (Fact fact : entry.getFactsList()) {
             visibility.note(fact, entry.getFormat(), state);
-            if (fact.hasAcknowledged()) {
-                report(fact.getAcknowledged());
-            }
             state.apply(fact, entry.getFormat(), this);
             if (fact.hasMending()) {
                 fact.getMending().getOrder().getLoadPage().getAnswersList().forEach(this::restore);
@@ -103,7 +93,6 @@ final class Ledger implements ShardState.Listener {
         }
         recent.followEpoch(state.epoch().number());
         keys.forgetOld(steadyUs);
-        lastAlarmId = state.alarms().lastId();
         host.heap().tuples().use(building, state.ownHeapBytes());
         host.heap().followed().use(building, state.copies().heapBytes());
         host.heap().answers().use(building, keys.bytes());
@@ -122,11 +111,9 @@ final class Ledger implements ShardState.Listener {
         }
     }
 
-    private void report(Acknowledge acknowledgement) {
-        Alarm alarm = state.alarms().find(acknowledgement.getAlarm());
-        if (alarm != null) {
-            host.acknowledged(building, alarm);
-        }
+    @Override
+    public void alarmClosed(Alarm alarm) {
+        host.acknowledged(building, alarm);
     }
 
     @Override
@@ -171,7 +158,6 @@ final class Ledger implements ShardState.Listener {
                 parse(BuildingPlan.parser(), chunks.get(1)), parse(StateImage.parser(), chunks.get(2)));
         keys = KeyBook.restore(chunks.subList(3, chunks.size()));
         keys.forgetOld(steadyUs);
-        lastAlarmId = state.alarms().lastId();
         recent.restartAt(state.committed() + state.aborted(), state.epoch().number());
     }
 

@@ -43,7 +43,7 @@ public interface ShardHost {
     /** This replica has applied an entry. Its {@code contents} are dear, and can be had only during the call. */
     default void applied(String building, long index, byte[] entry, Supplier<ReplicaContents> contents) {}
 
-    /** This replica is about to close an alarm that a person has acknowledged. */
+    /** This replica has closed an alarm that a person has acknowledged. */
     default void acknowledged(String building, Alarm alarm) {}
 
     /** A leader has met an internal error, and is about to contain it. Any thread may call. Unless this returns, it is not contained. */

@@ -141,8 +141,7 @@ final class ShardLeader {
         explainer = new Explainer(tenure, participant, home, ledger.recent());
         inspector = new Inspector(tenure, participant, firings, cells);
         containment = new Containment(tenure, host, peers, home, firings);
-        health = new LeaderHealth(
-                tenure, cells, firings, home, participant.sweeps(), participant.wideRounds(), ledger::lastAlarmId);
+        health = new LeaderHealth(tenure, cells, firings, home, participant.sweeps(), participant.wideRounds());
     }
 
     /** Clients are served once the aborts of the last leader's transactions are in the key book. */
@@ -268,9 +267,9 @@ final class ShardLeader {
         } else if (request.hasRoll()) {
             warrants.follow(request.getRoll(), submissions, reply);
         } else if (request.hasStatus()) {
-            reply.accept(ShardReply.newBuilder()
-                    .setStatus(health.status().setLeader(transport.self()))
-                    .build());
+            health.status(status -> reply.accept(ShardReply.newBuilder()
+                    .setStatus(status.setLeader(transport.self()))
+                    .build()));
         } else if (tenure.plan().source().getVersion() == 0) {
             reply.accept(Replies.unavailable("the shard of " + tenure.building() + " has no site yet"));
         } else if (request.hasSubmit() && tenure.isPaused()) {

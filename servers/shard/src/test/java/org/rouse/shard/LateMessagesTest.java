@@ -62,7 +62,6 @@ class LateMessagesTest {
     }
 
     @Test
-    @KnownBug(name = "failover-hides-noticed-alarms", failsWith = "the alarms under the next leader")
     void theAlarmOfABranchInDoubtStandsThroughAChangeOfLeader() {
         prepareAReaderAndGoQuiet();
         campus.pass(11_000);

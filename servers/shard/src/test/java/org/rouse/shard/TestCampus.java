@@ -1,4 +1,5 @@
 package org.rouse.shard;
+import org.rouse.messages.proto.ShardStatus;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -175,8 +176,17 @@ final class TestCampus implements ShardHost {
                 .toList();
     }
 
+    /** Time passes only if the status has a change of its alarms to log first. */
+    ShardStatus status(String building) {
+        List<ShardReply> reply = ask(building, ShardRequest.newBuilder().setStatus(true));
+        for (int waitedMs = 0; reply.isEmpty() && waitedMs < 1_000; waitedMs++) {
+            pass(1);
+        }
+        return reply.get(0).getStatus();
+    }
+
     List<String> alarms(String building) {
-        return ask(building, ShardRequest.newBuilder().setStatus(true)).get(0).getStatus().getAlarmsList().stream()
+        return status(building).getAlarmsList().stream()
                 .map(alarm -> alarm.getKind() + " " + alarm.getSubject())
                 .toList();
     }

@@ -1,12 +1,13 @@
 package org.rouse.client;
 
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** An alarm of the whole cluster. Only one that a rule or client raised has an {@code id}, which is BUILDING:NUMBER. */
+/** An alarm of the whole cluster, as {@link Status.Alarm} has it. Its {@code id} starts with its building, as in {@code b01:3}. */
 public record OpenAlarm(
         @Nullable String id,
         String building,
@@ -14,40 +15,84 @@ public record OpenAlarm(
         String subject,
         String text,
         @Nullable String since,
-        long count) {
-    /** By what makes an alarm the same one at a later look. A cell that spans buildings is one alarm. */
+        long count,
+        boolean clearsItself,
+        boolean active,
+        boolean unconfirmed,
+        boolean acknowledged,
+        @Nullable String acknowledgedBy,
+        @Nullable String acknowledgedAt) {
+    public static final String LEADERLESS = "leaderless";
+
+    /** Each of these stands for all the alarms of a building or cell. */
+    private static final Set<String> WIDE_KINDS =
+            Set.of(LEADERLESS, "halted", "paused", "unserved", "radio", "unheard");
+
+    /** The order for a list that may be cut short: the widest, then those that nobody has acknowledged, and the newest first. */
+    public static final Comparator<OpenAlarm> MOST_URGENT_FIRST = Comparator.comparing(
+                    (OpenAlarm alarm) -> !WIDE_KINDS.contains(alarm.kind))
+            .thenComparing(OpenAlarm::acknowledged)
+            .thenComparing(OpenAlarm::since, Comparator.nullsFirst(Comparator.<String>reverseOrder()));
+
+    /** One whose cause lasts, and that nobody has acknowledged. */
+    public OpenAlarm(
+            @Nullable String id,
+            String building,
+            String kind,
+            String subject,
+            String text,
+            @Nullable String since,
+            long count) {
+        this(id, building, kind, subject, text, since, count, id == null, true, false, false, null, null);
+    }
+
+    /** By what makes an alarm the same one at a later look. A cell that spans buildings is one alarm, acknowledged if it is in any. */
     public static Map<String, OpenAlarm> of(Status status) {
         Map<String, OpenAlarm> alarms = new LinkedHashMap<>();
-        for (Status.Building building : status.buildings()) {
-            List<OpenAlarm> own = new ArrayList<>();
-            if (building.leader() == null) {
-                own.add(new OpenAlarm(
-                        null,
-                        building.name(),
-                        "leaderless",
-                        building.name(),
-                        String.valueOf(building.waitingFor()),
-                        null,
-                        1));
-            }
-            for (Status.Alarm alarm : building.alarms()) {
-                String id = alarm.id() == null ? null : building.name() + ":" + alarm.id();
-                own.add(new OpenAlarm(
-                        id,
-                        building.name(),
+        status.buildings().stream()
+                .flatMap(OpenAlarm::of)
+                .forEach(alarm -> alarms.merge(
+                        alarm.key(),
+                        alarm,
+                        (first, other) -> other.acknowledged && !first.acknowledged ? other : first));
+        return alarms;
+    }
+
+    private static Stream<OpenAlarm> of(Status.Building building) {
+        String name = building.name();
+        if (building.leader() == null) {
+            return Stream.of(
+                    new OpenAlarm(null, name, LEADERLESS, name, String.valueOf(building.waitingFor()), null, 1));
+        }
+        return building.alarms().stream()
+                .map(alarm -> new OpenAlarm(
+                        alarm.id() == null ? null : name + ":" + alarm.id(),
+                        name,
                         alarm.kind(),
                         alarm.subject(),
                         alarm.text(),
                         alarm.since(),
-                        alarm.count()));
-            }
-            own.forEach(alarm -> alarms.putIfAbsent(alarm.key(), alarm));
-        }
-        return alarms;
+                        alarm.count(),
+                        alarm.clearsItself() || alarm.id() == null,
+                        !Boolean.FALSE.equals(alarm.active()),
+                        alarm.unconfirmed(),
+                        alarm.acknowledged(),
+                        alarm.acknowledgedBy(),
+                        alarm.acknowledgedAt()));
+    }
+
+    /** The text, and what has become of the alarm, for a person to read. */
+    public String story() {
+        return text
+                + (count > 1 ? " (raised " + count + " times)" : "")
+                + (unconfirmed ? " (unconfirmed since a change of leader)" : "")
+                + (acknowledged
+                        ? " (acknowledged by " + acknowledgedBy + " at " + acknowledgedAt + "; its cause lasts)"
+                        : "");
     }
 
     /** A bag may wait for several transactions, and the text names each. */
     private String key() {
-        return id != null ? id : kind + " " + subject + (kind.equals("waiting") ? " " + text : "");
+        return id != null && !clearsItself ? id : kind + " " + subject + (kind.equals("waiting") ? " " + text : "");
     }
 }

@@ -100,12 +100,23 @@ public record Status(
             @Nullable Map<String, Integer> radioVersions,
             List<Alarm> alarms) {}
 
-    /** Something that needs a person. Only one that can be acknowledged has an {@code id}, or a count above one. */
+    /**
+     * Something that needs a person. One that {@code clearsItself} has no {@code id} while the cluster is being upgraded.
+     *
+     * @param active whether its cause lasts; release 0.3.0 does not say
+     * @param unconfirmed an earlier leader noticed it, and the present one cannot tell yet whether it lasts
+     */
     public record Alarm(
             String kind,
             String subject,
             String text,
             @Nullable String since,
             @Nullable String id,
-            long count) {}
+            long count,
+            boolean clearsItself,
+            @Nullable Boolean active,
+            boolean unconfirmed,
+            boolean acknowledged,
+            @Nullable String acknowledgedBy,
+            @Nullable String acknowledgedAt) {}
 }

@@ -23,7 +23,7 @@ final class AlarmList {
     private final AtomicInteger breaks = new AtomicInteger();
     private final AtomicLong brokenConnection = new AtomicLong();
     private volatile long cutNs;
-    private volatile @Nullable Map<String, Shown> shown;
+    private volatile @Nullable Map<String, OpenAlarm> shown;
     private int shownMost;
     private volatile int most = MOST;
 
@@ -32,8 +32,6 @@ final class AlarmList {
 
     /** Whether the whole list is being tried once more, since a broker also refuses for a while whatever the size. */
     private volatile boolean rechecks;
-
-    private record Shown(String subject, String text, long count) {}
 
     private record Alarms(int total, List<OpenAlarm> alarms) {}
 
@@ -47,8 +45,10 @@ final class AlarmList {
     }
 
     void show(Map<String, OpenAlarm> open) {
-        Map<String, Shown> now = new HashMap<>();
-        open.forEach((key, alarm) -> now.put(key, new Shown(alarm.subject(), alarm.text(), alarm.count())));
+        Map<String, OpenAlarm> now = new HashMap<>();
+        // A condition that is not logged has its time worked out afresh for each status.
+        open.forEach((key, alarm) -> now.put(
+                key, alarm.id() != null ? alarm : new OpenAlarm(null, "", "", alarm.subject(), alarm.text(), null, 1)));
         if (most < MOST && System.nanoTime() - cutNs > GUESS_LASTS.toNanos()) {
             most = MOST;
         }
@@ -60,7 +60,10 @@ final class AlarmList {
         }
         shown = now;
         shownMost = most;
-        List<OpenAlarm> listed = open.values().stream().limit(shownMost).toList();
+        List<OpenAlarm> listed = open.values().stream()
+                .sorted(OpenAlarm.MOST_URGENT_FIRST)
+                .limit(shownMost)
+                .toList();
         byte[] payload = Payloads.write(new Alarms(open.size(), listed));
         int total = open.size();
         long connection = broker.connection();

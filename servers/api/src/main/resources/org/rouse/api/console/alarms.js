@@ -11,23 +11,33 @@ const taken = new Set();
 /** Those for which the cluster has said that it is done. */
 const confirmed = new Set();
 
-const keyOf = ({building, id, kind, subject}) => id ? `${building}:${id}` : `${kind} ${subject}`;
+/** Each of these stands for all the alarms of a building or cell. */
+const WIDE_KINDS = ['leaderless', 'halted', 'paused', 'unserved', 'radio', 'unheard'];
 
-/** Those that wait for a person come first. A cell that spans buildings is one alarm. */
+const idOf = ({building, id}) => `${building}:${id}`;
+const keyOf = alarm => alarm.id && !alarm.clears_itself ? idOf(alarm)
+  : `${alarm.kind} ${alarm.subject} ${alarm.kind === 'waiting' ? alarm.text : ''}`;
+
+const mostUrgentFirst = (one, other) => WIDE_KINDS.includes(other.kind) - WIDE_KINDS.includes(one.kind)
+  || Boolean(one.acknowledged) - Boolean(other.acknowledged)
+  || Date.parse(other.since) - Date.parse(one.since) || 0;
+
+/** The widest come first, then those that nobody has acknowledged, newest first. A cell that spans buildings is one alarm. */
 export function openAlarms(status) {
   const alarms = new Map();
   for (const {name, leader, waiting_for: text, alarms: own} of status.buildings) {
     const leaderless = {kind: 'leaderless', subject: name, text, since: null, id: null, count: 1};
     for (const alarm of leader === null ? [leaderless] : own) {
       const placed = {...alarm, building: name};
-      alarms.set(keyOf(placed), placed);
+      const known = alarms.get(keyOf(placed));
+      alarms.set(keyOf(placed), !known || (alarm.acknowledged && !known.acknowledged) ? placed : known);
     }
   }
-  return [...alarms.values()].sort((one, other) => (one.id === null) - (other.id === null));
+  return [...alarms.values()].sort(mostUrgentFirst);
 }
 
 export async function acknowledge({building, id}) {
-  const key = keyOf({building, id});
+  const key = idOf({building, id});
   if (!taken.has(key)) {
     taken.add(key);
     confirmed.delete(key);
@@ -44,12 +54,21 @@ export async function acknowledge({building, id}) {
 function button(alarm, {buildings}) {
   if (alarm.gone) {
     const unheard = buildings.some(({name, leader}) => name === alarm.building && leader === null);
-    const fate = confirmed.has(keyOf(alarm)) ? 'Acknowledged' : unheard ? 'Unknown' : 'Gone';
+    const fate = confirmed.has(idOf(alarm)) ? 'Acknowledged' : unheard ? 'Unknown' : 'Gone';
     return alarm.id ? tag('button', {'aria-disabled': true}, fate) : fate;
+  }
+  if (alarm.acknowledged) {
+    return tag('button', {'aria-disabled': true}, 'Acknowledged');
   }
   return alarm.id
     && tag('button', {'data-action': 'acknowledge', 'data-building': alarm.building, 'data-id': alarm.id}, 'Acknowledge');
 }
+
+const story = alarm => [
+  alarm.text,
+  alarm.unconfirmed && note('Unconfirmed since a change of leader.'),
+  alarm.acknowledged && note(`Acknowledged by ${alarm.acknowledged_by}, ${dateAndTime(alarm.acknowledged_at)}. Its cause lasts.`),
+];
 
 export const alarms = {
   title: () => 'Alarms',
@@ -64,13 +83,13 @@ export const alarms = {
         table([
           ['Kind', alarm => badge(alarm.kind), 'kind'],
           ['Subject', alarm => alarm.subject, 'subject'],
-          ['What is wrong', alarm => alarm.text],
+          ['What is wrong', story],
           ['Since', alarm => dateAndTime(alarm.since), 'since'],
-          ['Times', alarm => alarm.id && count(alarm.count), 'number times'],
+          ['Times', alarm => alarm.id && !alarm.clears_itself && count(alarm.count), 'number times'],
           ['', alarm => button(alarm, cluster), 'number action'],
         ], steady(memory, found.slice(0, MOST_ROWS), keyOf), search ? 'Nothing fits this search.' : 'No alarm is open.', 'steady alarms'),
         found.length > MOST_ROWS && tag('footer', {}, `${MOST_ROWS} of ${count(found.length)}. Search to find the others.`)),
-      note('An alarm with a button stays until an operator acknowledges it. The others clear by themselves.'),
+      note('An alarm stays open while its cause lasts, even when acknowledged. One with a count of times also waits for an operator; the others clear by themselves.'),
       acknowledged(memory, fits),
     ];
   },

@@ -2,14 +2,12 @@ package org.rouse.shard.clients;
 
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardStatus;
-import org.rouse.rules.Limits;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.firing.Firings;
 import org.rouse.shard.home.Home;
@@ -17,12 +15,11 @@ import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.Sweeps;
 import org.rouse.shard.participant.WideRounds;
 import org.rouse.shard.proto.Disabled;
-import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.Notes;
 
-/** A leader's counts and alarms. Apart from those that were raised, an alarm is a condition that clears by itself. */
+/** A leader's counts, and the conditions that it notices. */
 public final class LeaderHealth {
     private static final long WAITING_ALARM_US = 15_000_000;
 
@@ -33,17 +30,10 @@ public final class LeaderHealth {
     private final Firings firings;
     private final Home home;
     private final Sweeps sweeps;
-    private final LongSupplier lastCommittedAlarmId;
+    private final LoggedAlarms logged;
 
-    public LeaderHealth(
-            Tenure tenure,
-            Cells cells,
-            Firings firings,
-            Home home,
-            Sweeps sweeps,
-            WideRounds wideRounds,
-            LongSupplier lastCommittedAlarmId) {
-        this.lastCommittedAlarmId = lastCommittedAlarmId;
+    public LeaderHealth(Tenure tenure, Cells cells, Firings firings, Home home, Sweeps sweeps, WideRounds wideRounds) {
+        logged = new LoggedAlarms(tenure, this::conditions, firings::lastingCauses);
         this.tenure = tenure;
         this.cells = cells;
         this.deviceAlarms = new DeviceAlarms(tenure);
@@ -55,9 +45,15 @@ public final class LeaderHealth {
 
     public void tick() {
         radioAlarms.tick();
+        logged.tick();
     }
 
-    public ShardStatus.Builder status() {
+    public void status(Consumer<ShardStatus.Builder> reply) {
+        ShardStatus.Builder counts = counts();
+        logged.list(alarms -> reply.accept(counts.addAllAlarms(alarms)));
+    }
+
+    private ShardStatus.Builder counts() {
         BuildingPlan plan = tenure.plan().source();
         List<String> unserved = cells.unserved();
         ShardStatus.Builder status = ShardStatus.newBuilder()
@@ -73,6 +69,24 @@ public final class LeaderHealth {
                 .setUndecided(home.undecided())
                 .setCommitted(tenure.state().committed())
                 .setAborted(tenure.state().aborted());
+        cells.describeVersions(status);
+        for (DeviceState state : tenure.state().roll()) {
+            status.setJoined(status.getJoined() + (state.loggedSample() > 0 ? 1 : 0));
+            status.setPendingParts(status.getPendingParts() + state.pendingCount());
+        }
+        return status.clearAlarms()
+                .setPendingParts(status.getPendingParts() + waiting().size());
+    }
+
+    private List<StagedPart> waiting() {
+        return tenure.state().staged().all().stream()
+                .filter(part -> part.getOpsCount() > 0)
+                .toList();
+    }
+
+    /** The causes of the alarms that clear by themselves, as this leader sees them now. */
+    private List<Alarm> conditions() {
+        ShardStatus.Builder status = ShardStatus.newBuilder();
         cells.describeVersions(status);
         long nowUs = tenure.steadyUs();
         String halted = tenure.halted();
@@ -113,15 +127,7 @@ public final class LeaderHealth {
                         "disabled", order.getRule(), order.getBy() + " has disabled it", order.getSinceSteadyUs()));
             }
         }
-        for (DeviceState state : tenure.state().roll()) {
-            status.setJoined(status.getJoined() + (state.loggedSample() > 0 ? 1 : 0));
-            status.setPendingParts(status.getPendingParts() + state.pendingCount());
-        }
-        List<StagedPart> waiting = tenure.state().staged().all().stream()
-                .filter(part -> part.getOpsCount() > 0)
-                .toList();
-        status.setPendingParts(status.getPendingParts() + waiting.size());
-        for (StagedPart part : waiting) {
+        for (StagedPart part : waiting()) {
             long dueUs = part.getSinceSteadyUs() + WAITING_ALARM_US;
             if (dueUs < nowUs) {
                 status.addAlarms(deviceAlarms.alarm(
@@ -135,36 +141,17 @@ public final class LeaderHealth {
         return status.addAllAlarms(deviceAlarms.list())
                 .addAllAlarms(SiteAlarms.list(tenure, deviceAlarms))
                 .addAllAlarms(radioAlarms.list())
-                .addAllAlarms(raised());
-    }
-
-    /** The next leader may give an uncommitted id to another alarm, which a person would then acknowledge unseen. */
-    private List<Alarm> raised() {
-        long lastId = lastCommittedAlarmId.getAsLong();
-        return tenure.state().alarms().all().stream()
-                .filter(alarm -> alarm.getId() <= lastId)
-                .toList();
+                .getAlarmsList();
     }
 
     public void acknowledge(Acknowledge request, Consumer<ShardReply> reply) {
-        ShardReply.Builder answer = ShardReply.newBuilder();
-        Alarm alarm = tenure.state().alarms().find(request.getAlarm());
-        if (request.getBy().length() > Limits.NAME_CHARS) {
-            answer.setMistake("a name has at most " + Limits.NAME_CHARS + " characters");
-        } else if (alarm != null) {
-            tenure.log().record(Fact.newBuilder().setAcknowledged(request));
-            tenure.recordAction(
-                    request.getBy(),
-                    "acknowledge",
-                    alarm.getSubject(),
-                    "alarm " + tenure.building() + ":" + alarm.getId()
-                            + (alarm.getCount() > 1 ? ", raised " + alarm.getCount() + " times" : "") + ": "
-                            + alarm.getText());
-            answer.setStatus(status());
-        } else {
-            answer.setNotFound("no alarm " + request.getAlarm() + " is open in " + tenure.building()
-                    + "; somebody may have acknowledged it already");
-        }
-        tenure.log().afterBarrier(() -> reply.accept(answer.build()));
+        ShardReply refusal = logged.acknowledge(request);
+        tenure.log()
+                .afterBarrier(() -> reply.accept(
+                        refusal != null
+                                ? refusal
+                                : ShardReply.newBuilder()
+                                        .setStatus(counts().addAllAlarms(logged.shown()))
+                                        .build()));
     }
 }

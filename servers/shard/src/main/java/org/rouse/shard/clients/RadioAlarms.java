@@ -45,7 +45,9 @@ final class RadioAlarms {
         this.cells = cells;
         this.turns = turns;
         this.wideRounds = wideRounds;
-        tenure.state().notes().radioAlarms().forEach(alarm -> alarms.put(key(RADIO, alarm.getSubject()), alarm));
+        Stream.concat(tenure.state().notes().radioAlarms().stream(), tenure.state().conditions().all().stream())
+                .filter(alarm -> alarm.getKind().equals(RADIO))
+                .forEach(alarm -> alarms.put(key(RADIO, alarm.getSubject()), alarm));
     }
 
     Collection<Alarm> list() {
@@ -65,7 +67,9 @@ final class RadioAlarms {
             }
             alarms = standing;
             hasLooked = true;
-            logForTheNextLeader();
+            if (tenure.clusterVersion() < RaisedAlarms.LIVES_VERSION) {
+                logForTheNextLeader();
+            }
         }
     }
 

@@ -10,10 +10,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Disable;
@@ -183,6 +185,17 @@ public final class Firings {
             }
         }
         return throttled;
+    }
+
+    /** Gives a test of whether the cause of a rule's {@code raised}, {@code blocked} or {@code unworkable} alarm lasts. In doubt it does. */
+    public Predicate<Alarm> lastingCauses() {
+        Map<String, Trigger> byName = new HashMap<>();
+        triggers.values().forEach(trigger -> byName.put(trigger.rule.name(), trigger));
+        Set<String> setAside = setAside();
+        return alarm -> {
+            Trigger trigger = byName.get(alarm.getSubject());
+            return trigger != null ? trigger.causeLasts(alarm.getKind()) : setAside.contains(alarm.getSubject());
+        };
     }
 
     public void disable(Disable order, Consumer<ShardReply> reply) {

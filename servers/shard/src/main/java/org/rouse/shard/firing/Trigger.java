@@ -29,6 +29,8 @@ import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Disabled;
+import org.rouse.shard.proto.Mark;
+import org.rouse.shard.state.RaisedAlarms;
 import org.rouse.shard.state.Shelves;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.IndexedBag;
@@ -86,6 +88,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
     private Loop.@Nullable Timer enabling;
     private long faultLoggedUs = Long.MIN_VALUE / 2;
     private boolean retired;
+    private boolean isFaulty;
 
     Trigger(Firings firings, long id, Rule rule) {
         this.firings = firings;
@@ -162,6 +165,17 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
         follow();
         hindsight.conclude();
         clockTurned = false;
+    }
+
+    /** Whether what an alarm of this kind says of the rule is still so, or cannot be told. */
+    final boolean causeLasts(String kind) {
+        Mark mark = tenure.state().mark(id);
+        boolean isUnknown = isFaulty || tenure.state().copies().anyUnfinished(watched);
+        return switch (kind) {
+            case RaisedAlarms.UNWORKABLE -> isUnknown;
+            case RaisedAlarms.BLOCKED -> isUnknown || owed != null || (mark != null && !mark.getFired());
+            default -> isUnknown || mark != null;
+        };
     }
 
     /** The time, in the room, of the change that is being followed. */
@@ -261,6 +275,7 @@ abstract sealed class Trigger implements Work.Owner permits MatchTrigger, QueueT
             }
         }
         Matcher.Result result = Matcher.solve(rule.when(), Map.of(), view(takes));
+        isFaulty = result instanceof Matcher.Fault;
         if (result instanceof Matcher.Fault fault) {
             log(fault);
         }

@@ -78,6 +78,9 @@ final class MendingFacts {
         }
         if (mending.getLiftsAlarmIds()) {
             state.alarms.startAbove(epoch.number());
+            if (state.factVersion >= RaisedAlarms.LIVES_VERSION) {
+                state.conditions.startAbove(epoch.number());
+            }
         }
         // The leader starts afresh after each order, and must not give out its ids again.
         long termOffset = Math.max(epoch.termOffset() + 1, epoch.leastTerm() - mending.getLogTerm());

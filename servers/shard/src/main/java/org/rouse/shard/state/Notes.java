@@ -88,6 +88,11 @@ public final class Notes {
         return List.copyOf(radioAlarms.values());
     }
 
+    /** The conditions hold them from cluster version 4 on. */
+    void forgetRadioAlarms() {
+        radioAlarms.clear();
+    }
+
     void noteRadio(Alarm alarm) {
         if (alarm.getText().isEmpty()) {
             radioAlarms.remove(alarm.getSubject());

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Release;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.TokenRoll;
 import org.rouse.messages.proto.TxnId;
@@ -56,6 +57,7 @@ public final class ShardState {
     final TakenAbroad takenAbroad = new TakenAbroad();
     final SpreadCommits spread = new SpreadCommits(this);
     final RaisedAlarms alarms = new RaisedAlarms();
+    final Conditions conditions = new Conditions();
     final Notes notes = new Notes();
     final StagedParts staged = new StagedParts(this);
     final UnappliedParts unapplied = new UnappliedParts();
@@ -75,6 +77,9 @@ public final class ShardState {
     /** Hears what a fact did. */
     public interface Listener {
         default void bagChanged(String bag) {}
+
+        /** A raised alarm has been acknowledged, and its cause has ended. */
+        default void alarmClosed(Alarm alarm) {}
 
         default void decided(Decided decided) {}
 
@@ -152,13 +157,19 @@ public final class ShardState {
             }
             case ROLLED -> tokens = fact.getRolled();
             case ACKNOWLEDGED -> {
-                alarms.acknowledge(fact.getAcknowledged().getAlarm());
+                alarms.acknowledge(fact.getAcknowledged(), factVersion, listener);
+                conditions.acknowledge(fact.getAcknowledged());
                 staged.acknowledged(fact.getAcknowledged().getAlarm());
             }
             case DROPPED -> UnappliedParts.drop(this, fact.getDropped());
             case HANDED_OVER -> UnitCounters.handedOver(this, fact.getHandedOver());
             case ACTED -> notes.acted(fact.getActed());
             case CELL_OUTAGE -> notes.note(fact.getCellOutage());
+            case ALARMS_CHANGED -> {
+                conditions.follow(fact.getAlarmsChanged());
+                alarms.end(Set.copyOf(fact.getAlarmsChanged().getEndedList()), listener);
+                notes.forgetRadioAlarms();
+            }
             case RADIO_ALARM -> notes.noteRadio(fact.getRadioAlarm());
             case MENDING -> MendingFacts.mend(this, fact.getMending());
             case FENCED ->
@@ -259,6 +270,10 @@ public final class ShardState {
 
     public UnappliedParts unapplied() {
         return unapplied;
+    }
+
+    public Conditions conditions() {
+        return conditions;
     }
 
     public RaisedAlarms alarms() {

@@ -53,6 +53,7 @@ public final class StateImages {
         state.pasts.writeTo(image);
         state.spread.writeTo(image);
         state.alarms.writeTo(image);
+        state.conditions.writeTo(image);
         state.unapplied.writeTo(image);
         if (!state.highest.equals(Counters.getDefaultInstance())) {
             image.setHighest(state.highest);
@@ -87,6 +88,7 @@ public final class StateImages {
         state.pasts.readFrom(image);
         state.spread.readFrom(image);
         state.alarms.readFrom(image);
+        state.conditions.readFrom(image);
         state.unapplied.readFrom(image);
         state.highest = image.getHighest();
         image.getStagedList().forEach(state.staged::add);

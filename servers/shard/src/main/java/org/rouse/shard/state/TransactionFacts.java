@@ -75,7 +75,7 @@ final class TransactionFacts {
             }
             state.spread.decided(txn, decided.getSpread());
             state.takenAbroad.note(decided.getDecision(), state);
-            state.alarms.raise(decided.getDecision());
+            state.alarms.raise(decided, state.factVersion, listener);
             if (decided.hasRests()) {
                 state.rests.put(decided.getRests(), ShardState.UNDATED);
             }

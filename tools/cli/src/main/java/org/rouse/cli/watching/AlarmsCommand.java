@@ -3,7 +3,7 @@ package org.rouse.cli.watching;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -36,13 +36,13 @@ public final class AlarmsCommand implements Callable<Integer> {
     @Option(
             names = "--acknowledge",
             paramLabel = "ID",
-            description = "Clear an alarm that a rule raised, such as b01:3.")
+            description = "Acknowledge an alarm, such as b01:3. It stays open, marked, while its cause lasts.")
     private @Nullable String id;
 
     @Option(
             names = "--webhook",
             paramLabel = "URL",
-            description = "Run until stopped, and POST each alarm as it opens and clears.")
+            description = "Run until stopped, and POST each alarm as it opens, is acknowledged and clears.")
     private @Nullable String url;
 
     @Mixin
@@ -57,21 +57,25 @@ public final class AlarmsCommand implements Callable<Integer> {
         if (id != null) {
             int colon = id.lastIndexOf(':');
             if (colon < 0) {
-                throw Exit.badInput("an alarm's id is BUILDING:NUMBER, as 'rouse alarms' shows it");
+                throw Exit.badInput(
+                        "an alarm's id is its building and number, such as b01:3 or b01:c3, as 'rouse alarms' shows it");
             }
             client.acknowledge(id.substring(0, colon), id.substring(colon + 1));
         }
         if (url != null) {
             forward(client.withPatience(CLUSTER_PATIENCE), new Webhook(url, WEBHOOK_PATIENCE));
         }
-        Collection<OpenAlarm> alarms = new AlarmWatch().read(client.status()).values();
+        List<OpenAlarm> alarms = new AlarmWatch()
+                .read(client.status()).values().stream()
+                        .sorted(OpenAlarm.MOST_URGENT_FIRST)
+                        .toList();
         Columns rows = new Columns("id", "kind", "subject", "since", "");
         alarms.forEach(alarm -> rows.add(
                 Objects.requireNonNullElse(alarm.id(), ""),
                 alarm.kind(),
                 alarm.subject(),
                 Objects.requireNonNullElse(alarm.since(), ""),
-                alarm.text() + (alarm.count() > 1 ? " (raised " + alarm.count() + " times)" : "")));
+                alarm.story()));
         output.result(Map.of("alarms", alarms), () -> alarms.isEmpty() ? "No alarm is open." : rows.toString());
         return Exit.FINE;
     }

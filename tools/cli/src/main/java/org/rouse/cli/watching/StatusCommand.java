@@ -12,6 +12,7 @@ import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.client.Device;
+import org.rouse.client.OpenAlarm;
 import org.rouse.client.Status;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -123,13 +124,14 @@ public final class StatusCommand implements Callable<Integer> {
                 notes.append("\n" + building.name() + ": " + building.waitingFor());
             }
         }
-        List<Status.Alarm> alarms = status.buildings().stream()
-                .flatMap(building -> building.alarms().stream())
+        List<OpenAlarm> alarms = OpenAlarm.of(status).values().stream()
+                .filter(alarm -> !alarm.kind().equals(OpenAlarm.LEADERLESS))
+                .sorted(OpenAlarm.MOST_URGENT_FIRST)
                 .toList();
         alarms.stream()
                 .limit(ALARMS_SHOWN)
-                .forEach(
-                        alarm -> notes.append("\nALARM " + alarm.kind() + " " + alarm.subject() + ": " + alarm.text()));
+                .forEach(alarm ->
+                        notes.append("\nALARM " + alarm.kind() + " " + alarm.subject() + ": " + alarm.story()));
         if (alarms.size() > ALARMS_SHOWN) {
             notes.append("\n" + Output.count(alarms.size() - ALARMS_SHOWN, "more alarm") + "; --json lists them");
         }

@@ -14,7 +14,7 @@ import org.rouse.cli.terminal.Output;
 import org.rouse.client.OpenAlarm;
 
 /**
- * Tells a URL of each alarm as it opens and clears. What the URL has not accepted is sent again at the next look, even
+ * Tells a URL of each alarm as it opens, is acknowledged and clears. What the URL has not accepted is sent again at the next look, even
  * if the alarm has cleared by then. One thread may look while another posts.
  */
 final class Webhook {
@@ -38,7 +38,11 @@ final class Webhook {
     private final Set<String> mayThinkCleared = new HashSet<>();
 
     private record News(
-            Map<String, OpenAlarm> opened, Map<String, OpenAlarm> cleared, Set<String> keys, boolean isAll) {}
+            Map<String, OpenAlarm> opened,
+            Map<String, OpenAlarm> acknowledged,
+            Map<String, OpenAlarm> cleared,
+            Set<String> keys,
+            boolean isAll) {}
 
     Webhook(String url, Duration patience) {
         receiver = new WebhookReceiver(url, patience);
@@ -59,7 +63,13 @@ final class Webhook {
     void post() throws IOException {
         for (News news = news(); news != null; news = news.isAll ? null : news()) {
             try {
-                receiver.post(Output.json(Map.of("opened", news.opened.values(), "cleared", news.cleared.values())));
+                receiver.post(Output.json(Map.of(
+                        "opened",
+                        news.opened.values(),
+                        "acknowledged",
+                        news.acknowledged.values(),
+                        "cleared",
+                        news.cleared.values())));
             } catch (IOException failure) {
                 failed(news);
                 throw failure;
@@ -91,7 +101,10 @@ final class Webhook {
         untold.keySet().retainAll(chosen);
         over.keySet().retainAll(chosen);
         mayThinkCleared.addAll(over.keySet());
-        return new News(untold, over, chosen, chosen.size() == due.size());
+        Map<String, OpenAlarm> acknowledged = new LinkedHashMap<>(untold);
+        acknowledged.entrySet().removeIf(alarm -> hasOpened(alarm.getKey(), alarm.getValue()));
+        untold.keySet().removeAll(acknowledged.keySet());
+        return new News(untold, acknowledged, over, chosen, chosen.size() == due.size());
     }
 
     /** The post may have been too large or slow for the receiver, or had one alarm that it never takes. Neither may stop the others. */
@@ -112,6 +125,7 @@ final class Webhook {
         }
         mayThinkCleared.removeAll(news.keys);
         told.putAll(news.opened);
+        told.putAll(news.acknowledged);
         told.keySet().removeAll(news.cleared.keySet());
         owed.entrySet().removeIf(alarm -> !isNews(alarm.getKey(), alarm.getValue()));
     }
@@ -125,13 +139,26 @@ final class Webhook {
         });
     }
 
-    /** An alarm that is raised again has a higher count. A forced recovery may give an id to another alarm. */
     private boolean isNews(String key, OpenAlarm alarm) {
         OpenAlarm known = told.get(key);
-        return known == null
-                || known.count() != alarm.count()
-                || mayThinkCleared.contains(key)
-                || !known.subject().equals(alarm.subject())
-                || (alarm.id() != null && !known.text().equals(alarm.text()));
+        return known == null || hasOpened(key, alarm) || known.acknowledged() != alarm.acknowledged();
+    }
+
+    /**
+     * An alarm that is raised again has a higher count, and a condition that has returned a new id. A forced recovery may give an id to
+     * another alarm.
+     */
+    private boolean hasOpened(String key, OpenAlarm alarm) {
+        OpenAlarm known = told.get(key);
+        if (known == null || mayThinkCleared.contains(key) || (known.acknowledged() && !alarm.acknowledged())) {
+            return true;
+        }
+        return alarm.clearsItself()
+                ? known.id() != null
+                        && known.building().equals(alarm.building())
+                        && !known.id().equals(alarm.id())
+                : (known.count() != alarm.count() && !(known.acknowledged() && alarm.acknowledged()))
+                        || !known.subject().equals(alarm.subject())
+                        || !known.text().equals(alarm.text());
     }
 }

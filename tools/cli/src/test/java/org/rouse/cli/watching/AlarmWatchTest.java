@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.rouse.client.AlarmWatch;
@@ -16,29 +15,16 @@ import org.rouse.client.Status;
 class AlarmWatchTest {
     private static final String NODE = "coordinator-1";
 
-    private long nowS;
-    private final AlarmWatch watch = new AlarmWatch(() -> TimeUnit.SECONDS.toNanos(nowS));
+    private final AlarmWatch watch = new AlarmWatch();
 
     @Test
-    void aConditionThatANewLeaderHasYetToNoticeStandsUntilThatLeaderEndsIt() {
+    void aBuildingKeepsItsAlarmsWhileItHasNoLeaderAndThenHasThoseOfItsNewLeader() {
         look(NODE, 1, "radio", "silent");
-        for (int looks = 0; looks < 2; looks++, nowS += 600) {
+        for (int looks = 0; looks < 2; looks++) {
             assertThat(look(null, 0)).containsExactly("leaderless b1", "radio b1/x", "silent b1/x");
         }
 
-        assertThat(look(NODE, 2)).containsExactly("radio b1/x");
         assertThat(look(NODE, 2, "radio")).containsExactly("radio b1/x");
-        assertThat(look(NODE, 2)).isEmpty();
-    }
-
-    @Test
-    void oneThatEndedInTheFailoverClearsWhenTheNewLeaderHasHadTimeToNoticeIt() {
-        look(NODE, 1, "radio", "crowded");
-        look(NODE, 2);
-
-        nowS += 60;
-        assertThat(look(NODE, 2)).containsExactly("crowded b1/x");
-        nowS += 300;
         assertThat(look(NODE, 2)).isEmpty();
     }
 
@@ -63,7 +49,7 @@ class AlarmWatchTest {
 
     private static Status.Building building(@Nullable String leader, long term, String... kinds) {
         List<Status.Alarm> alarms = Arrays.stream(kinds)
-                .map(kind -> new Status.Alarm(kind, "b1/x", "", null, null, 1))
+                .map(kind -> new Status.Alarm(kind, "b1/x", "", null, "c1", 1, true, true, false, false, null, null))
                 .toList();
         return new Status.Building(
                 "b1", List.of(), leader, null, term, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, null, null, alarms);

@@ -1,0 +1,239 @@
+package org.rouse.shard.clients;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.AlarmIds;
+import org.rouse.messages.proto.Acknowledge;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.ShardReply;
+import org.rouse.rules.Limits;
+import org.rouse.shard.leading.Tenure;
+import org.rouse.shard.proto.AlarmsChanged;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.state.RaisedAlarms;
+
+/**
+ * Keeps the alarms in the log in step with their causes, and shows only what is committed. So every leader shows the same alarms with
+ * the same ids, and nobody acknowledges an id that the next leader could give to another alarm.
+ *
+ * <p>A new leader cannot tell a condition that has ended from one that it has yet to notice. It shows such a one as unconfirmed
+ * until it has noticed it, or has had the time to.
+ */
+final class LoggedAlarms {
+    private static final long LOOK_EVERY_US = 1_000_000;
+
+    /** A status has a second in all. With a slower log it shows the alarms as they were last committed. */
+    private static final long COMMIT_PATIENCE_US = 250_000;
+
+    private static final int MOST_IN_A_FACT = 500;
+    private static final long SOON_US = 30_000_000;
+
+    /** The conditions that only a leader's memory holds, and how long its successor may take to notice each. */
+    private static final Map<String, Long> NOTICED_WITHIN_US = Map.of(
+            "protocol", SOON_US,
+            "halted", SOON_US,
+            "in-doubt", SOON_US,
+            "throttled", SOON_US,
+            "too-slow", SOON_US,
+            "crowded", 300_000_000L,
+            "battery", 3_600_000_000L);
+
+    private final Tenure tenure;
+    private final Supplier<List<Alarm>> conditions;
+    private final Supplier<Predicate<Alarm>> lastingCauses;
+    private final long tookOverUs;
+    private final Set<Long> unconfirmed = new HashSet<>();
+    private long lookedUs;
+    private Listing proposed;
+    private Listing committed;
+
+    private record Listing(long changes, List<Alarm> alarms) {}
+
+    /** The state must hold only what is committed. */
+    LoggedAlarms(Tenure tenure, Supplier<List<Alarm>> conditions, Supplier<Predicate<Alarm>> lastingCauses) {
+        this.tenure = tenure;
+        this.conditions = conditions;
+        this.lastingCauses = lastingCauses;
+        tookOverUs = tenure.steadyUs();
+        lookedUs = tookOverUs;
+        tenure.state().conditions().all().stream()
+                .filter(alarm -> NOTICED_WITHIN_US.containsKey(alarm.getKind()))
+                .forEach(alarm -> unconfirmed.add(alarm.getConditionId()));
+        committed = listing(tenure);
+        proposed = committed;
+    }
+
+    void tick() {
+        if (tenure.steadyUs() - lookedUs >= LOOK_EVERY_US) {
+            look();
+        }
+    }
+
+    /** Gives the alarms as they are now, once that is committed. */
+    void list(Consumer<List<Alarm>> reply) {
+        look();
+        if (committed.changes == proposed.changes) {
+            reply.accept(shown());
+            return;
+        }
+        AtomicBoolean isAnswered = new AtomicBoolean();
+        Runnable answer = () -> {
+            if (!isAnswered.getAndSet(true)) {
+                reply.accept(shown());
+            }
+        };
+        tenure.log().afterCommit(answer);
+        tenure.log().hurry();
+        tenure.agenda().after(COMMIT_PATIENCE_US, answer);
+    }
+
+    /** Until every coordinator can read them in the log, conditions are shown from memory, and have no ids. */
+    List<Alarm> shown() {
+        if (isLogged()) {
+            return committed.alarms.stream()
+                    .map(alarm -> unconfirmed.contains(alarm.getConditionId())
+                            ? alarm.toBuilder().setUnconfirmed(true).build()
+                            : alarm)
+                    .toList();
+        }
+        Set<Long> ended = Set.copyOf(endedCauses());
+        Stream<Alarm> raised = committed.alarms.stream()
+                .map(alarm -> ended.contains(alarm.getId())
+                        ? alarm.toBuilder().setCauseEnded(true).build()
+                        : alarm);
+        return Stream.concat(conditions.get().stream(), raised).toList();
+    }
+
+    /** Gives the answer if it refuses. */
+    @Nullable
+    ShardReply acknowledge(Acknowledge request) {
+        look();
+        ShardReply.Builder refusal = ShardReply.newBuilder();
+        Alarm alarm = request.getCondition() != 0
+                ? tenure.state().conditions().find(request.getCondition())
+                : tenure.state().alarms().find(request.getAlarm());
+        if (request.getBy().length() > Limits.NAME_CHARS) {
+            return refusal.setMistake("a name has at most " + Limits.NAME_CHARS + " characters")
+                    .build();
+        }
+        if (alarm == null) {
+            return refusal.setNotFound("no alarm " + AlarmIds.text(request) + " is open in " + tenure.building()
+                            + "; it may have cleared, or somebody may have acknowledged it already")
+                    .build();
+        }
+        if (!isLogged() && RaisedAlarms.lasts(alarm) && !endedCauses().contains(alarm.getId())) {
+            return refusal.setMistake(
+                            "the cause of this alarm lasts, so it stays open. It cannot be marked as acknowledged"
+                                    + " until every coordinator is upgraded; finish the upgrade, or acknowledge it when its cause has ended")
+                    .build();
+        }
+        if (!alarm.hasAcknowledged()) {
+            Acknowledge.Builder order = request.toBuilder();
+            tenure.log()
+                    .record(Fact.newBuilder()
+                            .setAcknowledged(
+                                    isLogged() ? order.setAtUs(tenure.loop().wallUs()) : order));
+            tenure.recordAction(
+                    request.getBy(),
+                    "acknowledge",
+                    alarm.getSubject(),
+                    "alarm " + tenure.building() + ":" + AlarmIds.text(request)
+                            + (alarm.getCount() > 1 ? ", raised " + alarm.getCount() + " times" : "") + ": "
+                            + alarm.getText());
+            showOnceCommitted();
+        }
+        return null;
+    }
+
+    private boolean isLogged() {
+        return tenure.clusterVersion() >= RaisedAlarms.LIVES_VERSION;
+    }
+
+    private void look() {
+        lookedUs = tenure.steadyUs();
+        if (tenure.log().latestVersion() >= RaisedAlarms.LIVES_VERSION) {
+            ConditionChanges changes =
+                    ConditionChanges.between(tenure.state().conditions().all(), conditions.get());
+            unconfirmed.retainAll(changes.unseen().stream()
+                    .filter(this::mayYetBeNoticed)
+                    .map(Alarm::getConditionId)
+                    .collect(Collectors.toSet()));
+            List<Long> cleared = changes.unseen().stream()
+                    .map(Alarm::getConditionId)
+                    .filter(id -> !unconfirmed.contains(id))
+                    .toList();
+            record(changes.news(), cleared, endedCauses());
+        }
+        showOnceCommitted();
+    }
+
+    private void record(List<Alarm> news, List<Long> cleared, List<Long> ended) {
+        if (!cleared.isEmpty() || !ended.isEmpty()) {
+            record(AlarmsChanged.newBuilder().addAllCleared(cleared).addAllEnded(ended));
+        }
+        for (int from = 0; from < news.size(); from += MOST_IN_A_FACT) {
+            record(AlarmsChanged.newBuilder()
+                    .addAllNoticed(news.subList(from, Math.min(news.size(), from + MOST_IN_A_FACT))));
+        }
+    }
+
+    private void record(AlarmsChanged.Builder changed) {
+        tenure.log().recordLazily(Fact.newBuilder().setAlarmsChanged(changed));
+    }
+
+    private boolean mayYetBeNoticed(Alarm condition) {
+        long withinUs = NOTICED_WITHIN_US.getOrDefault(condition.getKind(), 0L);
+        long ledUs = tenure.steadyUs() - tookOverUs;
+        return ledUs < withinUs && (ledUs < SOON_US || isInTheSite(condition.getSubject()));
+    }
+
+    private boolean isInTheSite(String deviceOrCell) {
+        return tenure.plan().devices().containsKey(deviceOrCell)
+                || !tenure.plan().namesIn(deviceOrCell).isEmpty();
+    }
+
+    /** The rules of a paused building do not see the plant, so no cause ends in a pause. */
+    private List<Long> endedCauses() {
+        List<Alarm> lasting = tenure.state().alarms().all().stream()
+                .filter(RaisedAlarms::lasts)
+                .toList();
+        return lasting.isEmpty() || tenure.isPaused()
+                ? List.of()
+                : lasting.stream()
+                        .filter(lastingCauses.get().negate())
+                        .map(Alarm::getId)
+                        .toList();
+    }
+
+    private void showOnceCommitted() {
+        if (changes(tenure) != proposed.changes) {
+            Listing next = listing(tenure);
+            proposed = next;
+            tenure.log().afterCommit(() -> committed = next);
+        }
+    }
+
+    private static long changes(Tenure tenure) {
+        return tenure.state().conditions().changes() + tenure.state().alarms().changes();
+    }
+
+    private static Listing listing(Tenure tenure) {
+        List<Alarm> alarms = new ArrayList<>(tenure.state().conditions().all());
+        for (Alarm alarm : tenure.state().alarms().all()) {
+            boolean isOfAnEarlierVersion = !alarm.getCauseEnded() && !RaisedAlarms.lasts(alarm);
+            alarms.add(
+                    isOfAnEarlierVersion ? alarm.toBuilder().setCauseEnded(true).build() : alarm);
+        }
+        return new Listing(changes(tenure), alarms);
+    }
+}
