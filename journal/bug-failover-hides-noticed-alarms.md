@@ -7,7 +7,9 @@ its condition for itself, which takes 10 s for `in-doubt`. The webhook and the M
 
 **Cause.** These conditions live in a leader's memory.
 
-**Open.** Nothing was built. Logging the alarm, as for `radio`, is not enough: a gateway repeats the state of its radio in every heartbeat, so a new leader soon knows whether that alarm has cleared. For these kinds
-it cannot tell a condition that has ended from one that it has yet to see, and would show ended ones for up to an hour.
+**Fix.** Every condition is logged as it opens and clears: see [the life of an alarm](alarm-life.md). An earlier try stopped at the fact that a new leader cannot tell a condition that has ended from one that it has yet to see.
+It now says so: such an alarm is `unconfirmed` until the leader has noticed it or has had the time to. The client's table of those times went into the shard, and `AlarmWatch` only keeps a leaderless building's alarms.
 
-**Test.** `LateMessagesTest.theAlarmOfABranchInDoubtStandsThroughAChangeOfLeader`, an expected failure.
+**Cost.** A condition that ends during the failover shows, as unconfirmed, for 30 s, or up to an hour for `battery`. In a cluster that still has a coordinator of 0.3.0 nothing is logged, and the webhook may see these kinds clear and open again at a failover.
+
+**Tests.** `LateMessagesTest.theAlarmOfABranchInDoubtStandsThroughAChangeOfLeader`, `aConditionThatEndsUnseenByANewLeaderIsUnconfirmedUntilThatHasHadTimeToNoticeIt`, and `AlarmLifeTest`.

@@ -1,4 +1,5 @@
 package org.rouse.shard;
+import org.rouse.messages.proto.Alarm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
@@ -70,6 +71,21 @@ class LateMessagesTest {
         campus.log("a").electAnother();
         campus.pass(3_000);
         assertThat(campus.alarms("a")).as("the alarms under the next leader").contains("in-doubt a/co2");
+    }
+
+    @Test
+    void aConditionThatEndsUnseenByANewLeaderIsUnconfirmedUntilThatHasHadTimeToNoticeIt() {
+        prepareAReaderAndGoQuiet();
+        campus.pass(12_000);
+        campus.log("a").electAnother();
+        campus.pass(100);
+        send(PeerMessage.newBuilder()
+                .setConclusion(Conclusion.newBuilder().setTxn(id(1)).setToken(heard.get(0).getToken())));
+
+        campus.pass(25_000);
+        assertThat(campus.status("a").getAlarmsList()).hasSize(2).allMatch(Alarm::getUnconfirmed);
+        campus.pass(6_000);
+        assertThat(campus.alarms("a")).isEmpty();
     }
 
     @Test

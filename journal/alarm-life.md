@@ -1,0 +1,23 @@
+# The life of an alarm
+
+**The problem.** An alarm had two homes. Raised ones were in the log, and an acknowledgement [deleted them](bug-ack-clears-a-live-alarm.md). Conditions were worked out for each status, so
+a new leader [lacked some](bug-failover-hides-noticed-alarms.md), and the client made up for that with timers of its own. Four outputs could give three answers.
+
+**The design.** The leader compares causes with the log once a second and for each status, and logs the difference in `AlarmsChanged`. A status shows only what is committed. It waits up to
+250 ms for a change that it has just found, so it is as fresh as before, and a slow log cannot make a building look leaderless. A building at rest logs nothing more.
+
+| question | chosen | not chosen, and why |
+|---|---|---|
+| How does code raise a condition? | It lists what holds now, as before. `LoggedAlarms` finds what opened and cleared. | A call at each change. Every forgotten path would leave an alarm open for ever. |
+| What are conditions' ids? | A count of their own, shown as `c3`. | One count for all. Every start has an `unserved` or a `paused`, which would take the ids that a restore gives back to raised alarms. Acknowledging by kind and subject could mark a later incident unseen. |
+| When does a rule's cause end? | The leader asks the rule whether its match stands. In doubt it does. | Ending it where the state removes the rule's mark. That is exact, but covers neither `blocked` nor `unworkable`. |
+| A match that ends and returns between two looks? | The alarm keeps the time at which its match began, and a commit of another match takes the acknowledgement off. | Taking it off at every firing. A rule that also copies the reading would call a person for each sample. |
+| `alarm "at", ?t`? | The newest firing's alarms take the cause over. | Keeping all. Each reading would leave an alarm that no acknowledgement could close until the match ended. |
+| Alarms of 0.3.0? | The stored flag is `cause_ended`, so an old alarm counts as lasting until a leader has looked. No migration is needed. | A flag `lasts`, whose default would let the first acknowledgement after an upgrade delete a live alarm. |
+| A live alarm in a mixed cluster? | The acknowledgement is refused, and says why. | Deleting it as 0.3.0 does, which is the bug. |
+| Conditions in a backup? | None. | A week-old `battery` alarm would show for an hour after a restore. |
+
+**The model.** `AlarmLifeTest` has an alarm's life in twenty lines, with no leaders in it. Forty seeds of sixty steps draw causes, acknowledgements, new readings, failovers, and acknowledgements that
+are lost with their leader, for five sorts of alarm.
+
+**Room left.** Shelving, severity and routes would be further fields of `Alarm`, set by further facts. "Returned to normal" is `cause_ended` already.
