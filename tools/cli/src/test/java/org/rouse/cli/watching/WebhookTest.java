@@ -137,6 +137,20 @@ class WebhookTest {
     }
 
     @Test
+    void anAcknowledgedAlarmWhoseCauseLastsIsPostedAsAcknowledgedAndNeitherOpensNorClears() throws Exception {
+        tell(Map.of("b1:1", new OpenAlarm("b1:1", "b1", "raised", "warm", "too warm", null, 1)));
+        for (int count = 1; count <= 2; count++) {
+            tell(Map.of(
+                    "b1:1",
+                    new OpenAlarm("b1:1", "b1", "raised", "warm", "too warm", null, count, false, true, false, true, "ann", "now")));
+        }
+        assertThat(bodies).hasSize(2).last().asString().contains("\"opened\":[]", "\"cleared\":[]", "\"acknowledged_by\":\"ann\"");
+
+        tell(Map.of("b1:1", new OpenAlarm("b1:1", "b1", "raised", "warm", "too warm", null, 3)));
+        assertThat(bodies).hasSize(3).last().asString().contains("\"acknowledged\":[]", "\"cleared\":[]");
+    }
+
+    @Test
     void anAlarmWhosePostFailedIsNotKeptBackByOthersThatKeepComing() throws Exception {
         refuses = body -> true;
         assertThatThrownBy(() -> tell(SILENT)).hasMessageContaining("413");
