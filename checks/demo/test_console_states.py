@@ -37,7 +37,8 @@ class Scripted(SimpleHTTPRequestHandler):
         if not self.path.startswith("/v1/"):
             return super().do_GET()
         self.server.awake.wait()
-        self.answer(200, self.server.answers[self.path[len("/v1/"):].split("?")[0]])
+        answer = self.server.answers[self.path[len("/v1/"):].split("?")[0]]
+        self.answer(200, answer(self.path) if callable(answer) else answer)
 
     def do_POST(self):
         self.server.posts.append(json.loads(self.rfile.read(int(self.headers["content-length"]))))
@@ -208,6 +209,45 @@ class ConsoleStatesTest(unittest.TestCase):
             {"txn": "old.1.1", "decided": "2030-01-02T03:04:05Z", "rule": "vent", "outcome": "committed"}]}
 
         self.show("transactions?search=old/fan", "old.1.1")
+
+    def test_a_search_finds_a_commit_in_the_history_of_another_building_than_its_devices(self):
+        commit = {"txn": "b2.1.1", "decided": "2030-01-02T03:04:05Z", "rule": "vent", "outcome": "committed"}
+        self.server.answers["timelines"] = page([]) | {"new_leaders": ["b2"]}
+        self.server.answers["history"] = lambda path: {"before": 0, "decisions": [commit] if "building=b2" in path else []}
+
+        self.show("transactions?search=b1/fan", "b2.1.1")
+
+    def test_a_coordinator_that_is_cut_off_shows_no_counts_of_nothing_and_keeps_its_links(self):
+        other = {"name": "coordinator-2", "up": True, "url": "http://127.0.0.1:1", "leads": 0, "replicas": 0}
+        self.server.answers["status"] = status([], []) | {"coordinators": [other]}
+        self.show("holds", "b1/fan")
+        leaderless = [{"name": name, "leader": None, "waiting_for": "no majority"} for name in ("b1", "b2")]
+        blind = page([], missing=["b1", "b2"]) | {"new_leaders": []}
+        self.server.answers |= {
+            "status": status([], []) | {"cut_off": True, "failures_to_spare": 0, "buildings": leaderless,
+                                        "coordinators": [other | {"up": False, "url": None}]},
+            "cells": blind, "timelines": blind,
+            "waits": blind | {"intervals": [], "aborted": 0, "committed": 0, "p50_ms": None, "p99_ms": None}}
+
+        self.browser.evaluate("location.hash = '#health'")
+        self.browser.await_text("#page", "Busiest cells")
+        self.assertNotRegex(self.browser.texts("#page")[0], "has no cells|aborted of 0")
+        self.browser.await_text("#trouble", "cut off.*Go on at coordinator-2")
+
+    def test_a_long_list_of_alarms_begins_with_a_dead_gateway_and_then_the_newest(self):
+        raised = [alarm(number, f"bed {number}.") | {"since": f"2030-01-02T03:{number // 60:02}:{number % 60:02}Z"}
+                  for number in range(1, 251)]
+        dead = alarm("c1", "no gateway serves this cell") | {"kind": "unserved", "clears_itself": True, "since": "2029-01-01T00:00:00Z"}
+        self.server.answers["status"] = status(raised, [dead])
+
+        self.show("alarms", r"(?s)no gateway serves this cell.*bed 250\..*bed 249\..*200 of 251")
+
+    def test_an_acknowledged_alarm_whose_cause_lasts_stays_and_says_who_acknowledged_it(self):
+        marked = {"acknowledged": True, "acknowledged_by": "ann", "acknowledged_at": "2030-01-02T03:04:05Z"}
+        self.server.answers["status"] = status([alarm(1, "too warm") | marked], [])
+
+        self.show("alarms", r"(?s)too warm.*Acknowledged by ann")
+        self.assertEqual(self.browser.texts(".alarms [data-action]"), [])
 
     def test_an_alarm_that_a_restore_opens_again_can_be_acknowledged_again(self):
         self.server.posts_end.set()

@@ -24,7 +24,7 @@ public record ClusterStatus(
      */
     public record Margin(int replicas, int failuresToSpare, List<String> safeToRestart) {}
 
-    /** A coordinator, with how many shards it holds and leads. One that is {@code leaving} is being removed. Its URL and release are empty while it is down. */
+    /** A coordinator, with how many shards it holds and leads. One that is {@code leaving} is being removed. Its URL and release are empty while it is down, but a node that is cut off gives the last URL that it knew. */
     public record Node(
             String name, boolean up, boolean leaving, int replicas, int leads, String apiUrl, String release) {}
 

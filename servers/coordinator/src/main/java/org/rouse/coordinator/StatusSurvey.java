@@ -106,7 +106,7 @@ final class StatusSurvey {
                     seat.getLeaving(),
                     (int) replicas,
                     (int) leads,
-                    beat == null ? "" : beat.getApiUrl(),
+                    beat != null ? beat.getApiUrl() : hosting.isCutOff() ? hosting.peers().lastApiUrl(node) : "",
                     beat == null ? "" : beat.getRelease()));
         }
         done.complete(new ClusterStatus(

@@ -1,4 +1,5 @@
 package org.rouse.shard;
+import org.rouse.rules.Limits;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -138,6 +139,16 @@ class OversightTest {
         assertThat(totals.getWaitedUs()).isBetween(420_000L, 460_000L);
         assertThat(totals.getWaits(Figures.bucket(Figures.WAIT_BOUNDS_MS, 450_000)))
                 .isOne();
+    }
+
+    @Test
+    void theListOfBatteriesLeavesOutDevicesOnTheMains() {
+        assertThat(inspect("a", View.BATTERIES, "").getBatteriesList()).hasSize(5);
+
+        campus.allowanceUa = Limits.MAINS_ALLOWANCE_UA;
+        campus.install(HIGH);
+        campus.pass(100);
+        assertThat(inspect("a", View.BATTERIES, "").getBatteriesList()).isEmpty();
     }
 
     @Test

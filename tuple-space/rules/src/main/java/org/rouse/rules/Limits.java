@@ -50,6 +50,9 @@ public final class Limits {
     /** The time of a timed {@code hold}. */
     public static final Duration HOLD = Duration.ofDays(7);
 
+    /** What a radio draws that never sleeps, so a device on the mains has no limit. */
+    public static final double MAINS_ALLOWANCE_UA = 6_000;
+
     private Limits() {}
 
     public static boolean allows(BigDecimal number) {

@@ -1,4 +1,5 @@
 package org.rouse.site;
+import org.rouse.rules.Limits;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,8 +25,7 @@ public record SiteDevice(
         @Nullable Long hardwareId,
         @Nullable ModbusLink modbus) {
     public static final double DEFAULT_ALLOWANCE_UA = 6;
-    /** What a radio draws that never sleeps, so a device on the mains has no limit. */
-    public static final double MAINS_ALLOWANCE_UA = 6_000;
+    public static final double MAINS_ALLOWANCE_UA = Limits.MAINS_ALLOWANCE_UA;
 
     public SiteDevice {
         points = List.copyOf(points);

@@ -4,7 +4,7 @@ import {waitChart} from './chart.js';
 import {consoleLink} from './coordinators.js';
 import {badge, card, link, note, searchLink, tag} from './dom.js';
 import {count, duration} from './format.js';
-import {forgotten, missing} from './list.js';
+import {forgotten, missing, nothingListed} from './list.js';
 import {cellColumns} from './lists.js';
 import {steady, table} from './table.js';
 import {drawTimeline} from './timeline.js';
@@ -13,6 +13,7 @@ import {drawTimeline} from './timeline.js';
 const EXAMPLE_STAYS_MS = 5000;
 const MOST_EXAMPLE_ROWS = 8;
 const BUSIEST_CELLS = 6;
+const UNKNOWN = 'unknown';
 let example = {txn: null, chosenMs: -Infinity};
 
 const outOf = (some, all) => `${count(some)} of ${count(all)}`;
@@ -28,6 +29,10 @@ async function recentTimeline() {
   return example.txn;
 }
 
+/** Whether no building has answered, so that a zero would be no count of anything. */
+const isBlind = ({buildings, cut_off: isCutOff}, {missing}) =>
+  buildings.length > 0 ? buildings.every(({name, leader}) => leader === null || missing.includes(name)) : isCutOff;
+
 function tiles(status, waits) {
   const led = status.buildings.filter(building => building.leader !== null);
   const sum = field => led.reduce((total, building) => total + building[field], 0);
@@ -35,17 +40,20 @@ function tiles(status, waits) {
   const allLed = led.length === status.buildings.length;
   const ok = led.reduce((total, building) => total + building.health.ok, 0);
   const alarms = openAlarms(status).length;
-  const isWhole = waits.new_leaders.length === 0;
+  const span = waits.new_leaders.length === 0 ? 'in 5 min' : 'since leaders took over';
+  const where = waits.missing.length > 0 ? ' where there is a leader' : '';
   return tag('div', {class: 'tiles'},
     part('coordinators up', status.coordinators.filter(node => node.up).length, status.coordinators.length),
     tile('failures to spare', count(status.failures_to_spare), status.failures_to_spare === 0),
     part('buildings led', led.length, status.buildings.length),
-    tile(allLed ? `of ${count(sum('devices'))} devices ok` : 'devices ok where there is a leader', count(ok),
-      !allLed || ok < sum('devices')),
+    isBlind(status, waits) ? tile('devices ok', UNKNOWN, true)
+      : tile(allLed ? `of ${count(sum('devices'))} devices ok` : 'devices ok where there is a leader', count(ok),
+        !allLed || ok < sum('devices')),
     tile('open alarms', count(alarms), alarms > 0),
     tile('median wait', duration(waits.p50_ms)),
     tile('99th percentile', duration(waits.p99_ms)),
-    tile(`aborted of ${count(waits.aborted + waits.committed)} ${isWhole ? 'in 5 min' : 'since leaders took over'}`, count(waits.aborted)));
+    isBlind(status, waits) ? tile('aborted', UNKNOWN, true)
+      : tile(`aborted of ${count(waits.aborted + waits.committed)} ${span}${where}`, count(waits.aborted)));
 }
 
 const shortOf = (some, all) => some < all ? tag('span', {class: 'short'}, outOf(some, all)) : `all ${count(all)}`;
@@ -64,7 +72,7 @@ export const health = {
       tiles(status, waits),
       card('The wait', note('From the sample that set a rule off until its last device acted, with any aborted attempts '
         + 'between. A firing counts once all its devices have confirmed, which may take some seconds.'),
-        waitChart(waits.intervals), forgotten(waits)),
+        isBlind(status, waits) ? note('No building has answered, so the waits are unknown.') : waitChart(waits.intervals), forgotten(waits)),
       tag('div', {class: 'pair'},
         card('Buildings', table([
           ['Building', building => building.name],
@@ -75,10 +83,10 @@ export const health = {
           ['Pending', ifLed(building => count(building.pending_parts)), 'number'],
           ['Committed', ifLed(building => count(building.committed)), 'number'],
           ['Aborted', ifLed(building => count(building.aborted)), 'number'],
-        ], status.buildings, 'No site has been applied.')),
+        ], status.buildings, status.cut_off ? 'This coordinator knows of no site.' : 'No site has been applied.')),
         tag('div', {class: 'stack'},
           card(tag('a', {href: '#cells'}, 'Busiest cells'),
-            table(cellColumns, steady(view.memory, cells.rows, cell => cell.name), 'The site has no cells.', 'steady')),
+            table(cellColumns, steady(view.memory, cells.rows, cell => cell.name), nothingListed(cells, 'The site has no cells.'), 'steady')),
           card('Coordinators', table([
             ['Name', node => node.name === status.node ? node.name : consoleLink(node.name, node.url)],
             ['State', node => [badge(node.up ? 'up' : 'down'), node.leaving && badge('leaving')]],

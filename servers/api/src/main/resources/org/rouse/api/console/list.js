@@ -10,6 +10,10 @@ export const forgotten = answer => answer.new_leaders.length > 0
 export const missing = answer => answer.missing.length > 0
   && tag('p', {class: 'gap', role: 'alert'}, `No leader answered for ${answer.missing.join(', ')}, so this leaves them out.`);
 
+/** What to say of an empty list, which proves nothing while a building is missing from it. */
+export const nothingListed = (answer, ifWhole) =>
+  answer.missing.length > 0 ? 'Nothing is listed by the buildings that answered.' : ifWhole;
+
 /** A searchable page of one of the API's lists. Those in order of name can be leafed through. */
 export function list({title, path, hint, columns, ifEmpty, about, key = row => row.name, byName = false, more = () => null}) {
   return {
@@ -18,8 +22,7 @@ export function list({title, path, hint, columns, ifEmpty, about, key = row => r
     async render({search, cursors, memory, status}) {
       const answer = await get(path, {search, after: cursors.at(-1)});
       const extra = await more(memory, search, status);
-      const nothing = answer.missing.length > 0 ? 'Nothing is listed by the buildings that answered.'
-        : search ? 'Nothing fits this search.' : ifEmpty;
+      const nothing = nothingListed(answer, search ? 'Nothing fits this search.' : ifEmpty);
       return [
         card(null,
           table(columns(answer.now_us), steady(memory, answer.rows, key), nothing, 'steady'),

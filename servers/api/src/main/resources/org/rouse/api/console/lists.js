@@ -145,7 +145,7 @@ export const batteries = list({
     ['Samples', row => count(row.samples), 'number'],
     ['Counted for', row => duration(row.counted_s * 1000), 'number'],
   ],
-  ifEmpty: 'The site has no devices.',
+  ifEmpty: 'The site has no devices on batteries.',
   about: 'Worst first. The drain is an estimate, from the parts and samples that the leader has counted since it took '
     + 'over, averaged over at least ten minutes. It is not the device\'s own count. Only “low” comes from the device.',
 });

@@ -136,6 +136,12 @@ public final class NodeHeartbeats {
         return beat == null ? 0 : beat.getNewestVersion();
     }
 
+    /** Where it served the API when it was last heard, however long ago; or empty. Any thread may ask. */
+    public String lastApiUrl(String peer) {
+        Heard last = heard.get(peer);
+        return last == null ? "" : last.beat.getApiUrl();
+    }
+
     /** Whether it was up at any time since this node started. Any thread may ask. */
     public boolean wasEverUp(String peer) {
         return heard.containsKey(peer);

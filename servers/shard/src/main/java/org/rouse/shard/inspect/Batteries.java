@@ -1,4 +1,5 @@
 package org.rouse.shard.inspect;
+import org.rouse.rules.Limits;
 
 import java.util.Map;
 import org.rouse.messages.Figures;
@@ -14,6 +15,11 @@ public final class Batteries {
     private static final long SHORTEST_AVERAGE_S = 600;
 
     private Batteries() {}
+
+    /** A plan gives a device on the mains the allowance of a radio that never sleeps. */
+    static boolean powers(DeviceSpec device) {
+        return !device.hasModbus() && device.getAllowanceUa() < Limits.MAINS_ALLOWANCE_UA;
+    }
 
     public static BatteryRow row(Tenure tenure, DeviceSpec device) {
         Usage usage = tenure.trace().usage(device.getName());

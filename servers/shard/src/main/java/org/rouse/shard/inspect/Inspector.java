@@ -271,6 +271,9 @@ public final class Inspector {
     private Stream<BatteryRow> batteries(Inspect request, WordFilter search) {
         FirstRows<BatteryRow> page = new FirstRows<>(Figures.WORST_FIRST, request.getLimit());
         for (DeviceSpec device : tenure.plan().devices().values()) {
+            if (!Batteries.powers(device)) {
+                continue;
+            }
             BatteryRow row = Batteries.row(tenure, device);
             if (search.fits(() -> row.getDevice() + " " + row.getDrainedBy())) {
                 page.offer(row);
