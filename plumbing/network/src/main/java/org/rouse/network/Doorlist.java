@@ -1,4 +1,7 @@
 package org.rouse.network;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Collections;
+import java.time.Instant;
 
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
@@ -13,6 +16,7 @@ final class Doorlist {
 
     private final Map<String, Shown> renewals = new HashMap<>();
     private final Map<Channel, Shown> open = new HashMap<>();
+    private final Map<String, Instant> expiries = new ConcurrentHashMap<>();
     private Map<String, Integer> least = Map.of();
     private Map<String, Long> issuedAfter = Map.of();
 
@@ -23,6 +27,7 @@ final class Doorlist {
     }
 
     Doorlist(String self, X509Certificate own) {
+        expiries.put(self, own.getNotAfter().toInstant());
         if (Authority.generation(own) > 0) {
             renewals.put(self, new Shown(self, own));
         }
@@ -36,6 +41,7 @@ final class Doorlist {
                     + " is revoked or has been renewed; give it the new one from 'rouse init --renew'");
         }
         open.put(channel, shown);
+        expiries.put(node, certificate.getNotAfter().toInstant());
         var unused = channel.closeFuture().addListener(closed -> forget(channel));
         if (shown.generation > newestShown(node)) {
             renewals.put(node, shown);
@@ -60,6 +66,10 @@ final class Doorlist {
         return renewals.values().stream()
                 .filter(this::isGood)
                 .collect(Collectors.toUnmodifiableMap(Shown::node, Shown::generation));
+    }
+
+    Map<String, Instant> expiries() {
+        return Collections.unmodifiableMap(expiries);
     }
 
     private synchronized void forget(Channel channel) {

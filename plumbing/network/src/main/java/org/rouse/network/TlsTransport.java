@@ -1,4 +1,5 @@
 package org.rouse.network;
+import java.time.Instant;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -102,6 +103,11 @@ public final class TlsTransport implements Transport, AutoCloseable {
     @Override
     public void admitFrom(Map<String, Integer> leastGenerations, Map<String, Long> issuedAfterS) {
         doorlist.admitFrom(leastGenerations, issuedAfterS);
+    }
+
+    @Override
+    public Map<String, Instant> certificateExpiries() {
+        return doorlist.expiries();
     }
 
     @Override

@@ -90,6 +90,17 @@ class TlsTransportTest {
         assertThat(one.renewalsSeen()).isEmpty();
     }
 
+    @Test
+    void aNodeKnowsWhenItsOwnCertificateExpiresAndThatOfANodeThatHasConnected() throws Exception {
+        sendUntilHeard(renewedGateway(false), atOne);
+
+        assertThat(one.certificateExpiries())
+                .containsKey(ONE)
+                .containsEntry(
+                        GATEWAY,
+                        NodeCredentials.readCertificate(Credentials.gatewayFolder(cluster, GATEWAY)).getNotAfter().toInstant());
+    }
+
     private TlsTransport renewedGateway(boolean renews) throws IOException {
         if (renews) {
             Credentials.open(cluster).renewGateway(GATEWAY);

@@ -1,4 +1,5 @@
 package org.rouse.platform;
+import java.time.Instant;
 
 import java.util.Map;
 
@@ -46,6 +47,11 @@ public interface Transport {
 
     /** The newest generation that each renewed node has shown here, this node included. */
     default Map<String, Integer> renewalsSeen() {
+        return Map.of();
+    }
+
+    /** When the certificate expires that each node last showed here, this node included. Any thread may ask. */
+    default Map<String, Instant> certificateExpiries() {
         return Map.of();
     }
 

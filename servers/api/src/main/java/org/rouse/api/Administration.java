@@ -1,4 +1,6 @@
 package org.rouse.api;
+import org.rouse.messages.Protos;
+import org.rouse.coordinator.SeenCertificate;
 
 import io.vertx.core.buffer.Buffer;
 import java.util.List;
@@ -104,7 +106,9 @@ final class Administration {
                 json -> JsonWriter.objects(json, "certificates", coordinator.certificates(), certificate -> {
                     json.writeStringField("node", certificate.node());
                     json.writeNumberField("generation", certificate.generation());
-                    json.writeBooleanField("revoked", certificate.revoked());
+                    json.writeBooleanField("revoked", certificate.state() == SeenCertificate.State.REVOKED);
+json.writeStringField("state", Protos.word(certificate.state()));
+json.writeStringField("expires", Objects.toString(certificate.expires(), null));
                 }));
     }
 

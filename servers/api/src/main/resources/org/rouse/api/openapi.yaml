@@ -453,7 +453,14 @@ paths:
                 properties:
                   certificates:
                     type: array
-                    items: {type: object, properties: {node: {type: string}, generation: {type: integer}, revoked: {type: boolean}}}
+                    items:
+                      type: object
+                      properties:
+                        node: {type: string}
+                        generation: {type: integer}
+                        revoked: {type: boolean}
+                        state: {type: string, description: "good, expiring, expired or revoked; or unseen, if the node has not connected to this coordinator since that started."}
+                        expires: {type: string, format: date-time, nullable: true}
         default: {$ref: "#/components/responses/Error"}
   /v1/certificates/{name}:
     parameters:

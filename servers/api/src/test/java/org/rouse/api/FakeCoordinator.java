@@ -187,7 +187,7 @@ final class FakeCoordinator implements Coordinator {
 
     @Override
     public List<SeenCertificate> certificates() {
-        return List.of(new SeenCertificate("b1/gw", 1, false));
+        return List.of(new SeenCertificate("b1/gw", 1, SeenCertificate.State.UNSEEN, null));
     }
 
     @Override

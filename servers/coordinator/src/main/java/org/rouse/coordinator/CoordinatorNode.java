@@ -279,12 +279,8 @@ public final class CoordinatorNode implements Coordinator {
 
     @Override
     public List<SeenCertificate> certificates() {
-        Directory directory = hosting.directory();
-        return Certificates.nodes(directory).stream()
-                .map(node -> {
-                    CertificateStanding standing = Certificates.standing(directory, node);
-                    return new SeenCertificate(node, standing.getGeneration(), standing.getRevoked());
-                })
+        return Certificates.nodes(hosting.directory()).stream()
+                .map(hosting.alarms()::certificate)
                 .toList();
     }
 

@@ -1,4 +1,5 @@
 package org.rouse.coordinator;
+import org.rouse.messages.proto.BuildingPlan;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -85,6 +86,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     private final WatchedDisk disk;
     private final DirectoryFile file;
     private final DiskMark mark;
+    private final NodeAlarms alarms;
     private final SplittableRandom random;
     private final Set<String> onDisk;
     private final long[] loadByLoop;
@@ -126,6 +128,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         desk = new GatewayDesk(loop, transport);
         file = new DirectoryFile(disk, loop, this::adopt, listener::fatal);
         mark = new DiskMark(disk, loop, listener::fatal);
+        alarms = new NodeAlarms(this, transport::certificateExpiries);
     }
 
     /** Blocks while it reads the disk. */
@@ -143,6 +146,7 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
         Runnable begin = () -> {
             adopt(first);
             peers.start();
+            alarms.watchReleases();
         };
         if (mark.isOwed(first)) {
             long appliedUs =
@@ -163,6 +167,10 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
 
     NodeHeartbeats peers() {
         return peers;
+    }
+
+    NodeAlarms alarms() {
+        return alarms;
     }
 
     long drops() {
@@ -488,6 +496,11 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     @Override
     public long heapBytes() {
         return resources.heapBytes();
+    }
+
+    @Override
+    public List<Alarm> conditions(BuildingPlan plan) {
+        return alarms.of(plan);
     }
 
     @Override

@@ -1,4 +1,6 @@
 package org.rouse.coordinator;
+import org.rouse.shard.state.RaisedAlarms;
+import org.rouse.messages.proto.ShardStatus;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -62,9 +64,22 @@ final class StatusSurvey {
                 new ClusterStatus.Building(
                         group.name(),
                         group.placement().getHoldersList(),
-                        reply.hasStatus() ? reply.getStatus() : null,
+                        reply.hasStatus() ? withClusterAlarms(reply.getStatus()) : null,
                         reply.getUnavailable()));
         finishIfAllAnswered();
+    }
+
+    /** A leader of release 0.3.0 does not raise them, not even the one that says that it is still there. */
+    private ShardStatus withClusterAlarms(ShardStatus status) {
+        if (hosting.clusterVersion() >= RaisedAlarms.LIVES_VERSION) {
+            return status;
+        }
+        ShardStatus.Builder whole = status.toBuilder();
+        hosting.alarms().ofTheCluster(status.getBuilding()).stream()
+                .filter(own -> status.getAlarmsList().stream()
+                        .noneMatch(told -> told.getKind().equals(own.getKind()) && told.getSubject().equals(own.getSubject())))
+                .forEach(whole::addAlarms);
+        return whole.build();
     }
 
     private void finishIfAllAnswered() {
@@ -125,12 +140,13 @@ final class StatusSurvey {
     }
 
     private ClusterStatus.Margin margin(Redundancy redundancy) {
+        boolean canConnect = !hosting.alarms().hasAnExpiredCoordinator();
         return new ClusterStatus.Margin(
                 directory.getCatalog().getWantedCount(),
                 redundancy.failuresToSpare(),
                 directory.getCoordinatorsList().stream()
                         .map(Seat::getNode)
-                        .filter(redundancy::isSafeToRestart)
+                        .filter(node -> canConnect && redundancy.isSafeToRestart(node))
                         .toList());
     }
 

@@ -1,4 +1,5 @@
 package org.rouse.coordinator;
+import java.time.Instant;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -59,6 +60,9 @@ final class TestCluster {
 
     /** How far the nodes' date and time are ahead. */
     long wallAheadUs;
+
+    /** When the certificates expire that every node has seen. */
+    final Map<String, Instant> certificateExpiries = new HashMap<>();
 
     /** For the nodes that start from now on. */
     Sizes sizes = Sizes.DEFAULT;
@@ -302,6 +306,11 @@ final class TestCluster {
                         .getOrDefault(mailbox, (from, bytes) -> to.unclaimed.add(bytes))
                         .receive(name, message));
             }
+        }
+
+        @Override
+        public Map<String, Instant> certificateExpiries() {
+            return certificateExpiries;
         }
 
         @Override

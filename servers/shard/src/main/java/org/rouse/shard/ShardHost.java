@@ -1,4 +1,5 @@
 package org.rouse.shard;
+import org.rouse.messages.proto.BuildingPlan;
 
 import java.util.List;
 import java.util.function.Supplier;
@@ -20,6 +21,11 @@ public interface ShardHost {
     /** The tokens in this node's copy of the directory. Any thread may ask. */
     default TokenRoll tokens() {
         return TokenRoll.getDefaultInstance();
+    }
+
+    /** What this node notices of the machines that the building depends on, as alarms that clear by themselves. Any thread may ask. */
+    default List<Alarm> conditions(BuildingPlan plan) {
+        return List.of();
     }
 
     default Release release() {

@@ -141,7 +141,7 @@ final class ShardLeader {
         explainer = new Explainer(tenure, participant, home, ledger.recent());
         inspector = new Inspector(tenure, participant, firings, cells);
         containment = new Containment(tenure, host, peers, home, firings);
-        health = new LeaderHealth(tenure, cells, firings, home, participant.sweeps(), participant.wideRounds());
+        health = new LeaderHealth(tenure, cells, firings, home, participant.sweeps(), participant.wideRounds(), host::conditions);
     }
 
     /** Clients are served once the aborts of the last leader's transactions are in the key book. */

@@ -1,4 +1,5 @@
 package org.rouse.platform.mesh;
+import java.time.Instant;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -128,6 +129,11 @@ public final class Mesh implements Transport {
     @Override
     public void admitFrom(Map<String, Integer> leastGenerations, Map<String, Long> issuedAfterS) {
         wire.admitFrom(leastGenerations, issuedAfterS);
+    }
+
+    @Override
+    public Map<String, Instant> certificateExpiries() {
+        return wire.certificateExpiries();
     }
 
     @Override

@@ -1,4 +1,5 @@
 package org.rouse.coordinator.peers;
+import java.time.Instant;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -149,6 +150,11 @@ public final class GuardedTransport implements Transport {
     @Override
     public void admitFrom(Map<String, Integer> leastGenerations, Map<String, Long> issuedAfterS) {
         transport.admitFrom(leastGenerations, issuedAfterS);
+    }
+
+    @Override
+    public Map<String, Instant> certificateExpiries() {
+        return transport.certificateExpiries();
     }
 
     @Override

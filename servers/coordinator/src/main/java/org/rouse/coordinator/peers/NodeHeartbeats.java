@@ -139,7 +139,7 @@ public final class NodeHeartbeats {
     /** Where it served the API when it was last heard, however long ago; or empty. Any thread may ask. */
     public String lastApiUrl(String peer) {
         Heard last = heard.get(peer);
-        return last == null ? "" : last.beat.getApiUrl();
+        return last == null ? "" : last.heartbeat.getApiUrl();
     }
 
     /** Whether it was up at any time since this node started. Any thread may ask. */

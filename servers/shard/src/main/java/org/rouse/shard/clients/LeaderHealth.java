@@ -1,4 +1,5 @@
 package org.rouse.shard.clients;
+import java.util.function.Function;
 
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,8 +32,10 @@ public final class LeaderHealth {
     private final Home home;
     private final Sweeps sweeps;
     private final LoggedAlarms logged;
+    private final Function<BuildingPlan, List<Alarm>> ofMachines;
 
-    public LeaderHealth(Tenure tenure, Cells cells, Firings firings, Home home, Sweeps sweeps, WideRounds wideRounds) {
+    public LeaderHealth(Tenure tenure, Cells cells, Firings firings, Home home, Sweeps sweeps, WideRounds wideRounds, Function<BuildingPlan, List<Alarm>> ofMachines) {
+        this.ofMachines = ofMachines;
         logged = new LoggedAlarms(tenure, this::conditions, firings::lastingCauses);
         this.tenure = tenure;
         this.cells = cells;
@@ -141,6 +144,7 @@ public final class LeaderHealth {
         return status.addAllAlarms(deviceAlarms.list())
                 .addAllAlarms(SiteAlarms.list(tenure, deviceAlarms))
                 .addAllAlarms(radioAlarms.list())
+                .addAllAlarms(ofMachines.apply(tenure.plan().source()))
                 .getAlarmsList();
     }
 

@@ -1,4 +1,5 @@
 package org.rouse.cli.nodes;
+import java.util.Objects;
 
 import java.io.IOException;
 import java.util.List;
@@ -18,8 +19,8 @@ public final class CertificateCommand {
     @Command(description = "List each node's newest certificate that the cluster has seen.")
     int list(@Mixin ClusterOptions cluster, @Mixin Output output) throws IOException {
         List<NodeCertificate> certificates = cluster.client().certificates();
-        Columns rows = new Columns("node", "renewals", "state");
-        certificates.forEach(one -> rows.add(one.node(), one.generation(), one.revoked() ? "revoked" : "good"));
+        Columns rows = new Columns("node", "renewals", "state", "until");
+        certificates.forEach(one -> rows.add(one.node(), one.generation(), one.revoked() ? "revoked" : Objects.requireNonNullElse(one.state(), "not revoked"), Objects.requireNonNullElse(one.expires(), "")));
         output.result(Map.of("certificates", certificates), rows::toString);
         return Exit.FINE;
     }
