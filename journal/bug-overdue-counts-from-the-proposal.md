@@ -1,4 +1,4 @@
-# A part is `overdue` too soon if its commit waited for a majority (narrowed to under a second)
+# A part is `overdue` too soon if its commit waited for a majority
 
 **Found by.** The author of the fix for [stage-is-superseded-too-soon](bug-stage-is-superseded-too-soon.md), in a search for others of its kind.
 
@@ -14,7 +14,9 @@ A new leader dates the parts that it did not see committed within a second, if t
 
 **Cost.** At most one fact for each slow entry, and one for a change of leader. If the old leader had committed a part and its successor had not heard so, the alarm is late by the time between them.
 
-**Left.** A wait of under a second is not logged, so a part can still be `overdue` that much too soon.
-By the code, and not tested: nor is a wait logged in a paused shard, or for a part that was proposed more than 5 s before the last entry of a leader that never committed it.
+**A wait of under a second** is not logged, so a part with no date now counts from a second after its proposal. The alarm is up to 1 s late and never early. A leader could be exact from memory for its own commits,
+but its successor would then take the alarm back for that second.
 
-**Tests.** `EarlyOverdueTest`. Its case of under a second is the expected failure.
+**Left.** By the code, and not tested: a wait is not logged in a paused shard, or for a part that was proposed more than 5 s before the last entry of a leader that never committed it.
+
+**Tests.** `EarlyOverdueTest`.

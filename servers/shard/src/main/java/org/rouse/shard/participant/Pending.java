@@ -1,4 +1,5 @@
 package org.rouse.shard.participant;
+import org.rouse.shard.leading.SlowCommits;
 
 import static java.util.Objects.requireNonNull;
 
@@ -44,9 +45,9 @@ public final class Pending {
         return settled.build();
     }
 
-    /** When the part becomes overdue, on the steady clock. */
+    /** When the part becomes overdue, on the steady clock. One with no date may have waited for its commit for as long as is not logged. */
     public static long dueUs(Tenure tenure, String device, PendingPart part) {
-        return (part.hasCommittedSteadyUs() ? part.getCommittedSteadyUs() : part.getSinceSteadyUs())
+        return (part.hasCommittedSteadyUs() ? part.getCommittedSteadyUs() : part.getSinceSteadyUs() + SlowCommits.SLOW_US)
                 + requireNonNull(tenure.plan().devices().get(device)).getWakePeriodMs() * 1000L
                 + GRACE_US;
     }

@@ -33,8 +33,7 @@ class EarlyOverdueTest {
     }
 
     @Test
-    @KnownBug(name = "overdue-counts-from-the-proposal", failsWith = "OVERDUE")
-    void norIsOneThatWaitedForUnderASecond(@TempDir Path folder) {
+    void aPartWhoseCommitWaitedUnderASecondIsNotOverdueBeforeItsBound(@TempDir Path folder) {
         Stage stage = withFollowersPausedFor("500ms", folder);
         CompletableFuture<List<String>> parts = stage.partsAt(21_900, "start");
 
@@ -48,7 +47,7 @@ class EarlyOverdueTest {
                 .fault("at: 25s, do: kill, target: coordinator 1, for: 30s")
                 .fault("at: 23s, do: pause, target: coordinator 3, for: 8s")
                 .fault("at: 23s, do: pause, target: coordinator 2, for: 8s");
-        CompletableFuture<List<String>> before = stage.alarmsAt(22_500);
+        CompletableFuture<List<String>> before = stage.alarmsAt(22_900);
         CompletableFuture<List<String>> after = stage.alarmsAt(35_000);
 
         stage.play(70);
