@@ -17,7 +17,23 @@ Up to 400 ms it does as well as before. A reading that lasts is still followed. 
 
 **Tests.** `SlowCommitTest`, and `PacingLimitsTest.itsVotesAreFreshAtTheCommitWhateverTheRoundTrip`.
 
-## Still open
+## What is left is a limit, and is reported
 
 Seeds 9500364 and 9521894 of the seeded simulation have votes that were 6.1 and 4.4 s stale. In both, one coordinator had an empty or old disk and another was killed while the transaction was under way, and the commit came with a later leader.
-That fits the case above, though the record does not show when the entry was proposed. `FailingSeedsTest.aVoteIsFreshThoughItsCommitWaitsInTheLog` is the expected failure.
+That fits the case above, though the record does not show when the entry was proposed.
+
+Every protocol has a gap between its last check and its durable point, and the tuple stays locked at the device throughout. So the 2 s are now promised as of the proposal, and the rest is reported.
+A commit logs the age of its oldest vote. When its entry commits, the leader adds the wait, and over 2 s logs a `StaleVote`, an action and, for `safety`, an alarm.
+
+Both seeds had their commit from a later leader, which must know what its predecessor never saw committed. Each entry says how many before it were uncommitted, and a replica keeps the commits that it
+saw late until an entry shows that their leader saw them too.
+
+| not chosen | why |
+|---|---|
+| A new leader judges the last few seconds of the log, as it does for `overdue`. | After a power cut it would report every prompt commit of those seconds. |
+| Each replica writes the age into the outcome as it applies it. | Replicas would give different histories, and a replay a third. |
+| Hold each outcome back until the next entry has dated it. | It puts a second commit into every wait. |
+
+So a rule's outcome in the stream and history keeps the age at the proposal, and the action beside it has the age at the commit. A cluster that is being upgraded reports nothing.
+
+**Tests.** `StaleVoteTest`, under one leader and across a change. `fresh-votes` no longer excuses a stalled log without the report.

@@ -1,13 +1,13 @@
 package org.rouse.network;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Collections;
-import java.time.Instant;
 
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
 /** Which certificates a node still takes. One that is revoked, or of which a renewal has been seen, loses its connections. */

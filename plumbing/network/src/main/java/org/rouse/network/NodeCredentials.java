@@ -42,9 +42,13 @@ public final class NodeCredentials {
         try {
             certificate.checkValidity();
         } catch (GeneralSecurityException expired) {
-            throw new IOException(folder.resolve(CERTIFICATE) + " expired at " + certificate.getNotAfter().toInstant()
- + "; issue the next with 'rouse init --renew " + identity.name() + "', and copy that folder here. The other nodes' may have expired too,"
- + " and then each needs the same before this one can reach it", expired);
+            throw new IOException(
+                    folder.resolve(CERTIFICATE) + " expired at "
+                            + certificate.getNotAfter().toInstant()
+                            + "; issue the next with 'rouse init --renew " + identity.name()
+                            + "', and copy that folder here. The other nodes' may have expired too,"
+                            + " and then each needs the same before this one can reach it",
+                    expired);
         }
     }
 

@@ -98,7 +98,9 @@ class TlsTransportTest {
                 .containsKey(ONE)
                 .containsEntry(
                         GATEWAY,
-                        NodeCredentials.readCertificate(Credentials.gatewayFolder(cluster, GATEWAY)).getNotAfter().toInstant());
+                        NodeCredentials.readCertificate(Credentials.gatewayFolder(cluster, GATEWAY))
+                                .getNotAfter()
+                                .toInstant());
     }
 
     private TlsTransport renewedGateway(boolean renews) throws IOException {

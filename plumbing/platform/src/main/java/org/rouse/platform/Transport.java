@@ -1,6 +1,6 @@
 package org.rouse.platform;
-import java.time.Instant;
 
+import java.time.Instant;
 import java.util.Map;
 
 /**

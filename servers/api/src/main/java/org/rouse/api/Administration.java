@@ -1,6 +1,4 @@
 package org.rouse.api;
-import org.rouse.messages.Protos;
-import org.rouse.coordinator.SeenCertificate;
 
 import io.vertx.core.buffer.Buffer;
 import java.util.List;
@@ -10,7 +8,9 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.InstalledSite;
+import org.rouse.coordinator.SeenCertificate;
 import org.rouse.coordinator.TokenGrant;
+import org.rouse.messages.Protos;
 import org.rouse.network.Credentials;
 import org.rouse.rules.Spelling;
 import org.rouse.site.SiteFiles;
@@ -107,8 +107,8 @@ final class Administration {
                     json.writeStringField("node", certificate.node());
                     json.writeNumberField("generation", certificate.generation());
                     json.writeBooleanField("revoked", certificate.state() == SeenCertificate.State.REVOKED);
-json.writeStringField("state", Protos.word(certificate.state()));
-json.writeStringField("expires", Objects.toString(certificate.expires(), null));
+                    json.writeStringField("state", Protos.word(certificate.state()));
+                    json.writeStringField("expires", Objects.toString(certificate.expires(), null));
                 }));
     }
 

@@ -62,6 +62,9 @@ final class Views {
         if (decision.getUnheardCount() > 0) {
             JsonWriter.strings(json, "unheard", decision.getUnheardList());
         }
+        if (decision.getVoteAgeMs() > 0) {
+            json.writeNumberField("vote_age_ms", decision.getVoteAgeMs());
+        }
         time(json, "begun", decision.getBegunUs());
         time(json, "decided", decision.getProposedUs());
         JsonWriter.objects(json, "ops", decision.getOpsList(), op -> {

@@ -777,6 +777,7 @@ components:
         reason: {type: string, nullable: true, description: "nok, unreachable, deadline, budget, failover, invalid, overload, missed or superseded."}
         bag: {type: string, nullable: true, description: The bag that is to blame.}
         detail: {type: string, nullable: true}
+        vote_age_ms: {type: integer, description: "Only of a commit on sensors' votes: the age of the oldest when it was proposed. If the log let it pass 2,000, a key's answer has the age at the commit."}
         may_be_repeat: {type: boolean, description: "Only if true. The rule committed, and its match cannot be told from the one before."}
         may_have_missed: {type: boolean, description: "Only if true. With the reason `missed`: nobody can tell whether there was a match."}
         unheard: {type: array, items: {type: string}, description: "With either: the devices, or bags of other buildings, that were not heard."}

@@ -18,8 +18,6 @@ import org.rouse.coordinator.plans.Packing;
 import org.rouse.coordinator.proto.CatalogReply;
 import org.rouse.coordinator.proto.CatalogRequest;
 import org.rouse.coordinator.proto.CertificateChange;
-import org.rouse.coordinator.proto.CertificateStanding;
-import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.SiteSummary;

@@ -1,5 +1,4 @@
 package org.rouse.coordinator;
-import org.rouse.messages.proto.BuildingPlan;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -42,6 +41,7 @@ import org.rouse.coordinator.proto.Seat;
 import org.rouse.coordinator.proto.StoredToken;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.Revocations;
@@ -55,6 +55,7 @@ import org.rouse.replication.disk.Disk;
 import org.rouse.shard.ReplicaContents;
 import org.rouse.shard.Shard;
 import org.rouse.shard.ShardHost;
+import org.rouse.shard.proto.StaleVote;
 import org.rouse.shard.state.Heap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -532,6 +533,11 @@ final class Hosting implements NodeHeartbeats.Node, CatalogHost, ShardHost {
     @Override
     public void beforeTelling() {
         listener.beforeTelling();
+    }
+
+    @Override
+    public void staleVote(StaleVote stale) {
+        listener.staleVote(stale);
     }
 
     @Override

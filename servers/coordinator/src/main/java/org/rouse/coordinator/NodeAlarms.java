@@ -113,7 +113,8 @@ final class NodeAlarms {
     }
 
     private Optional<Alarm> ofCertificatesIn(SeenCertificate.State state, String subject, List<SeenCertificate> all) {
-        List<SeenCertificate> such = all.stream().filter(one -> one.state() == state).toList();
+        List<SeenCertificate> such =
+                all.stream().filter(one -> one.state() == state).toList();
         return such.stream()
                 .findFirst()
                 .map(first -> alarm(

@@ -8,6 +8,7 @@ import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.ReplicaContents;
 import org.rouse.shard.ShardHost;
+import org.rouse.shard.proto.StaleVote;
 
 /** Hears what a node's shards apply, on every replica and again at a replay. Each shard calls on its own loop. */
 public interface NodeListener {
@@ -19,6 +20,9 @@ public interface NodeListener {
 
     /** See {@link ShardHost#applied}. */
     default void applied(String building, long index, byte[] entry, Supplier<ReplicaContents> contents) {}
+
+    /** See {@link ShardHost#staleVote}. */
+    default void staleVote(StaleVote stale) {}
 
     /** See {@link ShardHost#acknowledged}. */
     default void acknowledged(String building, Alarm alarm) {}

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param expires null if its node has not connected to this coordinator since that started
  */
-public record SeenCertificate(String node, int generation, State state, @Nullable Instant expires) {
+public record SeenCertificate(
+        String node, int generation, State state, @Nullable Instant expires) {
     /** Time enough to visit every gateway of a large site. */
     private static final Duration WARNING = Duration.ofDays(180);
 

@@ -1,6 +1,4 @@
 package org.rouse.coordinator;
-import org.rouse.shard.state.RaisedAlarms;
-import org.rouse.messages.proto.ShardStatus;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +15,8 @@ import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.Seat;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.ShardStatus;
+import org.rouse.shard.state.RaisedAlarms;
 
 /** Asks every shard's leader for its status, and adds what the heartbeats say. It runs on the node's first loop. */
 final class StatusSurvey {
@@ -77,7 +77,8 @@ final class StatusSurvey {
         ShardStatus.Builder whole = status.toBuilder();
         hosting.alarms().ofTheCluster(status.getBuilding()).stream()
                 .filter(own -> status.getAlarmsList().stream()
-                        .noneMatch(told -> told.getKind().equals(own.getKind()) && told.getSubject().equals(own.getSubject())))
+                        .noneMatch(told -> told.getKind().equals(own.getKind())
+                                && told.getSubject().equals(own.getSubject())))
                 .forEach(whole::addAlarms);
         return whole.build();
     }
@@ -121,7 +122,9 @@ final class StatusSurvey {
                     seat.getLeaving(),
                     (int) replicas,
                     (int) leads,
-                    beat != null ? beat.getApiUrl() : hosting.isCutOff() ? hosting.peers().lastApiUrl(node) : "",
+                    beat != null
+                            ? beat.getApiUrl()
+                            : hosting.isCutOff() ? hosting.peers().lastApiUrl(node) : "",
                     beat == null ? "" : beat.getRelease()));
         }
         done.complete(new ClusterStatus(

@@ -66,7 +66,8 @@ class RevocationTest {
         cluster.start(3);
         cluster.clock.advance(30 * SECOND_US);
         cluster.await(cluster.node(1).revokeCertificate(TestCluster.name(2), OptionalInt.of(0), "admin"));
-        assertThat(cluster.node(1).certificates()).contains(new SeenCertificate(TestCluster.name(2), 0, SeenCertificate.State.REVOKED, null));
+        assertThat(cluster.node(1).certificates())
+                .contains(new SeenCertificate(TestCluster.name(2), 0, SeenCertificate.State.REVOKED, null));
     }
 
     @Test
@@ -153,7 +154,8 @@ class RevocationTest {
 
         for (String gateway : List.of("b3/gw", "b1/spare")) {
             cluster.await(cluster.node(1).revokeCertificate(gateway, OptionalInt.of(0), "admin"));
-            assertThat(cluster.node(2).certificates()).contains(new SeenCertificate(gateway, 0, SeenCertificate.State.REVOKED, null));
+            assertThat(cluster.node(2).certificates())
+                    .contains(new SeenCertificate(gateway, 0, SeenCertificate.State.REVOKED, null));
         }
         cluster.await(cluster.node(1).apply(Sites.of(3, ""), "admin", ""));
 

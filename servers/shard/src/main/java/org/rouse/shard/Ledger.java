@@ -11,10 +11,12 @@ import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.KeyAnswer;
 import org.rouse.platform.Loop;
 import org.rouse.shard.clients.RecentDecisions;
+import org.rouse.shard.leading.StaleVotes;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.SnapshotHeader;
+import org.rouse.shard.proto.StaleVote;
 import org.rouse.shard.proto.StateImage;
 import org.rouse.shard.state.Capture;
 import org.rouse.shard.state.Indexer;
@@ -36,6 +38,7 @@ final class Ledger implements ShardState.Listener {
     private long steadyUs;
     private long wallUs;
     private final SteadyClock clock;
+    private final UnreportedVotes unreported = new UnreportedVotes();
 
     Ledger(String building, Loop loop, ShardHost host) {
         this.building = building;
@@ -62,6 +65,10 @@ final class Ledger implements ShardState.Listener {
         return recent;
     }
 
+    List<StaleVote> unreportedVotes() {
+        return unreported.all();
+    }
+
     SteadyClock clock() {
         return clock;
     }
@@ -80,12 +87,16 @@ final class Ledger implements ShardState.Listener {
     void apply(LogEntry entry) {
         reach(entry.getFormat(), entry.getSteadyUs(), entry.getWallUs());
         clock.follow(entry);
+        unreported.follow(entry, clock.sinceLastEntryUs());
         recent.trim(building, host.heap().outcomes());
         for (Fact fact : entry.getFactsList()) {
             visibility.note(fact, entry.getFormat(), state);
             state.apply(fact, entry.getFormat(), this);
             if (fact.hasMending()) {
                 fact.getMending().getOrder().getLoadPage().getAnswersList().forEach(this::restore);
+            }
+            if (fact.hasStaleVote()) {
+                note(fact.getStaleVote());
             }
             if (fact.getNumbered().hasTxn()) {
                 host.numbered(fact.getNumbered().getTxn(), fact.getNumbered().getPartsList());
@@ -111,6 +122,18 @@ final class Ledger implements ShardState.Listener {
         }
     }
 
+    private void note(StaleVote stale) {
+        Decided known = stale.hasKey() ? keys.find(stale.getKey()) : null;
+        if (known != null) {
+            keys.add(
+                    known.toBuilder()
+                            .setDecision(StaleVotes.withAge(known.getDecision(), stale))
+                            .build(),
+                    steadyUs);
+        }
+        host.staleVote(stale);
+    }
+
     @Override
     public void alarmClosed(Alarm alarm) {
         host.acknowledged(building, alarm);
@@ -133,6 +156,7 @@ final class Ledger implements ShardState.Listener {
                 .setFormat(version)
                 .setSteadyUs(steadyUs)
                 .setWallUs(wallUs)
+                .addAllUnreported(unreported.all())
                 .build()
                 .toByteArray());
         chunks.addAll(keys.pages());
@@ -153,6 +177,7 @@ final class Ledger implements ShardState.Listener {
         SnapshotHeader header = parse(SnapshotHeader.parser(), chunks.get(0));
         reach(header.getFormat(), header.getSteadyUs(), header.getWallUs());
         clock.restore(header);
+        unreported.restore(header.getUnreportedList());
 
         state = StateImages.restore(
                 parse(BuildingPlan.parser(), chunks.get(1)), parse(StateImage.parser(), chunks.get(2)));

@@ -25,6 +25,7 @@ import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.Quarantine;
 import org.rouse.shard.mending.Overhaul;
 import org.rouse.shard.proto.LogEntry;
+import org.rouse.shard.proto.StaleVote;
 import org.rouse.shard.state.Capture;
 import org.rouse.shard.state.Epoch;
 import org.rouse.shard.state.ShardState;
@@ -228,6 +229,7 @@ public final class Shard implements Replica.Machine {
         long steadyOffsetUs = ledger.clock().nowUs() - loop.nowUs();
         Consumer<LogEntry> log = entry -> runner.handBack(() -> propose(term, entry));
         Loop own = runner.loop();
+        List<StaleVote> unreported = ledger.unreportedVotes();
         OptionalLong slowFromUs = ledger.clock().slowFromUs();
         runner.open(
                 () -> new ShardLeader(
@@ -248,6 +250,9 @@ public final class Shard implements Replica.Machine {
                         logMishap(term);
                     }
                 });
+        if (!unreported.isEmpty()) {
+            runner.tell(leader -> leader.reportInherited(unreported));
+        }
         slowFromUs.ifPresent(fromUs -> runner.tell(leader -> leader.dateInherited(fromUs)));
     }
 

@@ -1,14 +1,15 @@
 package org.rouse.shard;
-import org.rouse.messages.proto.BuildingPlan;
 
 import java.util.List;
 import java.util.function.Supplier;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.TokenRoll;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.shard.proto.StaleVote;
 import org.rouse.shard.state.Heap;
 
 /** What a shard needs from the node that hosts it. It is called on the log's loop, and {@link #members} and {@link #heap} on the leader's too. */
@@ -51,6 +52,9 @@ public interface ShardHost {
 
     /** This replica has closed an alarm that a person has acknowledged. */
     default void acknowledged(String building, Alarm alarm) {}
+
+    /** This replica has applied the report of a commit whose vote grew stale in the log. */
+    default void staleVote(StaleVote stale) {}
 
     /** A leader has met an internal error, and is about to contain it. Any thread may call. Unless this returns, it is not contained. */
     default void contained(String group, Throwable error) {

@@ -1,5 +1,6 @@
 package org.rouse.shard;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ import org.rouse.shard.inspect.Inspector;
 import org.rouse.shard.leading.Culprit;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.leading.SlowCommits;
+import org.rouse.shard.leading.StaleVotes;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.mending.Mender;
 import org.rouse.shard.mending.Overhaul;
@@ -49,6 +51,7 @@ import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.PeerBatch;
 import org.rouse.shard.proto.PeerMessage;
+import org.rouse.shard.proto.StaleVote;
 import org.rouse.shard.proto.TookOver;
 import org.rouse.shard.state.ShardState;
 
@@ -141,7 +144,8 @@ final class ShardLeader {
         explainer = new Explainer(tenure, participant, home, ledger.recent());
         inspector = new Inspector(tenure, participant, firings, cells);
         containment = new Containment(tenure, host, peers, home, firings);
-        health = new LeaderHealth(tenure, cells, firings, home, participant.sweeps(), participant.wideRounds(), host::conditions);
+        health = new LeaderHealth(
+                tenure, cells, firings, home, participant.sweeps(), participant.wideRounds(), host::conditions);
     }
 
     /** Clients are served once the aborts of the last leader's transactions are in the key book. */
@@ -168,6 +172,10 @@ final class ShardLeader {
 
     void dateInherited(long fromUs) {
         tenure.agenda().run(() -> SlowCommits.dateInherited(tenure, fromUs));
+    }
+
+    void reportInherited(List<StaleVote> unreported) {
+        tenure.agenda().run(() -> StaleVotes.report(tenure, unreported));
     }
 
     void stop() {

@@ -47,6 +47,11 @@ final class SteadyClock {
         }
     }
 
+    /** How long ago the last entry was proposed. After a restart only the date can tell, so this takes the longer of the two. */
+    long sinceLastEntryUs() {
+        return Math.max(nowUs(), loop.wallUs() - wallAheadUs) - lastEntryUs;
+    }
+
     /** What was proposed from this time on may have waited for a majority, with no leader left to log how long. */
     OptionalLong slowFromUs() {
         return promptEntryUs == lastEntryUs

@@ -277,13 +277,17 @@ class AlarmLifeTest {
         campus.ask(
                 "a",
                 ShardRequest.newBuilder()
-                        .setDisable(Disable.newBuilder().setRule(rule).setForMs(forMs).setBy("bo")));
+                        .setDisable(Disable.newBuilder()
+                                .setRule(rule)
+                                .setForMs(forMs)
+                                .setBy("bo")));
         campus.pass(20);
     }
 
     private List<Alarm> shown(Sort sort) {
         return campus.status("a").getAlarmsList().stream()
-                .filter(alarm -> alarm.getKind().equals(sort.kind) && alarm.getSubject().equals(sort.subject))
+                .filter(alarm ->
+                        alarm.getKind().equals(sort.kind) && alarm.getSubject().equals(sort.subject))
                 .toList();
     }
 

@@ -1,5 +1,4 @@
 package org.rouse.shard;
-import org.rouse.messages.proto.Alarm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.knownbugs.KnownBug;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.proto.Advance;
@@ -80,7 +80,9 @@ class LateMessagesTest {
         campus.log("a").electAnother();
         campus.pass(100);
         send(PeerMessage.newBuilder()
-                .setConclusion(Conclusion.newBuilder().setTxn(id(1)).setToken(heard.get(0).getToken())));
+                .setConclusion(Conclusion.newBuilder()
+                        .setTxn(id(1))
+                        .setToken(heard.get(0).getToken())));
 
         campus.pass(25_000);
         assertThat(campus.status("a").getAlarmsList()).hasSize(2).allMatch(Alarm::getUnconfirmed);

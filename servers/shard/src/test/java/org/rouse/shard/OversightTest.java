@@ -1,5 +1,4 @@
 package org.rouse.shard;
-import org.rouse.rules.Limits;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,6 +25,7 @@ import org.rouse.messages.proto.ShardStatus;
 import org.rouse.messages.proto.TimelineRow;
 import org.rouse.messages.proto.Totals;
 import org.rouse.messages.proto.ValueData;
+import org.rouse.rules.Limits;
 
 /** What people are told of cells, pauses, waits and their own actions. */
 class OversightTest {

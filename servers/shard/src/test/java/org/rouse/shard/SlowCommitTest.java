@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.Urgency;
 
 /** A sensor's vote goes on aging while its commit is in the log. */
 class SlowCommitTest {
@@ -47,6 +48,30 @@ class SlowCommitTest {
             campus.pass(3_000);
             assertThat(decision(reply).getOutcome()).isEqualTo(COMMITTED);
         }
+    }
+
+    @Test
+    void aClientIsToldTheAgeOfAVoteThatGrewStaleWhileItsCommitWaitedInTheLog() {
+        TestCampus stalling = new TestCampus();
+        stalling.gateway("a").sample("a/co2", 11);
+        stalling.gateway("a").mute.add("a/fan");
+        stalling.pass(100);
+        String lines = "rd a/co2 (\"v\", > 10)\nput a/fan (\"v\", 1)";
+        List<ShardReply> reply = stalling.submit("purge", lines, Urgency.SAFETY);
+        stalling.pass(200);
+        stalling.log("a").stalled = true;
+        stalling.gateway("a").mute.clear();
+        stalling.pass(3_000);
+        stalling.log("a").stalled = false;
+        stalling.pass(100);
+
+        assertThat(TestCampus.decision(reply).getVoteAgeMs()).isBetween(3_000, 3_300);
+        stalling.log("a").electAnother();
+        stalling.pass(100);
+        List<ShardReply> again = stalling.submit("purge", lines, Urgency.SAFETY);
+        stalling.pass(100);
+        assertThat(TestCampus.decision(again)).isEqualTo(TestCampus.decision(reply));
+        assertThat(stalling.alarms("a")).containsOnlyOnce("stale-vote purge");
     }
 
     @Test

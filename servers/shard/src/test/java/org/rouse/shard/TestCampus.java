@@ -1,5 +1,4 @@
 package org.rouse.shard;
-import org.rouse.messages.proto.ShardStatus;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,6 +22,7 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.ReadBag;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.ShardStatus;
 import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.messages.proto.Submit;
 import org.rouse.messages.proto.TxnId;

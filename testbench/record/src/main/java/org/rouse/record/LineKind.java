@@ -17,6 +17,7 @@ enum LineKind {
     TIMER_LAG(RecordLine.TimerLag.class),
     DISAGREEMENT(RecordLine.Disagreement.class),
     CLOCK(RecordLine.Clock.class),
+    STALE_VOTE(RecordLine.StaleVote.class),
     RUN(RecordLine.Run.class);
 
     private static final LineKind[] ALL = values();

@@ -57,6 +57,7 @@ final class LineParser {
                         name(line, "subject"),
                         line.path("text").asText(),
                         whole(line, "count"));
+            case STALE_VOTE -> new RecordLine.StaleVote(name(line, "txn"), time(line, "age"), time(line, "waited"));
             case ENERGY -> energy(line);
             case FAULT -> fault(line);
             case SHOWN_APPLIED -> new RecordLine.ShownApplied(time(line, "t"), name(line, "txn"), name(line, "device"));

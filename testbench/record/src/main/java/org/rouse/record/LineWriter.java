@@ -57,6 +57,7 @@ public final class LineWriter implements Closeable {
             case ANSWER -> answer((ClientAnswer) line);
             case BAG -> bag((RecordLine.Bag) line);
             case ACKNOWLEDGED -> acknowledged((RecordLine.Acknowledged) line);
+            case STALE_VOTE -> staleVote((RecordLine.StaleVote) line);
             case ENERGY -> energy((Energy) line);
             case FAULT -> fault((FaultLine) line);
             case SHOWN_APPLIED -> shown((RecordLine.ShownApplied) line);
@@ -208,6 +209,12 @@ public final class LineWriter implements Closeable {
         word("target", fault.target());
         json.writeStringField("name", fault.name());
         json.writeBooleanField("healed", fault.healed());
+    }
+
+    private void staleVote(RecordLine.StaleVote line) throws IOException {
+        json.writeStringField("txn", line.txn());
+        time("age", line.ageUs());
+        time("waited", line.waitedUs());
     }
 
     private void acknowledged(RecordLine.Acknowledged line) throws IOException {

@@ -19,6 +19,7 @@ public sealed interface RecordLine
                 RecordLine.Numbered,
                 RecordLine.Bag,
                 RecordLine.Acknowledged,
+                RecordLine.StaleVote,
                 RecordLine.ShownApplied,
                 RecordLine.ShownSample,
                 RecordLine.WakeCalls,
@@ -52,6 +53,9 @@ public sealed interface RecordLine
             return new Acknowledged(otherUs, building, alarm, kind, subject, text, count);
         }
     }
+
+    /** The cluster's report that this commit waited so long in the log, and rested on a sensor's vote of this age. Both are upper bounds. */
+    record StaleVote(String txn, long ageUs, long waitedUs) implements RecordLine {}
 
     /** Optional: when a client could first see that this device's part was {@code applied}. */
     record ShownApplied(long atUs, String txn, String device) implements RecordLine {}

@@ -137,15 +137,23 @@ class IsolationCheckTest {
     }
 
     @Test
-    void aHeldSampleMayContradictAVoteForTwoSecondsBeforeAnyFaultOfCoordinatorsHeldTheLogUp() {
+    void aHeldSampleMayContradictAVoteForTwoSecondsAndForLongerOnlyByAReportedWaitForAFaultyLog() {
         Entry high = story.ppm(100, 1500);
         story.sample(1000, CO2, tuple("ppm", 500));
         story.txn(3000).rd(CO2, high, "(\"ppm\", > 1000)").commit();
         story.passes(Check.FRESH_VOTES).passes(Check.VALID_AT_DECISION);
-        story.txn(3001).rd(CO2, high, "(\"ppm\", > 1000)").commit();
+        String late = story.txn(3001).rd(CO2, high, "(\"ppm\", > 1000)").commit().id;
         story.breaks(Check.FRESH_VOTES, "2001 ms").fault(0, 10, "pause", Target.GATEWAY, "a/gw");
         story.fault(4000, 5000, "pause", Target.COORDINATOR, "coordinator-1").breaks(Check.FRESH_VOTES, "2001 ms");
-        story.fault(2990, 3000, "pause", Target.COORDINATOR, "coordinator-2").passes(Check.FRESH_VOTES);
+        story.fault(2990, 3000, "pause", Target.COORDINATOR, "coordinator-2")
+                .breaks(Check.FRESH_VOTES, "no stale vote was reported");
+        story.line(new RecordLine.StaleVote(late, 2_100_000, 0)).breaks(Check.FRESH_VOTES, "had waited only");
+        story.without(RecordLine.StaleVote.class::isInstance)
+                .line(new RecordLine.StaleVote(late, 1_500_000, 10_000))
+                .breaks(Check.FRESH_VOTES, "was reported as");
+        story.without(RecordLine.StaleVote.class::isInstance)
+                .line(new RecordLine.StaleVote(late, 2_100_000, 10_000))
+                .passes(Check.FRESH_VOTES);
     }
 
     @Test

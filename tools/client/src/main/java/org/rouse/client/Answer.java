@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param mayBeRepeat of a rule's commit: its match cannot be told from the one that committed before
  * @param mayHaveMissed of a {@code missed} attempt: nobody can tell whether there was a match
  * @param unheard with either: the devices, or bags of other buildings, whose silence left the doubt
+ * @param voteAgeMs of a commit: the age of its oldest sensor's vote, or zero if none voted
  * @param parts empty in a stream of outcomes
  * @param by of a key: the name of the token that first sent it
  */
@@ -29,6 +30,7 @@ public record Answer(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean mayBeRepeat,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean mayHaveMissed,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unheard,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int voteAgeMs,
         @Nullable String begun,
         @Nullable String decided,
         List<Op> ops,

@@ -1,4 +1,5 @@
 package org.rouse.client;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,4 +8,9 @@ import org.jspecify.annotations.Nullable;
  * @param state {@code good}, {@code expiring}, {@code expired}, {@code revoked} or {@code unseen}; release 0.3.0 does not say
  * @param expires null if its node has not connected to the coordinator that answered
  */
-public record NodeCertificate(String node, int generation, boolean revoked, @Nullable String state, @Nullable String expires) {}
+public record NodeCertificate(
+        String node,
+        int generation,
+        boolean revoked,
+        @Nullable String state,
+        @Nullable String expires) {}

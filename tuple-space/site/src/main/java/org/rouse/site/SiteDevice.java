@@ -1,11 +1,11 @@
 package org.rouse.site;
-import org.rouse.rules.Limits;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
+import org.rouse.rules.Limits;
 import org.rouse.rules.Names;
 
 /**

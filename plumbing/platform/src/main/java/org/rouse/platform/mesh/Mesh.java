@@ -1,7 +1,7 @@
 package org.rouse.platform.mesh;
-import java.time.Instant;
 
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

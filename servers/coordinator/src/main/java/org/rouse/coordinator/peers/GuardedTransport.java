@@ -1,6 +1,6 @@
 package org.rouse.coordinator.peers;
-import java.time.Instant;
 
+import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;

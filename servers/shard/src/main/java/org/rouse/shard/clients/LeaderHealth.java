@@ -1,8 +1,8 @@
 package org.rouse.shard.clients;
-import java.util.function.Function;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
@@ -34,7 +34,14 @@ public final class LeaderHealth {
     private final LoggedAlarms logged;
     private final Function<BuildingPlan, List<Alarm>> ofMachines;
 
-    public LeaderHealth(Tenure tenure, Cells cells, Firings firings, Home home, Sweeps sweeps, WideRounds wideRounds, Function<BuildingPlan, List<Alarm>> ofMachines) {
+    public LeaderHealth(
+            Tenure tenure,
+            Cells cells,
+            Firings firings,
+            Home home,
+            Sweeps sweeps,
+            WideRounds wideRounds,
+            Function<BuildingPlan, List<Alarm>> ofMachines) {
         this.ofMachines = ofMachines;
         logged = new LoggedAlarms(tenure, this::conditions, firings::lastingCauses);
         this.tenure = tenure;

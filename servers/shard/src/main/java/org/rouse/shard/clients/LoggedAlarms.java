@@ -40,16 +40,16 @@ final class LoggedAlarms {
 
     /** The conditions that only a leader's memory holds, and how long its successor may take to notice each. */
     private static final Map<String, Long> NOTICED_WITHIN_US = Map.ofEntries(
-Map.entry("protocol", SOON_US),
-Map.entry("halted", SOON_US),
-Map.entry("in-doubt", SOON_US),
-Map.entry("throttled", SOON_US),
-Map.entry("too-slow", SOON_US),
-Map.entry("expiring", SOON_US),
-Map.entry("expired", SOON_US),
-Map.entry("mixed-releases", SOON_US),
-Map.entry("crowded", 300_000_000L),
-Map.entry("battery", 3_600_000_000L));
+            Map.entry("protocol", SOON_US),
+            Map.entry("halted", SOON_US),
+            Map.entry("in-doubt", SOON_US),
+            Map.entry("throttled", SOON_US),
+            Map.entry("too-slow", SOON_US),
+            Map.entry("expiring", SOON_US),
+            Map.entry("expired", SOON_US),
+            Map.entry("mixed-releases", SOON_US),
+            Map.entry("crowded", 300_000_000L),
+            Map.entry("battery", 3_600_000_000L));
 
     private final Tenure tenure;
     private final Supplier<List<Alarm>> conditions;

@@ -246,7 +246,13 @@ public final class Submissions {
         ShardReply answer = answer(decision);
         tenure.log().afterCommit(() -> {
             uncommitted.remove(decision.getKey());
-            requireNonNull(running.remove(decision.getKey())).waiting.forEach(reply -> reply.accept(answer));
+            Decision committed = tenure.log().asCommitted(decision);
+            ShardReply told = committed.getVoteAgeMs() == decision.getVoteAgeMs()
+                    ? answer
+                    : answer.toBuilder()
+                            .setAnswer(answer.getAnswer().toBuilder().setDecision(committed))
+                            .build();
+            requireNonNull(running.remove(decision.getKey())).waiting.forEach(reply -> reply.accept(told));
         });
         tenure.log().hurry();
     }

@@ -11,6 +11,7 @@ import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Line;
+import org.rouse.shard.leading.StaleVotes;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.Begun;
 import org.rouse.shard.proto.Decided;
@@ -57,11 +58,14 @@ final class AttemptFacts {
         return inTheLog;
     }
 
-    Decision committed(List<Op> ops, Decided owed, Map<String, Value> vouched) {
+    Decision committed(List<Op> ops, int voteAgeMs, Decided owed, Map<String, Value> vouched) {
         long commits = tenure.state().committed();
         Decision decision = decide(
                 work.owner().withValues(work.cause().toBuilder(), vouched).mergeFrom(owed),
-                attempt().setOutcome(Outcome.COMMITTED).addAllOps(ops));
+                attempt()
+                        .setOutcome(Outcome.COMMITTED)
+                        .addAllOps(ops)
+                        .setVoteAgeMs(tenure.clusterVersion() >= StaleVotes.VERSION ? voteAgeMs : 0));
         if (tenure.state().committed() == commits) {
             throw new IllegalStateException(
                     "the log turned down " + Protos.text(id) + ", which held all that it needed");

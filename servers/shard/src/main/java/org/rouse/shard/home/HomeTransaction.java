@@ -361,12 +361,12 @@ public final class HomeTransaction {
     }
 
     /** {@code vouched} has the values that it commits with, if they may differ from those that it began with. */
-    void commit(List<Op> ops, Decided owed, Map<String, Value> vouched) {
+    void commit(List<Op> ops, int voteAgeMs, Decided owed, Map<String, Value> vouched) {
         if (!work.owner().stillWants()) {
             cancel("some of it is no longer wanted");
             return;
         }
-        finish(facts.committed(ops, owed, vouched));
+        finish(facts.committed(ops, voteAgeMs, owed, vouched));
     }
 
     private void beginRound() {

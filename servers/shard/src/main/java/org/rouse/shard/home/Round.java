@@ -400,6 +400,15 @@ final class Round {
                 && shares.all().stream().anyMatch(share -> share.progress.getSenses());
     }
 
+    /** Of the oldest vote of a sensor, rounded up. Zero if none has voted. */
+    private int voteAgeMs() {
+        long ageMs = 0;
+        for (Share share : shares.all()) {
+            ageMs = share.progress.getSenses() ? Math.max(ageMs, share.voteAgeUs() / 1000 + 1) : ageMs;
+        }
+        return (int) ageMs;
+    }
+
     private void decide() {
         List<Op> ops = new ArrayList<>();
         List<List<WatchedWrite>> watched = new ArrayList<>();
@@ -431,6 +440,7 @@ final class Round {
         }
         transaction.commit(
                 script.inLineOrder(ops),
+                voteAgeMs(),
                 home.deliveries.owedBy(transaction.id, shares.all(), watched),
                 script.sent().isEmpty() ? Map.of() : Bindings.read(values.bound()));
     }

@@ -1,11 +1,11 @@
 package org.rouse.shard.inspect;
-import org.rouse.rules.Limits;
 
 import java.util.Map;
 import org.rouse.messages.Figures;
 import org.rouse.messages.proto.BatteryRow;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.rules.Fitness;
+import org.rouse.rules.Limits;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.tracing.Usage;
 

@@ -7,9 +7,11 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Decision;
 import org.rouse.platform.Loop;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
+import org.rouse.shard.proto.StaleVote;
 import org.rouse.shard.state.ShardState;
 
 /**
@@ -36,6 +38,7 @@ public final class Proposals {
     private int version;
     private int uncommittedFacts;
     private long proposedUs;
+    private List<StaleVote> justStale = List.of();
 
     private static final class Batch {
         final LogEntry.Builder entry = LogEntry.newBuilder();
@@ -159,11 +162,23 @@ public final class Proposals {
         if (lagUs() >= SlowCommits.SLOW_US) {
             SlowCommits.dateOwn(tenure, batch.entry.getFactsList());
         }
+        long waitedUs = lagUs() + tenure.suspensions().lostSinceUs(batch.entry.getSteadyUs());
+        justStale = StaleVotes.among(batch.entry.getFactsList(), waitedUs);
+        StaleVotes.report(tenure, justStale);
         for (int index = 0; index < batch.waiting.size(); index++) {
             batch.waiting.get(index).run();
         }
         uncommittedFacts -= batch.entry.getFactsCount();
         proposed.removeFirst();
+    }
+
+    /** For a task that has waited for this decision's commit: the decision with the age of its votes, if they have grown stale. */
+    public Decision asCommitted(Decision decision) {
+        return justStale.stream()
+                .filter(stale -> stale.getTxn().equals(decision.getTxn()))
+                .findAny()
+                .map(stale -> StaleVotes.withAge(decision, stale))
+                .orElse(decision);
     }
 
     public boolean hasRoom() {
@@ -201,6 +216,9 @@ public final class Proposals {
     private void propose(Batch batch) {
         if (batch == open) {
             open = new Batch();
+            if (version >= StaleVotes.VERSION) {
+                batch.entry.setUncommitted(proposed.size());
+            }
             proposed.add(batch);
             proposedUs = tenure.steadyUs();
             batch.entry

@@ -1,11 +1,11 @@
 package org.rouse.shard.participant;
-import org.rouse.shard.leading.SlowCommits;
 
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashSet;
 import java.util.Set;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.shard.leading.SlowCommits;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Settled;
@@ -47,7 +47,9 @@ public final class Pending {
 
     /** When the part becomes overdue, on the steady clock. One with no date may have waited for its commit for as long as is not logged. */
     public static long dueUs(Tenure tenure, String device, PendingPart part) {
-        return (part.hasCommittedSteadyUs() ? part.getCommittedSteadyUs() : part.getSinceSteadyUs() + SlowCommits.SLOW_US)
+        return (part.hasCommittedSteadyUs()
+                        ? part.getCommittedSteadyUs()
+                        : part.getSinceSteadyUs() + SlowCommits.SLOW_US)
                 + requireNonNull(tenure.plan().devices().get(device)).getWakePeriodMs() * 1000L
                 + GRACE_US;
     }

@@ -170,6 +170,7 @@ public final class ShardState {
                 alarms.end(Set.copyOf(fact.getAlarmsChanged().getEndedList()), listener);
                 notes.forgetRadioAlarms();
             }
+            case STALE_VOTE -> {}
             case RADIO_ALARM -> notes.noteRadio(fact.getRadioAlarm());
             case MENDING -> MendingFacts.mend(this, fact.getMending());
             case FENCED ->

@@ -19,6 +19,7 @@ import org.rouse.record.RecordLine;
 import org.rouse.record.RecordedOp;
 import org.rouse.record.Recorder;
 import org.rouse.shard.ReplicaContents;
+import org.rouse.shard.proto.StaleVote;
 
 /** Writes a coordinator's part of the record. */
 public final class RecordingListener implements NodeListener {
@@ -80,6 +81,12 @@ public final class RecordingListener implements NodeListener {
     @Override
     public void applied(String building, long index, byte[] entry, Supplier<ReplicaContents> contents) {
         replicas.applied(building, index, entry, contents);
+    }
+
+    @Override
+    public void staleVote(StaleVote stale) {
+        recorder.write(new RecordLine.StaleVote(
+                Protos.text(stale.getTxn()), stale.getAgeMs() * 1000, stale.getWaitedMs() * 1000));
     }
 
     @Override

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.rules.Priority;
 
 /** The fan's bound is 15 s. */

@@ -55,8 +55,7 @@ class FailingSeedsTest {
     }
 
     @Test
-    @KnownBug(name = "slow-log-ages-a-vote", failsWith = "fresh-votes")
-    void aVoteIsFreshThoughItsCommitWaitsInTheLog() {
+    void aVoteThatGrowsStaleInTheLogIsReported() {
         assertHolds(9_500_364);
     }
 

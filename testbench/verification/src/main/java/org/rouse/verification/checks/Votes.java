@@ -9,6 +9,7 @@ import java.util.Map;
 import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine;
+import org.rouse.record.RecordLine;
 import org.rouse.record.RecordedOp;
 import org.rouse.site.Point;
 import org.rouse.tuples.Pattern;
@@ -62,15 +63,32 @@ public final class Votes {
                 || (!pattern.fits(requireNonNull(sample.tuple())) && !Deadbands.hides(device, sample, pattern));
     }
 
-    /** The record has the time of a decision, not of its proposal. Only a fault of coordinators can come between the two. */
+    /** The bound holds at the proposal. Only a fault of coordinators can hold the commit up beyond it, and the cluster must then say so. */
     static void fresh(History history, Findings findings) {
         Spans slowLog = history.outages().disturbing(FaultLine.Target.COORDINATOR);
+        Map<String, RecordLine.StaleVote> reports = new HashMap<>();
+        history.record()
+                .extras(RecordLine.StaleVote.class)
+                .forEach(report -> reports.putIfAbsent(report.txn(), report));
+        long stalestUs = STALEST_US + history.record().uncertaintyUs();
         for (Contradiction stale : contradictions(history)) {
-            long proposedUs = slowLog.startOfStretchUs(stale.commit().decidedUs());
-            if (proposedUs - stale.sample().atUs()
-                    > STALEST_US + history.record().uncertaintyUs()) {
+            if (stale.staleUs() <= stalestUs) {
+                continue;
+            }
+            RecordLine.StaleVote report = reports.get(stale.commit().attempt().txn());
+            String wrong = null;
+            if (!slowLog.touches(stale.sample().atUs(), stale.commit().decidedUs())) {
+                wrong = "";
+            } else if (report == null) {
+                wrong = ", and no stale vote was reported";
+            } else if (stale.staleUs() - report.waitedUs() > stalestUs) {
+                wrong = ", which had waited only " + Times.text(report.waitedUs());
+            } else if (stale.staleUs() > report.ageUs() + history.slackUs()) {
+                wrong = ", whose vote was reported as " + Times.text(report.ageUs()) + " old";
+            }
+            if (wrong != null) {
                 findings.add(
-                        "a sample had contradicted an rd for " + Times.text(stale.staleUs()) + " at its commit",
+                        "a sample had contradicted an rd for " + Times.text(stale.staleUs()) + " at its commit" + wrong,
                         stale.sample(),
                         stale.commit().attempt());
             }

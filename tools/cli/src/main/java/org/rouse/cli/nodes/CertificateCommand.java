@@ -1,9 +1,9 @@
 package org.rouse.cli.nodes;
-import java.util.Objects;
 
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
@@ -20,7 +20,11 @@ public final class CertificateCommand {
     int list(@Mixin ClusterOptions cluster, @Mixin Output output) throws IOException {
         List<NodeCertificate> certificates = cluster.client().certificates();
         Columns rows = new Columns("node", "renewals", "state", "until");
-        certificates.forEach(one -> rows.add(one.node(), one.generation(), one.revoked() ? "revoked" : Objects.requireNonNullElse(one.state(), "not revoked"), Objects.requireNonNullElse(one.expires(), "")));
+        certificates.forEach(one -> rows.add(
+                one.node(),
+                one.generation(),
+                one.revoked() ? "revoked" : Objects.requireNonNullElse(one.state(), "not revoked"),
+                Objects.requireNonNullElse(one.expires(), "")));
         output.result(Map.of("certificates", certificates), rows::toString);
         return Exit.FINE;
     }

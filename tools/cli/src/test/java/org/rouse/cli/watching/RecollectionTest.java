@@ -63,7 +63,7 @@ class RecollectionTest {
                 null,
                 false,
                 false,
-                List.of(),
+                List.of(), 0,
                 at,
                 at,
                 List.of(),

@@ -142,9 +142,26 @@ class WebhookTest {
         for (int count = 1; count <= 2; count++) {
             tell(Map.of(
                     "b1:1",
-                    new OpenAlarm("b1:1", "b1", "raised", "warm", "too warm", null, count, false, true, false, true, "ann", "now")));
+                    new OpenAlarm(
+                            "b1:1",
+                            "b1",
+                            "raised",
+                            "warm",
+                            "too warm",
+                            null,
+                            count,
+                            false,
+                            true,
+                            false,
+                            true,
+                            "ann",
+                            "now")));
         }
-        assertThat(bodies).hasSize(2).last().asString().contains("\"opened\":[]", "\"cleared\":[]", "\"acknowledged_by\":\"ann\"");
+        assertThat(bodies)
+                .hasSize(2)
+                .last()
+                .asString()
+                .contains("\"opened\":[]", "\"cleared\":[]", "\"acknowledged_by\":\"ann\"");
 
         tell(Map.of("b1:1", new OpenAlarm("b1:1", "b1", "raised", "warm", "too warm", null, 3)));
         assertThat(bodies).hasSize(3).last().asString().contains("\"acknowledged\":[]", "\"cleared\":[]");
