@@ -17,18 +17,18 @@ class NodeAlarmsTest {
     void certificatesAreWarnedOfHalfAYearAheadAndThenShownAsExpiredWithNoRestartSafe() {
         TestCluster cluster = withASite(Release.CURRENT);
         Instant end = Instant.ofEpochMilli(cluster.clock.wallUs() / 1000).plus(Duration.ofDays(181));
-        List.of("coordinator-1", "coordinator-2", "coordinator-3", "b2/gw")
+        List.of("coordinator-1", "coordinator-2", "coordinator-3", "b1/gw")
                 .forEach(node -> cluster.certificateExpiries.put(node, end));
         assertThat(alarms(cluster)).isEmpty();
-        assertThat(states(cluster)).containsExactly("GOOD", "GOOD", "GOOD", "UNSEEN", "GOOD");
+        assertThat(states(cluster)).containsExactly("GOOD", "GOOD", "GOOD", "GOOD", "UNSEEN");
 
         cluster.wallAheadUs = Duration.ofDays(2).toSeconds() * SECOND_US;
-        assertThat(alarms(cluster)).containsExactly("expiring cluster", "expiring b2");
+        assertThat(alarms(cluster)).containsExactly("expiring cluster", "expiring b1");
         assertThat(cluster.status(1).margin().safeToRestart()).hasSize(3);
 
         cluster.wallAheadUs = Duration.ofDays(182).toSeconds() * SECOND_US;
-        assertThat(alarms(cluster)).containsExactly("expired cluster", "expired b2");
-        assertThat(states(cluster)).containsExactly("EXPIRED", "EXPIRED", "EXPIRED", "UNSEEN", "EXPIRED");
+        assertThat(alarms(cluster)).containsExactly("expired cluster", "expired b1");
+        assertThat(states(cluster)).containsExactly("EXPIRED", "EXPIRED", "EXPIRED", "EXPIRED", "UNSEEN");
         assertThat(cluster.status(1).margin().safeToRestart()).isEmpty();
 
         cluster.certificateExpiries.replaceAll((node, old) -> old.plus(Duration.ofDays(3650)));

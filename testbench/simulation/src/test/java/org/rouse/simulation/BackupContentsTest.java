@@ -17,6 +17,8 @@ import org.rouse.coordinator.UnavailableException;
 import org.rouse.coordinator.mending.BackupReader;
 import org.rouse.coordinator.mending.Backups;
 import org.rouse.knownbugs.KnownBug;
+import org.rouse.messages.proto.Acknowledge;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Disable;
@@ -149,6 +151,35 @@ class BackupContentsTest {
         assertThat(shop.ask("b1", dose).getAnswer().getDecision()).isEqualTo(first);
         assertThat(shop.tuples("b1/notes")).containsExactly("(1)");
         assertThat(Backups.lacks(read(backup).checkWhole())).isEmpty();
+    }
+
+    @Test
+    void aRestoredAlarmKeepsItsAcknowledgementAndStaysOpenUntilItsCauseHasEnded() {
+        shop.apply(shop.edited("put b1/purges (1)", "alarm \"bad air\""));
+        shop.sample("b1/co2", "ppm", 1500);
+        long id = raised().get(0).getId();
+        shop.ask(
+                "b1",
+                ShardRequest.newBuilder()
+                        .setAcknowledge(Acknowledge.newBuilder().setAlarm(id).setBy("ann")));
+        List<Alarm> marked = raised();
+        byte[] backup = shop.backUp();
+        shop.loseCoordinators(Action.WIPE);
+        shop.restore(backup);
+        assertThat(raised())
+                .singleElement()
+                .extracting(Alarm::getAcknowledged)
+                .isEqualTo(marked.get(0).getAcknowledged());
+
+        shop.resume();
+        shop.pass(60);
+        assertThat(raised()).singleElement().matches(alarm -> alarm.getId() == id && !alarm.getCauseEnded());
+    }
+
+    private List<Alarm> raised() {
+        return shop.ask("b1", ShardRequest.newBuilder().setStatus(true)).getStatus().getAlarmsList().stream()
+                .filter(alarm -> alarm.getKind().equals("raised"))
+                .toList();
     }
 
     @Test

@@ -205,12 +205,19 @@ final class LoggedAlarms {
                 || !tenure.plan().namesIn(deviceOrCell).isEmpty();
     }
 
-    /** The rules of a paused building do not see the plant, so no cause ends in a pause. */
+    /** The rules do not see the plant in a pause, nor afterwards until the devices have joined again. */
+    private boolean areRulesBlind() {
+        return tenure.isPaused()
+                || (tenure.state().epoch().number() > 0
+                        && tenure.steadyUs() - tookOverUs < SOON_US
+                        && tenure.state().roll().stream().anyMatch(device -> device.loggedSample() == 0));
+    }
+
     private List<Long> endedCauses() {
         List<Alarm> lasting = tenure.state().alarms().all().stream()
                 .filter(RaisedAlarms::lasts)
                 .toList();
-        return lasting.isEmpty() || tenure.isPaused()
+        return lasting.isEmpty() || areRulesBlind()
                 ? List.of()
                 : lasting.stream()
                         .filter(lastingCauses.get().negate())

@@ -1,4 +1,6 @@
 package org.rouse.simulation.cases;
+import org.rouse.verification.history.History;
+import org.rouse.verification.checks.Votes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,17 +18,25 @@ class StaleVoteTest {
     private static final String RULE =
             "rule purge priority safety\nwhen\nrd a/smoke (\"v\", 1)\ndo\nput a/fan (\"v\", 1)\nend";
 
-    @ParameterizedTest
-    @ValueSource(ints = {6020, 6040, 6060, 6080, 6100, 6120, 6150, 6180, 6210, 6250, 6300, 6400})
-    void aSafetyCommitThatALaterLeaderCompletesOnAStaleVoteRaisesAnAlarm(int atMs, @TempDir Path folder) {
-        Stage stage = smoke(folder).wireDelayMs(10);
-        for (int follower = 2; follower <= 3; follower++) {
-            stage.fault("at: " + atMs + "ms, do: pause, target: coordinator " + follower + ", for: 6s");
-        }
-        CompletableFuture<List<String>> alarms = stage.alarmTextsAt(30_000, "stale-vote");
+    /** The majority goes at each moment of the firing in turn, so that one of them falls between the proposal and the commit. */
+    @Test
+    void aSafetyCommitThatALaterLeaderCompletesOnAStaleVoteRaisesAnAlarm(@TempDir Path folder) {
+        int staleCommits = 0;
+        for (int atMs = 6_000; atMs < 6_300; atMs += 30) {
+            Stage stage = smoke(folder).wireDelayMs(30);
+            for (int follower = 2; follower <= 3; follower++) {
+                stage.fault("at: " + atMs + "ms, do: pause, target: coordinator " + follower + ", for: 6s");
+            }
+            CompletableFuture<List<String>> alarms = stage.alarmsAt(25_000);
 
-        Played played = stage.play(40);
-        System.out.println("STALE " + atMs + " " + played.record().extras(RecordLine.StaleVote.class) + alarms.join());
+            Played played = stage.play(30);
+            if (Votes.contradictions(new History(played.scenario(), played.record())).stream()
+                    .anyMatch(contradiction -> contradiction.staleUs() > 2_000_000)) {
+                staleCommits++;
+                assertThat(alarms.join()).contains("stale-vote purge");
+            }
+        }
+        assertThat(staleCommits).isPositive();
     }
 
     @Test
