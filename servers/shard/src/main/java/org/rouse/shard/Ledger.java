@@ -87,7 +87,7 @@ final class Ledger implements ShardState.Listener {
     void apply(LogEntry entry) {
         reach(entry.getFormat(), entry.getSteadyUs(), entry.getWallUs());
         clock.follow(entry);
-        unreported.follow(entry, clock.sinceLastEntryUs());
+        unreported.follow(entry, clock.sinceUs(entry));
         recent.trim(building, host.heap().outcomes());
         for (Fact fact : entry.getFactsList()) {
             visibility.note(fact, entry.getFormat(), state);

@@ -47,9 +47,9 @@ final class SteadyClock {
         }
     }
 
-    /** How long ago the last entry was proposed. After a restart only the date can tell, so this takes the longer of the two. */
-    long sinceLastEntryUs() {
-        return Math.max(nowUs(), loop.wallUs() - wallAheadUs) - lastEntryUs;
+    /** How long ago the entry was proposed. After a restart only the date can tell, so this takes the longer of the two. */
+    long sinceUs(LogEntry entry) {
+        return Math.max(nowUs() - entry.getSteadyUs(), loop.wallUs() - entry.getWallUs());
     }
 
     /** What was proposed from this time on may have waited for a majority, with no leader left to log how long. */

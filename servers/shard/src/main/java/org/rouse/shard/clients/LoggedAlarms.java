@@ -41,6 +41,7 @@ final class LoggedAlarms {
     /** The conditions that only a leader's memory holds, and how long its successor may take to notice each. */
     private static final Map<String, Long> NOTICED_WITHIN_US = Map.ofEntries(
             Map.entry("protocol", SOON_US),
+            Map.entry("outdated", SOON_US),
             Map.entry("halted", SOON_US),
             Map.entry("in-doubt", SOON_US),
             Map.entry("throttled", SOON_US),

@@ -22,6 +22,7 @@ import org.rouse.shard.home.ChannelTurns;
 import org.rouse.shard.leading.Tenure;
 import org.rouse.shard.participant.WideRounds;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.state.RaisedAlarms;
 
 /** The alarms that say beforehand what the radio will not manage: a {@code safety} rule's deadline, or a cell's work. And that it is dead. */
 final class RadioAlarms {

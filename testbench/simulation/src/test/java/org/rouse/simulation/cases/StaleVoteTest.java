@@ -1,6 +1,4 @@
 package org.rouse.simulation.cases;
-import org.rouse.verification.history.History;
-import org.rouse.verification.checks.Votes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,9 +7,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.record.RecordLine;
+import org.rouse.verification.checks.Votes;
+import org.rouse.verification.history.History;
 
 /** A building loses its majority just as a commit enters its log, and the room changes meanwhile. */
 class StaleVoteTest {
