@@ -153,6 +153,20 @@ class ConsoleTest(DemoCase):
         self.assertEqual(self.browser.texts("#page img, #page b"), [])
         self.expect_errors("acknowledge .* 403")
 
+    def test_a_condition_that_is_acknowledged_stays_listed_with_its_mark_until_it_clears(self):
+        self.visit("rules")
+        rule = until("a rule", lambda: self.browser.texts("tbody a"))[0]
+        self.rouse("disable", rule, "--for", "1h")
+        self.browser.evaluate("location.hash = '#alarms?search=disabled'")
+        self.browser.click("[data-action=acknowledge]")
+        self.browser.await_text(".alarms tbody", "Acknowledged by admin")
+        self.picture("acknowledged")
+        (alarm,) = [alarm for alarm in self.rouse("alarms")["alarms"] if alarm["kind"] == "disabled"]
+        self.assertEqual((alarm["acknowledged_by"], alarm["active"], alarm["clears_itself"]), ("admin", True, True))
+
+        self.rouse("disable", rule, "--for", "0")
+        self.assertNotIn("disabled", [alarm["kind"] for alarm in self.rouse("alarms")["alarms"]])
+
     def test_a_second_click_acknowledges_no_second_alarm_and_counts_are_shown(self):
         for text in ("pair one", "pair two"):
             self.rouse("txn", 'none b01/c01/lab-2/state ("x")', f'alarm "{text}"')

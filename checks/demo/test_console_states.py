@@ -234,13 +234,13 @@ class ConsoleStatesTest(unittest.TestCase):
         self.assertNotRegex(self.browser.texts("#page")[0], "has no cells|aborted of 0")
         self.browser.await_text("#trouble", "cut off.*Go on at coordinator-2")
 
-    def test_a_long_list_of_alarms_begins_with_a_dead_gateway_and_then_the_newest(self):
+    def test_a_long_list_of_alarms_keeps_a_dead_gateway_and_the_newest(self):
         raised = [alarm(number, f"bed {number}.") | {"since": f"2030-01-02T03:{number // 60:02}:{number % 60:02}Z"}
                   for number in range(1, 251)]
         dead = alarm("c1", "no gateway serves this cell") | {"kind": "unserved", "clears_itself": True, "since": "2029-01-01T00:00:00Z"}
         self.server.answers["status"] = status(raised, [dead])
 
-        self.show("alarms", r"(?s)no gateway serves this cell.*bed 250\..*bed 249\..*200 of 251")
+        self.show("alarms", r"(?s)no gateway serves this cell.*bed 52\..*bed 250\..*200 of 251")
 
     def test_an_acknowledged_alarm_whose_cause_lasts_stays_and_says_who_acknowledged_it(self):
         marked = {"acknowledged": True, "acknowledged_by": "ann", "acknowledged_at": "2030-01-02T03:04:05Z"}

@@ -18,11 +18,15 @@ const idOf = ({building, id}) => `${building}:${id}`;
 const keyOf = alarm => alarm.id && !alarm.clears_itself ? idOf(alarm)
   : `${alarm.kind} ${alarm.subject} ${alarm.kind === 'waiting' ? alarm.text : ''}`;
 
-const mostUrgentFirst = (one, other) => WIDE_KINDS.includes(other.kind) - WIDE_KINDS.includes(one.kind)
-  || Boolean(one.acknowledged) - Boolean(other.acknowledged)
-  || Date.parse(other.since) - Date.parse(one.since) || 0;
+const byUrgency = (one, other) => WIDE_KINDS.includes(other.kind) - WIDE_KINDS.includes(one.kind)
+  || Boolean(one.acknowledged) - Boolean(other.acknowledged);
+const byAge = (one, other) => (Date.parse(one.since) || 0) - (Date.parse(other.since) || 0);
 
-/** The widest come first, then those that nobody has acknowledged, newest first. A cell that spans buildings is one alarm. */
+/** The most urgent and newest that fit. A new one goes below those of its urgency, so that it moves few buttons. */
+const onThePage = found => [...found].sort((one, other) => byUrgency(one, other) || byAge(other, one)).slice(0, MOST_ROWS)
+  .sort((one, other) => byUrgency(one, other) || byAge(one, other));
+
+/** A cell that spans buildings is one alarm. */
 export function openAlarms(status) {
   const alarms = new Map();
   for (const {name, leader, waiting_for: text, alarms: own} of status.buildings) {
@@ -33,7 +37,7 @@ export function openAlarms(status) {
       alarms.set(keyOf(placed), !known || (alarm.acknowledged && !known.acknowledged) ? placed : known);
     }
   }
-  return [...alarms.values()].sort(mostUrgentFirst);
+  return [...alarms.values()];
 }
 
 export async function acknowledge({building, id}) {
@@ -87,8 +91,8 @@ export const alarms = {
           ['Since', alarm => dateAndTime(alarm.since), 'since'],
           ['Times', alarm => alarm.id && !alarm.clears_itself && count(alarm.count), 'number times'],
           ['', alarm => button(alarm, cluster), 'number action'],
-        ], steady(memory, found.slice(0, MOST_ROWS), keyOf), search ? 'Nothing fits this search.' : 'No alarm is open.', 'steady alarms'),
-        found.length > MOST_ROWS && tag('footer', {}, `${MOST_ROWS} of ${count(found.length)}. Search to find the others.`)),
+        ], steady(memory, onThePage(found), keyOf), search ? 'Nothing fits this search.' : 'No alarm is open.', 'steady alarms'),
+        found.length > MOST_ROWS && tag('footer', {}, `${MOST_ROWS} of ${count(found.length)}. Search to find the older ones.`)),
       note('An alarm stays open while its cause lasts, even when acknowledged. One with a count of times also waits for an operator; the others clear by themselves.'),
       acknowledged(memory, fits),
     ];
