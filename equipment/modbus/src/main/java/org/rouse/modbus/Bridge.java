@@ -1,5 +1,7 @@
 package org.rouse.modbus;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -32,6 +34,8 @@ final class Bridge {
     private final Runnable onUnused;
     private final List<Unit> units = new ArrayList<>();
     private final List<BridgeConnection> connections = new ArrayList<>();
+    /** Those with a request, oldest first. On a serial line each waits for those before it, which is no fault of its unit's. */
+    private final List<BridgeConnection> inUse = new ArrayList<>();
 
     private int mostConnections;
     /** One count for all the connections, since some bridges send each answer to all of them. */
@@ -86,6 +90,15 @@ final class Bridge {
             }
         }
 
+        private void answer(Waiting request, Answer answer) {
+            if (!(answer instanceof Request.Unsent)) {
+                misses = isMiss(answer) ? Math.min(MOST_MISSES, misses + 1) : 0;
+            }
+            if (units.contains(this)) {
+                request.then.accept(answer);
+            }
+        }
+
         private boolean isDead() {
             return misses >= MISSES_OF_THE_DEAD;
         }
@@ -132,7 +145,7 @@ final class Bridge {
                 && connections.get(connections.size() - 1).isFree()) {
             connections.remove(connections.size() - 1).close();
         }
-        while (connections.stream().filter(connection -> !connection.isFree()).count() < mostConnections) {
+        while (inUse.size() < mostConnections) {
             boolean deadMay = loop.nowUs() >= deadFromUs || units.stream().allMatch(Unit::isDead);
             Optional<Unit> next = units.stream()
                     .filter(unit -> unit.waiting != null && (deadMay || !unit.isDead()))
@@ -148,37 +161,55 @@ final class Bridge {
     }
 
     private void send(Unit unit) {
-        Waiting waiting = unit.waiting;
-        if (waiting == null) {
-            return;
-        }
+        Waiting waiting = requireNonNull(unit.waiting);
         unit.waiting = null;
         long sentUs = loop.nowUs();
         boolean isRationed = unit.isDead() && !units.stream().allMatch(Unit::isDead);
         if (isRationed) {
             deadFromUs = Long.MAX_VALUE;
         }
-        long timeoutUs = unit.timeoutUs + (unit != cloggedBy && sentUs < cloggedUntilUs ? cloggedUntilUs - sentUs : 0);
-        freeConnection(unit.spec).ask(waiting.request, unit.spec.getUnit(), timeoutUs, waiting.untilUs, answer -> {
-            long nowUs = loop.nowUs();
-            boolean missed = answer instanceof Request.Lost
-                    || (answer instanceof Request.Declined declined && declined.isFromBridge());
-            if (!(answer instanceof Request.Unsent)) {
-                unit.misses = missed ? Math.min(MOST_MISSES, unit.misses + 1) : 0;
-            }
+        BridgeConnection connection = freeConnection(unit.spec);
+        long fromUs = unit == cloggedBy ? sentUs : Math.max(sentUs, cloggedUntilUs);
+        inUse.add(connection);
+        connection.ask(waiting.request, unit.spec.getUnit(), unit.timeoutUs, fromUs, waiting.untilUs, answer -> {
+            long tookUs = loop.nowUs() - sentUs;
             if (isRationed) {
                 // A gateway that hung meanwhile has not wasted the line.
-                deadFromUs = nowUs + (missed ? PAUSE_FOR_EACH_WASTED * Math.min(nowUs - sentUs, timeoutUs) : 0);
+                long wastedUs = isMiss(answer) ? Math.min(tookUs, 2 * unit.timeoutUs) : 0;
+                deadFromUs = loop.nowUs() + PAUSE_FOR_EACH_WASTED * wastedUs;
             }
-            if (answer instanceof Request.Lost && nowUs - sentUs >= timeoutUs) {
-                cloggedBy = unit;
-                cloggedUntilUs = nowUs + unit.timeoutUs;
+            free(connection, unit, answer instanceof Request.Lost && tookUs >= unit.timeoutUs);
+            if (answer instanceof Request.Lost lost && lost.unreached() && inUse.isEmpty()) {
+                failAllThatWait(lost);
             }
-            if (units.contains(unit)) {
-                waiting.then.accept(answer);
-            }
+            unit.answer(waiting, answer);
             dispatchAfter(0);
         });
+    }
+
+    private void free(BridgeConnection connection, Unit unit, boolean timedOut) {
+        if (timedOut) {
+            cloggedBy = unit;
+            cloggedUntilUs = loop.nowUs() + unit.timeoutUs;
+        }
+        int place = inUse.indexOf(connection);
+        inUse.remove(place);
+        inUse.listIterator(place).forEachRemaining(later -> later.waitAfresh(timedOut ? unit.timeoutUs : 0));
+    }
+
+    /** Each would take a time-out to learn the same, and be shown as sound until its turn. */
+    private void failAllThatWait(Answer answer) {
+        for (Unit unit : List.copyOf(units)) {
+            Waiting waiting = unit.waiting;
+            unit.waiting = null;
+            if (waiting != null) {
+                unit.answer(waiting, answer);
+            }
+        }
+    }
+
+    private static boolean isMiss(Answer answer) {
+        return answer instanceof Request.Lost || (answer instanceof Request.Declined declined && declined.isFromBridge());
     }
 
     private BridgeConnection freeConnection(ModbusSpec spec) {

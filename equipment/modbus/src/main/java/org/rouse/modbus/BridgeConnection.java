@@ -23,6 +23,7 @@ final class BridgeConnection {
     private @Nullable Exchange exchange;
     private Loop.@Nullable Timer timer;
     private boolean hasAnswered;
+    private long cloggedUntilUs;
 
     /** A request, from when it is handed over until it ends. */
     private static final class Exchange {
@@ -57,16 +58,24 @@ final class BridgeConnection {
         return exchange == null;
     }
 
-    /** The request is not sent after {@code untilUs}. */
-    void ask(Request request, int unit, long timeoutUs, long untilUs, Consumer<Answer> then) {
+    /** The request is not sent after {@code untilUs}, and its time-out does not begin before {@code fromUs}. */
+    void ask(Request request, int unit, long timeoutUs, long fromUs, long untilUs, Consumer<Answer> then) {
         if (exchange != null) {
             throw new IllegalStateException("a connection to " + host + " has two requests");
         }
+        cloggedUntilUs = fromUs;
         exchange = new Exchange(request, unit, timeoutUs, untilUs, then);
         if (connection == null) {
             connect(exchange);
         } else {
             send(exchange);
+        }
+    }
+
+    /** Gives the request its whole time-out again, and so much more, since it may have been waiting in the bridge until now. */
+    void waitAfresh(long extraUs) {
+        if (exchange != null && exchange.transaction >= 0) {
+            giveUpAfter(exchange, false, extraUs);
         }
     }
 
@@ -76,7 +85,7 @@ final class BridgeConnection {
     }
 
     private void connect(Exchange waiting) {
-        giveUpAfter(waiting, "no connection");
+        giveUpAfter(waiting, true, 0);
         connection = network.connect(host, port, new Network.Listener() {
             @Override
             public void opened() {
@@ -116,17 +125,19 @@ final class BridgeConnection {
             end(current.transaction < 0 ? new Request.Unsent() : new Request.Lost("the connection has closed"));
         } else if (connection != null) {
             current.transaction = transactions.getAsInt();
-            giveUpAfter(current, "no answer");
+            giveUpAfter(current, false, Math.max(0, cloggedUntilUs - loop.nowUs()));
             connection.send(current.request.frame(current.transaction, current.unit));
         }
     }
 
-    private void giveUpAfter(Exchange current, String what) {
+    private void giveUpAfter(Exchange current, boolean isConnecting, long extraUs) {
         cancelTimer();
-        timer = loop.after(current.timeoutUs, () -> {
+        timer = loop.after(current.timeoutUs + extraUs, () -> {
             reset();
-            end(new Request.Lost(what + " within " + current.timeoutUs / 1_000 + " ms"
-                    + (current.sawOtherFrames ? ", only frames for another unit or request" : "")));
+            end(new Request.Lost(
+                    (isConnecting ? "no connection" : "no answer") + " within " + current.timeoutUs / 1_000 + " ms"
+                            + (current.sawOtherFrames ? ", only frames for another unit or request" : ""),
+                    isConnecting));
         });
     }
 

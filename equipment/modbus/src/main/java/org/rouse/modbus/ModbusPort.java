@@ -29,7 +29,7 @@ final class ModbusPort implements Port {
     private static final int MOST_REGISTERS = 125;
     private static final int MOST_BITS = 2_000;
     private static final long BUSY_PAUSE_US = 50_000;
-    private static final long BUSY_PATIENCE_US = 500_000;
+    private static final int BUSY_PAUSES = 10;
 
     private final ModbusSpec spec;
     private final List<Register> registers;
@@ -204,16 +204,16 @@ final class ModbusPort implements Port {
     }
 
     private void ask(Request request, long untilUs, Consumer<Answer> then) {
-        askWhileBusy(request, untilUs, loop.nowUs() + BUSY_PATIENCE_US, then);
+        askWhileBusy(request, untilUs, BUSY_PAUSES, then);
     }
 
-    private void askWhileBusy(Request request, long untilUs, long patientUntilUs, Consumer<Answer> then) {
+    private void askWhileBusy(Request request, long untilUs, int pausesLeft, Consumer<Answer> then) {
         unit.ask(request, urgency, untilUs, answer -> {
             boolean isBusy = answer instanceof Declined declined
                     && (declined.code() == Declined.BUSY
                             || (declined.code() == Declined.STILL_WORKING && request.reads() > 0));
-            if (isBusy && loop.nowUs() < patientUntilUs) {
-                loop.after(BUSY_PAUSE_US, () -> askWhileBusy(request, untilUs, patientUntilUs, then));
+            if (isBusy && pausesLeft > 0) {
+                loop.after(BUSY_PAUSE_US, () -> askWhileBusy(request, untilUs, pausesLeft - 1, then));
             } else {
                 then.accept(answer);
             }

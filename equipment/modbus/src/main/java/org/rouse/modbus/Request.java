@@ -54,7 +54,12 @@ record Request(ModbusRequestPdu pdu, Table table, int address, int reads) {
         }
     }
 
-    record Lost(String why) implements Answer {}
+    /** If the host is {@code unreached}, no connection to it could be made in time. */
+    record Lost(String why, boolean unreached) implements Answer {
+        Lost(String why) {
+            this(why, false);
+        }
+    }
 
     /** Its time ran out before it was sent. */
     record Unsent() implements Answer {}

@@ -58,6 +58,33 @@ class BridgeTest {
         assertThat(lastReplies.get(1)).isInstanceOf(Port.Readings.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {700_000, 1_200_000})
+    void aSoundUnitDoesNotTimeOutBehindDeadOnesOnOtherConnections(long waitsUs) {
+        line.waitsForAUnitUs = waitsUs;
+        for (int id : List.of(1, 2, 9)) {
+            DeviceSpec.Builder spec = unit(id, 1);
+            spec.getModbusBuilder().setConnections(4);
+            line.dead.addAll(List.of(1, 2));
+            poll(id, line.connect(spec), id == 9 ? 1_000_000 : 0);
+        }
+        line.pass(60_000);
+
+        assertThat(lastReplies.get(9)).isInstanceOf(Port.Readings.class);
+        assertThat(unansweredUnits).doesNotContain(9);
+    }
+
+    @Test
+    void aHostThatCannotBeReachedFailsAllItsUnitsInOneTimeOut() {
+        ModbusAdapter unplugged = new ModbusAdapter((host, port, listener) -> line.connect(host, port, new Deaf()), line.clock);
+        for (int id = 1; id <= 8; id++) {
+            poll(id, unplugged.connect(unit(id, 1).build()), 1_000_000);
+        }
+        line.pass(1_100);
+
+        assertThat(unansweredUnits).hasSize(8);
+    }
+
     @Test
     void aDeadUnitWithTheLineToItselfIsAskedWithoutAPause() {
         line.dead.add(1);
@@ -109,6 +136,17 @@ class BridgeTest {
         line.pass(5_000);
         assertThat(line.connectionsOpen).isZero();
         assertThat(line.requests).hasSize(1);
+    }
+
+    private static final class Deaf implements Network.Listener {
+        @Override
+        public void opened() {}
+
+        @Override
+        public void received(byte[] frame) {}
+
+        @Override
+        public void closed(String why) {}
     }
 
     private void poll(int id, Port port, long pauseUs) {

@@ -97,11 +97,6 @@ public final class EquipmentHost implements Session.Wired {
         }
     }
 
-    @Override
-    public boolean runsAnyOf(String cell) {
-        return cell.equals(gateway) && !hosted.isEmpty();
-    }
-
     private boolean host(Session session, Member member) {
         DeviceSpec spec = member.getSpec();
         Equipment equipment = adapter.describe(spec);

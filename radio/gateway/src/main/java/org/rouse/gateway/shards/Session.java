@@ -74,10 +74,6 @@ public final class Session {
         }
 
         default void received(Session session, List<ShardItem> items) {}
-
-        default boolean runsAnyOf(String cell) {
-            return false;
-        }
     }
 
     private static final long TICK_US = 100_000;
@@ -315,7 +311,6 @@ public final class Session {
                 .setShardsUnheard(cell.shardsUnheard())
                 .setStrain(cell.strain())
                 .setRadioLost(cell.hasLostRadio(transport.self()))
-                .setRunsWired(wired.runsAnyOf(cell.name()))
                 .setNewestVersion(Release.NEWEST_VERSION)
                 .setChannelPercent(cell.channelPercent());
         if (id == 0 || batchesSent == 0) {
