@@ -50,11 +50,11 @@ class BridgeTest {
         unansweredUnits.clear();
         line.pass(200_000);
 
-        assertThat(line.wastedUs).isBetween(10_000_000L, 40_000_000L);
+        assertThat(line.wastedUs).isBetween(10_000_000L, (count == 1 ? 25 : 50) * Math.max(waitsUs, 1_000_000));
         assertThat(unansweredUnits).doesNotContain(9);
 
         line.dead.remove(1);
-        line.pass(8_500L * count);
+        line.pass(Math.max(8_500, 4_500L * count));
         assertThat(lastReplies.get(1)).isInstanceOf(Port.Readings.class);
     }
 
@@ -76,7 +76,8 @@ class BridgeTest {
 
     @Test
     void aHostThatCannotBeReachedFailsAllItsUnitsInOneTimeOut() {
-        ModbusAdapter unplugged = new ModbusAdapter((host, port, listener) -> line.connect(host, port, new Deaf()), line.clock);
+        ModbusAdapter unplugged =
+                new ModbusAdapter((host, port, listener) -> line.connect(host, port, new Deaf()), line.clock);
         for (int id = 1; id <= 8; id++) {
             poll(id, unplugged.connect(unit(id, 1).build()), 1_000_000);
         }
