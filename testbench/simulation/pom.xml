@@ -43,7 +43,6 @@
     <dependency>
       <groupId>org.rouse</groupId>
       <artifactId>rouse-modbus</artifactId>
-      <scope>test</scope>
     </dependency>
   </dependencies>
   <build>

@@ -8,6 +8,7 @@ import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Output;
 import org.rouse.simulation.soak.Soak;
 import org.rouse.simulation.soak.Sweep;
+import org.rouse.simulation.wired.WiredSoak;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,6 +45,9 @@ public final class SoakCommand implements Callable<Integer> {
             description = "Leave out the rough seeds, which are every 41st and take the longest.")
     private boolean skipRough;
 
+    @Option(names = "--wired", description = "Play plant rooms of Modbus drives instead, and judge their outputs.")
+    private boolean wired;
+
     @Mixin
     private Output output;
 
@@ -56,6 +60,9 @@ public final class SoakCommand implements Callable<Integer> {
         }
         if (rough && skipRough) {
             throw Exit.badInput("--rough with --skip-rough would play nothing; leave one out");
+        }
+        if (wired && (rough || skipRough)) {
+            throw Exit.badInput("--wired has no rough seeds; leave out --rough and --skip-rough");
         }
         if (out != null) {
             return playOne(out);
@@ -77,7 +84,8 @@ public final class SoakCommand implements Callable<Integer> {
                         + (totals.failed().isEmpty()
                                 ? "; every promise held"
                                 : "; " + totals.failed().size() + " failed. See one with: rouse soak --from "
-                                        + totals.failed().get(0) + (rough ? " --rough" : "") + " --out DIR"));
+                                        + totals.failed().get(0) + (rough ? " --rough" : wired ? " --wired" : "")
+                                        + " --out DIR"));
         return totals.failed().isEmpty() ? Exit.FINE : Exit.FAILED;
     }
 
@@ -91,7 +99,7 @@ public final class SoakCommand implements Callable<Integer> {
     }
 
     private Soak.Verdict play(long seed, @Nullable Path folder) {
-        return rough ? Soak.runRough(seed, folder) : Soak.run(seed, folder);
+        return wired ? WiredSoak.run(seed, folder) : rough ? Soak.runRough(seed, folder) : Soak.run(seed, folder);
     }
 
     private void show(Soak.Verdict verdict) {

@@ -56,7 +56,7 @@ class ArchitectureTest {
             record: tuples
             hardware: device tether scenario record
             verification: scenario record
-            simulation: coordinator gateway hardware verification
+            simulation: coordinator modbus hardware verification
             launch: node client simulation
             commands: cli launch
             """;

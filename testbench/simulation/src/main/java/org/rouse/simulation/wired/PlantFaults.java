@@ -1,0 +1,147 @@
+package org.rouse.simulation.wired;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rouse.record.FaultLine.Target;
+import org.rouse.scenario.Fault.Action;
+import org.rouse.scenario.generation.Dice;
+import org.rouse.simulation.equipment.DrivePoint;
+import org.rouse.simulation.equipment.SimulatedDrive.Ailment;
+import org.rouse.simulation.play.Play;
+import org.rouse.simulation.wired.PlantHistory.Trouble;
+import org.rouse.simulation.wired.PlantHistory.Trouble.Kind;
+
+/** Plans what goes wrong in a plant room. Most faults begin within moments of a request, where they find a part half done. */
+final class PlantFaults {
+    private final Plant plant;
+    private final Dice dice;
+    private final List<Long> requestsUs;
+    private int count;
+
+    PlantFaults(Plant plant, Dice dice, List<Long> requestsUs) {
+        this.plant = plant;
+        this.dice = dice;
+        this.requestsUs = requestsUs;
+    }
+
+    int count() {
+        return count;
+    }
+
+    void plan() {
+        for (int left = dice.pick(List.of(0, 1, 1, 2, 2, 3, 4, 6)); left > 0; left--) {
+            count++;
+            DrawnDrive drive = dice.pick(plant.room.drives);
+            switch (dice.between(0, 11)) {
+                case 0, 1, 2 -> ailment(drive);
+                case 3, 4 -> powerCut(drive);
+                case 5, 6 -> panel(drive);
+                case 7 ->
+                    strike(Kind.HUNG_DISK, null, "the gateway's disk hangs", plant.site.disk(PlantRoom.GATEWAY)::hang);
+                case 8, 9 -> node(Target.GATEWAY, PlantRoom.GATEWAY);
+                case 10 -> node(Target.COORDINATOR, Play.coordinator(dice.between(1, plant.room.coordinators)));
+                default -> rarity(drive);
+            }
+        }
+    }
+
+    private void ailment(DrawnDrive drive) {
+        Ailment ailment = dice.pick(List.of(Ailment.values()));
+        Kind kind = ailment == Ailment.IGNORES_WRITES ? Kind.INTERFERENCE : Kind.OUTAGE;
+        Trouble trouble = strike(kind, drive.name, drive.name + " " + ailment, begins -> plant.drive(drive)
+                .ail(ailment, begins));
+        // A unit that answers late keeps its whole line waiting, past the time-out of the requests behind it.
+        if (ailment == Ailment.LATE) {
+            plant.room.drives.stream()
+                    .filter(other -> other.host.equals(drive.host) && !other.equals(drive))
+                    .forEach(other -> plant.history.troubles.add(
+                            new Trouble(Kind.OUTAGE, other.name, trouble.fromUs(), trouble.toUs())));
+        }
+    }
+
+    private void powerCut(DrawnDrive drive) {
+        boolean isSignalled =
+                drive.point(DrivePoint.Kind.UPTIME) != null || drive.point(DrivePoint.Kind.RESTARTS) != null;
+        strike(
+                isSignalled ? Kind.SIGNALLED_RESTART : Kind.INTERFERENCE,
+                drive.name,
+                drive.name + " loses power",
+                begins -> {
+                    plant.history.handBacks.add(new PlantHistory.HandBack(drive.name, plant.clock.nowUs()));
+                    plant.drive(drive).cutPower(begins);
+                });
+    }
+
+    private void panel(DrawnDrive drive) {
+        DrivePoint speed = drive.outputs().get(0);
+        DrivePoint hand = dice.chance(0.7) ? drive.point(DrivePoint.Kind.LOCAL) : null;
+        double value = 10 + 20 * dice.between(0, 4);
+        long fromUs = moment();
+        Trouble trouble =
+                new Trouble(Kind.INTERFERENCE, drive.name, fromUs, hand == null ? fromUs : fromUs + lastsUs());
+        strike(trouble, "a person is at the panel of " + drive.name, begins -> {
+            if (hand != null && begins) {
+                plant.takeOver(drive, hand, 1);
+            } else if (hand != null) {
+                plant.endLocalControl(drive, hand);
+            }
+            if (begins) {
+                plant.takeOver(drive, speed, value);
+            }
+        });
+    }
+
+    private void node(Target target, String name) {
+        Action action = dice.pick(List.of(Action.KILL, Action.KILL, Action.PAUSE, Action.ISOLATE));
+        strike(Kind.OUTAGE, null, name + " " + action, begins -> plant.site
+                .campus()
+                .fault(target, name, action, begins));
+    }
+
+    private void rarity(DrawnDrive drive) {
+        if (dice.chance(0.5)) {
+            long atUs = moment();
+            strike(
+                    new Trouble(Kind.OUTAGE, null, atUs, atUs),
+                    drive.host + " drops its connections",
+                    begins -> requireNonNull(plant.bridges.get(drive.host)).dropConnections());
+            return;
+        }
+        strike(Kind.WIPE, null, "the gateway loses its files", begins -> {
+            plant.site.campus().fault(Target.GATEWAY, PlantRoom.GATEWAY, Action.KILL, begins);
+            if (begins) {
+                plant.site.disk(PlantRoom.GATEWAY).wipe();
+            }
+        });
+    }
+
+    private Trouble strike(Kind kind, @Nullable String device, String what, Consumer<Boolean> effect) {
+        long fromUs = moment();
+        Trouble trouble = new Trouble(kind, device, fromUs, fromUs + lastsUs());
+        strike(trouble, what, effect);
+        return trouble;
+    }
+
+    private void strike(Trouble trouble, String what, Consumer<Boolean> effect) {
+        plant.history.troubles.add(trouble);
+        plant.at(trouble.fromUs(), () -> {
+            plant.tell("FAULT: " + what);
+            effect.accept(true);
+        });
+        plant.at(trouble.toUs() + 1, () -> {
+            plant.tell("OVER: " + what);
+            effect.accept(false);
+        });
+    }
+
+    private long moment() {
+        return dice.pick(requestsUs) + (long) dice.exponential(dice.pick(List.of(30_000, 150_000, 2_000_000)));
+    }
+
+    private long lastsUs() {
+        return 1_000L * dice.pick(List.of(dice.between(5, 400), dice.between(400, 4_000), dice.between(4_000, 16_000)));
+    }
+}

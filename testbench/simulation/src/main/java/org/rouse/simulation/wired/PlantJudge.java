@@ -1,0 +1,128 @@
+package org.rouse.simulation.wired;
+
+import static org.rouse.simulation.wired.OutputJudge.seconds;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.rouse.simulation.wired.PlantHistory.Part;
+import org.rouse.simulation.wired.PlantHistory.PointName;
+import org.rouse.simulation.wired.PlantHistory.Showing;
+import org.rouse.simulation.wired.PlantHistory.Trouble;
+
+/** Judges a whole history: each output by {@link OutputJudge}, and here what is said of each device. */
+final class PlantJudge {
+    private final PlantHistory history;
+    private final String device;
+    private final Calm calm;
+    private final List<Showing> showings;
+    private final List<String> findings;
+
+    private PlantJudge(PlantHistory history, String device, long writeUs, List<String> findings) {
+        this.history = history;
+        this.device = device;
+        this.findings = findings;
+        calm = new Calm(history, device, writeUs);
+        showings = history.showings.stream()
+                .filter(showing -> showing.device().equals(device))
+                .toList();
+    }
+
+    static List<String> findings(PlantHistory history) {
+        List<String> findings = new ArrayList<>();
+        Map<String, Long> writesUs = new TreeMap<>();
+        for (PlantHistory.Output output : history.outputs) {
+            findings.addAll(OutputJudge.findings(history, output));
+            writesUs.put(output.name().device(), output.writeUs());
+        }
+        writesUs.forEach((device, writeUs) -> {
+            PlantJudge judge = new PlantJudge(history, device, writeUs, findings);
+            judge.readingsAreItsOwn();
+            judge.anOverrideHasACause();
+            judge.aSoundDeviceIsServed();
+            judge.everyPartEnds();
+        });
+        return findings;
+    }
+
+    private void readingsAreItsOwn() {
+        for (Showing showing : showings) {
+            for (Map.Entry<String, Double> tuple : showing.tuples().entrySet()) {
+                Set<Double> had = history.sensed.get(new PointName(device, tuple.getKey()));
+                if (had != null && had.stream().noneMatch(value -> Math.abs(value - tuple.getValue()) < 1e-3)) {
+                    find("own-readings", showing.atUs(), "showed " + tuple + ", which that sensor never had");
+                    return;
+                }
+            }
+        }
+    }
+
+    private void anOverrideHasACause() {
+        long soundUs = -1;
+        for (Showing showing : showings) {
+            long sinceUs = soundUs;
+            if (showing.health().equals("ok") && calm.isWholeAt(showing.atUs())) {
+                soundUs = showing.atUs();
+            } else if (showing.health().equals("override")
+                    && history.troubles.stream()
+                            .noneMatch(trouble ->
+                                    trouble.touches(device, sinceUs, showing.atUs()) && mayLookLikeAPerson(trouble))) {
+                find("no-false-override", showing.atUs(), "showed override, and nobody had touched it");
+                return;
+            }
+        }
+    }
+
+    /** A gateway that was itself away may have missed the signal of a restart. */
+    private boolean mayLookLikeAPerson(Trouble trouble) {
+        return switch (trouble.kind()) {
+            case INTERFERENCE, WIPE -> true;
+            case OUTAGE, HUNG_DISK -> false;
+            case SIGNALLED_RESTART ->
+                history.troubles.stream()
+                        .anyMatch(other -> !other.equals(trouble)
+                                && other.touches(
+                                        device, trouble.fromUs() - calm.boundUs(), trouble.toUs() + calm.boundUs()));
+        };
+    }
+
+    private void aSoundDeviceIsServed() {
+        history.unreached.stream()
+                .filter(abort -> abort.device().equals(device)
+                        && calm.isWholeAt(abort.begunUs())
+                        && calm.isWholeAt(abort.atUs()))
+                .findFirst()
+                .ifPresent(
+                        abort -> find("sound-is-served", abort.atUs(), "was called unreachable, and nothing ailed it"));
+        showings.stream()
+                .filter(showing -> !showing.health().equals("ok") && calm.isWholeAt(showing.atUs()))
+                .findFirst()
+                .ifPresent(showing -> find(
+                        "sound-is-served", showing.atUs(), "showed " + showing.health() + ", and nothing ailed it"));
+    }
+
+    private void everyPartEnds() {
+        boolean isLastTroubleOver = history.troubles.stream()
+                .noneMatch(trouble -> trouble.touches(device, history.endUs - calm.boundUs(), history.endUs));
+        if (isLastTroubleOver && !calm.isWholeAt(history.endUs)) {
+            find("hand-back", history.endUs, "was still overridden, long after the operator had asked for it back");
+        }
+        for (PlantHistory.Command command : history.commands) {
+            Part part = command.part();
+            if (part.device().equals(device)
+                    && calm.isWholeAt(history.endUs)
+                    && command.proposedUs() < history.endUs - calm.boundUs()
+                    && !history.appliedUs.containsKey(part)
+                    && !history.dropped.contains(part)) {
+                find("every-part-ends", history.endUs, "had not been shown to apply " + part.txn());
+                return;
+            }
+        }
+    }
+
+    private void find(String check, long atUs, String what) {
+        findings.add(check + ": at " + seconds(atUs) + ", " + device + " " + what);
+    }
+}

@@ -1,0 +1,93 @@
+package org.rouse.simulation.wired;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rouse.scenario.generation.Dice;
+import org.rouse.simulation.soak.Soak;
+import org.rouse.simulation.wired.PlantHistory.Command;
+import org.rouse.simulation.wired.PlantHistory.Trouble;
+
+/** Plays and judges one seed's plant room: its start, a busy time with faults, and then calm until every time bound has passed. */
+public final class WiredSoak {
+    private static final long SECOND_US = 1_000_000;
+    private static final long JOINING_US = 2 * SECOND_US;
+    /** Long enough for the start to be judged before any fault. */
+    private static final long QUIET_US = 3 * SECOND_US;
+
+    private static final long BUSY_US = 30 * SECOND_US;
+    /** A request's deadline, and the longest hold after that. */
+    private static final long LAST_REQUEST_US = 10 * SECOND_US;
+
+    private static final long LONGEST_CALM_US = 90 * SECOND_US;
+
+    private WiredSoak() {}
+
+    /** With a folder, it also writes the site there, and the story of the run with its findings. */
+    public static Soak.Verdict run(long seed, @Nullable Path out) {
+        return Soak.caught(seed, () -> {
+            Dice dice = new Dice(seed);
+            Plant plant = new Plant(new PlantRoom(dice.split()), seed);
+            try {
+                int faults = play(plant, dice);
+                List<String> findings = PlantJudge.findings(plant.history);
+                plant.story.addAll(findings);
+                return new Soak.Verdict(seed, findings, plant.commits, plant.aborts, faults);
+            } finally {
+                if (out != null) {
+                    write(plant, out);
+                }
+            }
+        });
+    }
+
+    private static int play(Plant plant, Dice dice) {
+        plant.room.drives.forEach(drive -> plant.sense(drive, 0));
+        plant.site.start();
+        long startUs = plant.clock.nowUs();
+        plant.history.troubles.add(new Trouble(Trouble.Kind.OUTAGE, null, 0, startUs + JOINING_US));
+        Operator operator = new Operator(plant, dice.split());
+        long busyUntilUs = startUs + QUIET_US + BUSY_US;
+        PlantFaults faults = new PlantFaults(plant, dice.split(), operator.plan(startUs + QUIET_US, busyUntilUs));
+        faults.plan();
+        operator.watch();
+        long quietFromUs =
+                plant.history.troubles.stream().mapToLong(Trouble::toUs).reduce(busyUntilUs, Math::max);
+        plant.clock.advance(quietFromUs + LAST_REQUEST_US - plant.clock.nowUs());
+        while (!hasOutlastedItsBounds(plant) && plant.clock.nowUs() < quietFromUs + LONGEST_CALM_US) {
+            plant.clock.advance(SECOND_US);
+        }
+        plant.history.endUs = plant.clock.nowUs();
+        operator.findDroppedParts();
+        return faults.count();
+    }
+
+    private static boolean hasOutlastedItsBounds(Plant plant) {
+        long nowUs = plant.clock.nowUs();
+        long lastUs = plant.history.commands.stream()
+                .mapToLong(Command::proposedUs)
+                .max()
+                .orElse(0);
+        return plant.history.outputs.stream().allMatch(output -> {
+            Calm calm = new Calm(plant.history, output.name().device(), output.writeUs());
+            return calm.isWholeAt(nowUs) && nowUs > lastUs + calm.boundUs();
+        });
+    }
+
+    private static void write(Plant plant, Path folder) {
+        try {
+            for (Map.Entry<String, String> file : plant.room.files().files().entrySet()) {
+                Path path = folder.resolve("site").resolve(file.getKey());
+                Files.createDirectories(path.getParent());
+                Files.writeString(path, file.getValue());
+            }
+            Files.write(folder.resolve("story.txt"), plant.story);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+}

@@ -1,0 +1,243 @@
+package org.rouse.simulation.wired;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.rouse.simulation.wired.PlantHistory.Command;
+import org.rouse.simulation.wired.PlantHistory.Move;
+import org.rouse.simulation.wired.PlantHistory.Part;
+import org.rouse.simulation.wired.PlantHistory.PointName;
+import org.rouse.simulation.wired.PlantHistory.Trouble;
+import org.rouse.simulation.wired.PlantHistory.Trouble.Kind;
+import org.rouse.simulation.wired.PlantHistory.Verb;
+
+/** Made-up histories of one fan. Each begins with 20 put at 1 s, written and applied, and ends at 100 s. */
+class PlantJudgeTest {
+    private static final String FAN = "fan";
+    private static final PointName SPEED = new PointName(FAN, "speed");
+
+    private final PlantHistory history = new PlantHistory();
+
+    @BeforeEach
+    void begin() {
+        history.outputs.add(new PlantHistory.Output(SPEED, 0, 0.1, 0));
+        history.endUs = us(100);
+        applied(put(1, 20), 1.2);
+        written(1.1, 20);
+    }
+
+    @Test
+    void aCommitThatIsWrittenRoundedAndAppliedIsLegal() {
+        applied(put(10, 42.5), 10.2);
+        history.moves.add(new Move(SPEED, us(10.1), 42.4, new PlantHistory.Write(us(10.1), 42.5)));
+        show(50, "ok", 42.4);
+
+        assertThat(broken()).isEmpty();
+    }
+
+    @Test
+    void aWriteBeforeItsCommitIsIllegal() {
+        applied(put(10, 80), 10.2);
+        written(9.9, 80);
+
+        assertThat(broken()).contains("only-committed");
+    }
+
+    @Test
+    void anOldValueThatIsWrittenAfterANewerWasAppliedIsIllegal() {
+        applied(put(10, 80), 10.2);
+        written(10.1, 80);
+        written(10.3, 20);
+        written(10.4, 80);
+
+        assertThat(broken()).contains("only-committed");
+    }
+
+    @Test
+    void aPartThatIsShownAppliedBeforeItsWriteIsIllegal() {
+        applied(put(10, 80), 10.2);
+        written(10.21, 80);
+
+        assertThat(broken()).contains("applied-means-taken");
+    }
+
+    @Test
+    void aCommitThatIsNeverWrittenIsIllegal() {
+        put(10, 80);
+
+        assertThat(broken()).containsExactly("settles", "every-part-ends");
+    }
+
+    @Test
+    void aWriteThatWaitsForAnOutageIsLegalUntilTheBoundAfterIt() {
+        trouble(Kind.OUTAGE, 10, 40);
+        applied(put(10, 80), 50.1);
+        written(50, 80);
+        assertThat(broken()).isEmpty();
+
+        history.troubles.clear();
+        trouble(Kind.OUTAGE, 10, 38);
+        assertThat(broken()).containsExactly("settles");
+    }
+
+    @Test
+    void aPutUnderAHoldMovesNothingUntilTheHoldEnds() {
+        holdStands(10, 80, 5);
+        applied(put(11, 40), 11.1);
+        written(15.2, 40);
+
+        assertThat(broken()).isEmpty();
+    }
+
+    @Test
+    void aLowerHoldThatIsWrittenOverAHigherIsIllegal() {
+        holdStands(10, 80, 0);
+        applied(command(11, Verb.HOLD, 40, 0, 0), 11.2);
+        written(11.1, 40);
+
+        assertThat(broken()).contains("only-committed", "settles");
+    }
+
+    @Test
+    void aHoldThatEndsEarlyIsIllegalUnlessTheGatewayLostItsFiles() {
+        holdStands(10, 80, 5);
+        written(14, 20);
+        assertThat(broken()).contains("only-committed");
+
+        trouble(Kind.WIPE, 12, 13);
+        assertThat(broken()).isEmpty();
+    }
+
+    @Test
+    void aHungDiskExcusesALateCommitButNotTheLateEndOfAHold() {
+        trouble(Kind.HUNG_DISK, 12, 30);
+        holdStands(10, 80, 5);
+        written(30.1, 20);
+
+        assertThat(broken()).containsExactly("settles");
+    }
+
+    @Test
+    void aTimedHoldThatNeverStoodIsLegalOnlyAsDropped() {
+        Part part = command(10, Verb.HOLD, 80, 1, 2);
+        applied(part, 13);
+        assertThat(broken()).contains("applied-means-taken");
+
+        history.dropped.add(part);
+        trouble(Kind.OUTAGE, 10, 13);
+        assertThat(broken()).isEmpty();
+    }
+
+    @Test
+    void aWriteOverAPersonIsLegalOnlyAfterAHandBack() {
+        personSets(10, 55);
+        written(20, 20);
+        assertThat(broken()).containsExactly("override-is-left-alone");
+
+        history.handBacks.add(new PlantHistory.HandBack(FAN, us(19.9)));
+        assertThat(broken()).isEmpty();
+    }
+
+    @Test
+    void aPersonsChangeThatNobodyIsShownIsIllegal() {
+        personSets(10, 55);
+        show(40, "ok", 20);
+
+        assertThat(broken()).containsExactly("settles", "shown-as-it-stands");
+    }
+
+    @Test
+    void anOverrideThatOutlastsTheRunIsIllegal() {
+        personSets(10, 55);
+        for (int second = 11; second <= 100; second++) {
+            show(second, "override", 55);
+        }
+
+        assertThat(broken()).containsExactly("hand-back");
+    }
+
+    @Test
+    void anOverrideAfterASignalledRestartIsIllegal() {
+        trouble(Kind.SIGNALLED_RESTART, 30, 32);
+        show(33, "override", 20);
+
+        assertThat(broken()).containsExactly("no-false-override");
+    }
+
+    @Test
+    void aValueThatIsWrittenAgainAndAgainIsIllegal() {
+        List.of(20, 21, 22).forEach(second -> written(second, 20));
+
+        assertThat(broken()).containsExactly("written-once");
+    }
+
+    @Test
+    void anotherUnitsReadingIsIllegal() {
+        history.sensed.put(new PointName(FAN, "load"), Set.of(1.0, 2.0));
+        history.showings.add(new PlantHistory.Showing(FAN, us(30), "ok", Map.of("load", 2.0), Map.of()));
+        assertThat(broken()).isEmpty();
+
+        history.showings.add(new PlantHistory.Showing(FAN, us(31), "ok", Map.of("load", 12.0), Map.of()));
+        assertThat(broken()).containsExactly("own-readings");
+    }
+
+    @Test
+    void aDriveThatIsUnreachableForItsNeighboursFaultIsIllegal() {
+        history.troubles.add(new Trouble(Kind.OUTAGE, "neighbour", 0, us(100)));
+        history.unreached.add(new PlantHistory.Unreached(FAN, us(30), us(35)));
+
+        assertThat(broken()).containsExactly("sound-is-served");
+    }
+
+    private List<String> broken() {
+        return PlantJudge.findings(history).stream()
+                .map(finding -> finding.substring(0, finding.indexOf(':')))
+                .distinct()
+                .toList();
+    }
+
+    private Part put(double second, double value) {
+        return command(second, Verb.PUT, value, 1, 0);
+    }
+
+    private void holdStands(double second, double value, double lastsSeconds) {
+        applied(command(second, Verb.HOLD, value, 1, lastsSeconds), second + 0.2);
+        written(second + 0.1, value);
+    }
+
+    private Part command(double second, Verb verb, double value, int rank, double lastsSeconds) {
+        Command command = new Command("t" + second, SPEED, verb, value, rank, "client", us(lastsSeconds), us(second));
+        history.commands.add(command);
+        return command.part();
+    }
+
+    private void applied(Part part, double second) {
+        history.appliedUs.put(part, us(second));
+    }
+
+    private void written(double second, double value) {
+        history.moves.add(new Move(SPEED, us(second), value, new PlantHistory.Write(us(second), value)));
+    }
+
+    private void personSets(double second, double value) {
+        trouble(Kind.INTERFERENCE, second, second);
+        history.moves.add(new Move(SPEED, us(second), value, null));
+        history.takeovers.add(new PlantHistory.Takeover(FAN, "speed", us(second), us(second + 1)));
+    }
+
+    private void trouble(Kind kind, double fromSecond, double toSecond) {
+        history.troubles.add(new Trouble(kind, FAN, us(fromSecond), us(toSecond)));
+    }
+
+    private void show(double second, String health, double standing) {
+        history.showings.add(new PlantHistory.Showing(FAN, us(second), health, Map.of(), Map.of("speed", standing)));
+    }
+
+    private static long us(double seconds) {
+        return Math.round(seconds * 1e6);
+    }
+}
