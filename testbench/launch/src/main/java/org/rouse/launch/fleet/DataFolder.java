@@ -1,8 +1,8 @@
 package org.rouse.launch.fleet;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +24,7 @@ final class DataFolder {
     private final Path kept;
     private final List<KeptFile> keptFiles = new ArrayList<>();
 
-    private record KeptFile(Path link, long settledBytes, ByteBuffer end) {}
+    private record KeptFile(Path link, long settledBytes, ByteString end) {}
 
     DataFolder(Path folder) throws IOException {
         this.folder = Files.createDirectories(folder);
@@ -39,7 +39,7 @@ final class DataFolder {
             long settledBytes = Math.max(0, Files.size(link) - END_BYTES);
             try (InputStream bytes = Files.newInputStream(link)) {
                 bytes.skipNBytes(settledBytes);
-                keptFiles.add(new KeptFile(link, settledBytes, ByteBuffer.wrap(bytes.readAllBytes())));
+                keptFiles.add(new KeptFile(link, settledBytes, ByteString.readFrom(bytes)));
             }
         }
     }
@@ -57,7 +57,7 @@ final class DataFolder {
             try (FileChannel file = FileChannel.open(copy, StandardOpenOption.WRITE)) {
                 file.truncate(old.settledBytes);
             }
-            Files.write(copy, old.end.array(), StandardOpenOption.APPEND);
+            Files.write(copy, old.end.toByteArray(), StandardOpenOption.APPEND);
         }
     }
 
